@@ -77,7 +77,8 @@ class OldDisks:
         is_early = order.standing and not order.uncertainty_ns and has_periods_left(order, now)
         if is_early or self._had_too_few(order.record):
             self.note_short(order)
-        order.seen_unfulfilled |= is_early or self._was_short(order)
+        if is_early or self._was_short(order):
+            order.note_unfulfilled()
 
     def note_short(self, order: LinkOrder, *, is_proof: bool = True) -> None:
         """A receiver that lacks pairs is no proof. It only disputes the holder's `fulfilled`."""

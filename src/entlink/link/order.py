@@ -1,6 +1,7 @@
 """An order at one end of its link: the replicated record, and what only this process knows.
 
-`stages.py` says which stages it passes through.
+`stages.py` says which stages it passes through. Each field has one writer: the module that is named
+above its group, or else a method here.
 """
 
 from bisect import insort
@@ -15,39 +16,56 @@ from entlink.wire.peer_messages import Fenced
 from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record, SavedOutcomes
 
 
+class FarEnd(Struct):
+    """What the lead has heard from the follower about one order, and has asked of it."""
+
+    is_attended: bool = False
+    is_announced: bool = False
+    """Whether the follower has said who attends the order, and so can no longer refuse it."""
+    fenced: Fenced | None = None
+    asked_to_fence: int = 0
+    """The stamp of the last grant that the follower was asked to fence."""
+
+    def expect_reader(self) -> None:
+        """The order is new, and the follower says so if it finds no reader for it."""
+        assert not self.is_announced
+        self.is_attended = True
+
+
 class LinkOrder(Struct, eq=False):
     record: Record
+    """Only the `Book` changes it, by the facts that it applies."""
     name: str
     flow: str
     side: int
     app: str
     """The application at this end."""
     stored: bool
-    due: int
-    """When the lead gives up, on the link's present clock."""
     standing: bool
 
-    # Its pairs
+    # Its deadline: history/deadlines.py
+    due: int
+    """When the lead gives up, on the link's present clock."""
+    expires: int | None = None
+    """When the holder gives up, on this node's clock."""
+    uncertainty_ns: int = 0
+    """If `expires` is only a guess, how much later the truth may be."""
+
+    # Its pairs: hardware/grants.py
     heralded: int = 0
     """This process has heard of every stored pair before this position."""
     period: int = 0
-    """And of a standing order's last set, which was for the period before this."""
+    """A standing order's last set that this process heard of was for the period before this."""
     margin_ns: int = 0
     """How long a hand-over of its present grant may take."""
     witnessed_from: int = NEVER
     """The pairs from this position on were made while this process ran."""
     sent: list[Lost] = field(default_factory=list)
-    """The runs of those that it has sent to a client, and not as lost. They have no IDs."""
+    """The runs of those pairs that were sent to a client, and not as lost. They have no IDs."""
     fenced: Fenced | None = None
     """How far this end got with the last grant that it has stopped serving."""
     outcomes: dict[int, SavedOutcomes] = field(default_factory=dict)
     """By commit stamp: this end's measurement results, until they are acknowledged."""
-
-    # Its deadline
-    expires: int | None = None
-    """When the holder gives up, on this node's clock."""
-    uncertainty_ns: int = 0
-    """If `expires` is only a guess, how much later the truth may be."""
 
     # Its clients
     attended: bool = False
@@ -84,12 +102,7 @@ class LinkOrder(Struct, eq=False):
     """As in its record, for its place as the last epoch ended. None if it has since lost that."""
     waited_ns: int = 0
     """For how long the link has served since it ended, while an application had pairs to save."""
-    attended_there: bool = False
-    announced_there: bool = False
-    """Whether the follower has said who attends it, and so can no longer refuse it."""
-    asked_to_fence: int = 0
-    """The stamp of the last grant that the follower was asked to fence."""
-    fenced_there: Fenced | None = None
+    far: FarEnd = field(default_factory=FarEnd)
     first_delays: Delays | None = None
     watched_grant: int = 0
     """The stamp of a standing order's last grant that was given a time limit."""
@@ -107,7 +120,7 @@ class LinkOrder(Struct, eq=False):
         origin, _, requester = flow.partition("/")
         side, app = (REQUESTER, requester) if origin == node else (RECEIVER, ticket.receiver)
         stored, standing = ticket.terms.mode == "keep", ticket.terms.periods is not None
-        return cls(record, ticket.name, flow, side, app, stored, record.deadline, standing)
+        return cls(record, ticket.name, flow, side, app, stored, standing, record.deadline)
 
     @property
     def cursor(self) -> AckCursor:
@@ -153,7 +166,27 @@ class LinkOrder(Struct, eq=False):
         """Whether that keeps it from being fulfilled."""
         return self.has_missed_pairs and not self.standing
 
+    def fail(self, reason: Reason) -> None:
+        """At the lead. The first reason stands, unless the record already has a failure."""
+        self.failing = self.record.failure or self.failing or reason
+
+    def note_unfulfilled(self) -> None:
+        self.seen_unfulfilled = True
+
+    def note_made(self, position: int) -> None:
+        """The pairs from this position on are made while this process runs."""
+        if position < self.witnessed_from:
+            self.witnessed_from = position
+
+    def note_fenced(
+        self, stamp: int, position: int, *, is_final: bool, in_doubt: bool = False
+    ) -> Fenced:
+        assert not (is_final and in_doubt)
+        self.fenced = Fenced(self.name, stamp, position, is_final, in_doubt)
+        return self.fenced
+
     def note_sent(self, start: int, end: int) -> None:
+        assert start < end
         sent = self.sent
         if sent and sent[-1].position <= start <= sent[-1].end:
             start, end = sent[-1].position, max(end, sent.pop().end)
@@ -167,6 +200,9 @@ class LinkOrder(Struct, eq=False):
             if commit.stamp == outcomes.stamp and commit.position >= self.cursor.through:
                 return
         self.erase_acknowledged_outcomes()
+
+    def drop_outcomes_after(self, stamp: int) -> None:
+        self.outcomes = {at: kept for at, kept in self.outcomes.items() if at <= stamp}
 
     def erase_acknowledged_outcomes(self) -> None:
         """The acknowledged part of a batch becomes zeros, as it is never sent again."""

@@ -76,8 +76,8 @@ class Fences:
         if order.record.grant == grant:
             known = counted.count is not None
             position = grant.end if counted.count is None else grant.position + counted.count
-            order.fenced = Fenced(order.name, grant.stamp, position, known, not known)
-            self._tell(order.fenced, now)
+            fenced = order.note_fenced(grant.stamp, position, is_final=known, in_doubt=not known)
+            self._tell(fenced, now)
 
     def _give_up_if_over(self, stamp: int, now: int) -> None:
         order, _, until = self._uncounted[stamp]
@@ -97,7 +97,7 @@ class Fences:
             return None
         if order.fenced is None or order.fenced.stamp != grant.stamp:
             # It came in a catch-up, so this end never armed it.
-            order.fenced = Fenced(order.name, grant.stamp, grant.position, is_final=True)
+            order.note_fenced(grant.stamp, grant.position, is_final=True)
         return order.fenced
 
     def has_just_closed(self, order: LinkOrder, *, is_open: bool) -> bool:

@@ -18,7 +18,7 @@ from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot, Warmth
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import Fenced, StreamTable
+from entlink.wire.peer_messages import StreamTable
 from entlink.wire.records import Epoch, Grant
 from entlink.wire.station_messages import Arm, Herald, Withdraw
 
@@ -92,7 +92,7 @@ class Grants:
         grant = order.record.grant
         assert grant is not None
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
-        order.witnessed_from = min(order.witnessed_from, grant.position)
+        order.note_made(grant.position)
         self.queue[grant.stamp] = _Queued(order, grant, slot)
         self._has_turns |= order.standing
         self.warm(slot.recipe.warmth)
@@ -122,7 +122,7 @@ class Grants:
             if self._takes_turns:
                 self._retune()
         if order.heralded == grant.end:
-            order.fenced = Fenced(order.name, grant.stamp, grant.end, is_final=True)
+            order.note_fenced(grant.stamp, order.heralded, is_final=True)
             del self.queue[grant.stamp]
             self._retune()
         return order, grant
@@ -131,7 +131,7 @@ class Grants:
         """Hand over no more of the order's pairs. Returns whether it was in the queue."""
         for stamp, queued in self.queue.items():
             if queued.order is order:
-                order.fenced = Fenced(order.name, stamp, order.heralded, is_final=not queued.armed)
+                order.note_fenced(stamp, order.heralded, is_final=not queued.armed)
                 del self.queue[stamp]
                 if queued.armed:
                     self._hardware.station.send(Withdraw(stamp))

@@ -34,7 +34,7 @@ class Readout:
         return bereft
 
     def committed(self, order: LinkOrder, commit: Commit) -> None:
-        order.witnessed_from = min(order.witnessed_from, commit.position)
+        order.note_made(commit.position)
         if batch := self._unclaimed.pop(commit.attempts[0], None):
             self._save(order, commit, batch)
         elif commit.nonce == self._nonce:
@@ -54,8 +54,7 @@ class Readout:
         """The peer has no outcomes for a commit that it missed, so neither end hands it over."""
         replica = self._replica
         for order in replica.book.open.values():
-            shared = max(replica.safe_stamp, revisions.get(order.name, 0))
-            order.outcomes = {s: kept for s, kept in order.outcomes.items() if s <= shared}
+            order.drop_outcomes_after(max(replica.safe_stamp, revisions.get(order.name, 0)))
 
     def keep_house(self, channel: Channel, now: int) -> list[LinkOrder]:
         """Returns the orders whose outcomes have not come in a round, though the device answers."""

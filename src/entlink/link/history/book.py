@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from entlink.link.history import rules
+from entlink.link.history import deadlines, rules
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
@@ -216,7 +216,7 @@ class Book:
         if filed := self.filed(change.name):
             rules.apply(filed.record, change)
             if order := self._learn(filed.record):
-                order.expires = -NEVER  # One with no sure verdict is filed only past its deadline.
+                deadlines.note_reopened(order)
             return order
         return None
 

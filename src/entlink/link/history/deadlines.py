@@ -43,6 +43,11 @@ def note_without_clock(order: LinkOrder, now: int) -> None:
         order.expires, order.uncertainty_ns = now, _latest(order.record.ticket.terms, now) - now
 
 
+def note_reopened(order: LinkOrder) -> None:
+    """An order with no sure verdict is archived only past its deadline."""
+    order.expires = -NEVER
+
+
 def restate(order: LinkOrder, deadline: int, client_clock: ClientClock, now: int) -> bool:
     """A client says when the deadline is, on its own clock. Returns whether that is news."""
     if order.expires is not None and not order.uncertainty_ns:

@@ -176,6 +176,8 @@ class Replica:
         self.publish(Noted(order.name, notes), Pace.URGENT)
 
     def decide(self, order: LinkOrder, verdict: RecordedVerdict) -> None:
+        """Give a verdict in the holder's place."""
+        assert stage_of(order.record) is not Stage.DECIDED, "a node overrules no verdict"
         self.publish(Decided(order.name, verdict), Pace.URGENT)
 
     def flush(self) -> None:

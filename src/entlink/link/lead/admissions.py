@@ -248,7 +248,7 @@ class Admissions:
         self.reservations.admitted(order, job)
         if not order.stored:
             self._backlogs.admitted(order)
-        order.attended_there = True  # A follower says so if it finds no reader.
+        order.far.expect_reader()
         end.alarms[self._expire, order] = end.clock.local_after(request.deadline)
         end.opened(order, slot, now)
 

@@ -107,7 +107,7 @@ class Lead:
         self._epochs.restart()
         self._admissions.restart()
         for order in self._end.book.open.values():
-            order.attended_there, order.fenced_there = False, None
+            order.far.is_attended, order.far.fenced = False, None
 
     def peer_restarted(self) -> None:
         """Both ends' holds are over. The devices say when the last halves are reset."""
@@ -197,14 +197,12 @@ class Lead:
 
     def _run(self, order: LinkOrder, now: int) -> None:
         record = order.record
-        if record.failure:
-            order.failing = record.failure
-        elif record.verdict:
-            order.failing = order.failing or record.verdict.reason or Reason.HISTORY_LOST
+        if record.failure or record.verdict:
+            order.fail((record.verdict and record.verdict.reason) or Reason.HISTORY_LOST)
         elif rules.has_lost_too_much(record):
-            order.failing = order.failing or Reason.HANDOVER_MISSED
-        attended = order.attended and order.attended_there
-        has_requester = order.attended if order.side == records.REQUESTER else order.attended_there
+            order.fail(Reason.HANDOVER_MISSED)
+        attended = order.attended and order.far.is_attended
+        has_requester = order.attended if order.side == records.REQUESTER else order.far.is_attended
         is_over = order.standing and self._standing.is_over(order, has_requester, now)
         if grant := record.grant:
             if order.failing or is_over or not (attended and self._is_served(order, grant)):
@@ -241,7 +239,7 @@ class Lead:
             return
         if not order.stored:
             reservations.pace(order, job, attended, now)
-            is_announced = order.side == records.REQUESTER or order.announced_there
+            is_announced = order.side == records.REQUESTER or order.far.is_announced
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
                 self._streams.update(order, job, now, attended=attended)
                 reservations.streams(job, now)
@@ -256,7 +254,7 @@ class Lead:
             end.opened(order, slot, now)
 
     def _is_served(self, order: LinkOrder, grant: records.Grant) -> bool:
-        if order.fenced_there and order.fenced_there.stamp == grant.stamp:
+        if order.far.fenced and order.far.fenced.stamp == grant.stamp:
             return False
         return grant.stamp in self._end.grants.queue or order.heralded == grant.end
 
@@ -264,10 +262,10 @@ class Lead:
         """Once both ends have fenced it, no pair beyond the further one can be handed over."""
         if not order.standing:
             self._reservations.remove(order, now)
-        here, there = self._end.fences.fence(order), order.fenced_there
+        here, there = self._end.fences.fence(order), order.far.fenced
         if there is None or there.stamp != grant.stamp:
-            if order.asked_to_fence != grant.stamp:  # In a new session it does so unasked.
-                order.asked_to_fence = grant.stamp
+            if order.far.asked_to_fence != grant.stamp:  # In a new session it does so unasked.
+                order.far.asked_to_fence = grant.stamp
                 self._end.peer.send(peer.Fence(order.name))
         elif here:
             fences = [fence for fence in (here, there) if fence.is_final] or [here, there]
@@ -277,15 +275,14 @@ class Lead:
             self._decide(records.GrantClosed(order.name, self._epochs.stamp(), ceiling, in_doubt))
 
     def _expire(self, order: LinkOrder, now: int) -> None:
-        order.failing = order.failing or Reason.DEADLINE
+        order.fail(Reason.DEADLINE)
         self.advance(order, now)
 
     def _expire_pairs(self, order: LinkOrder) -> bool:
         """Returns whether both ends have given up those that are still unacknowledged."""
         if not order.record.notes.expired:
-            noted = records.Noted(order.name, records.Notes(expired=True))
-            self._end.replica.publish(noted, Pace.URGENT)
-        return order.record.notes.waived == 1 << records.REQUESTER | 1 << records.RECEIVER
+            self._end.replica.note(order, records.Notes(expired=True))
+        return order.record.notes.waived == records.BOTH_SIDES
 
     def _file(self, order: LinkOrder, now: int) -> None:
         end, record = self._end, order.record
@@ -317,7 +314,7 @@ class Lead:
 
     def _on_cancel(self, cancel: peer.CancelOrder, now: int) -> None:
         if order := self._end.book.open.get(cancel.name):
-            order.failing = order.failing or cancel.reason
+            order.fail(cancel.reason)
             self.advance(order, now)
 
     def _on_take_over(self, take_over: peer.TakeOver, now: int) -> None:
@@ -329,13 +326,13 @@ class Lead:
 
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
-            order.attended_there, order.announced_there = attendance.present, True
+            order.far.is_attended, order.far.is_announced = attendance.present, True
             order.vouched |= attendance.present and order.side == records.REQUESTER
             self.advance(order, now)
 
     def _on_fenced(self, fenced: peer.Fenced, now: int) -> None:
         if order := self._end.book.open.get(fenced.name):
-            order.fenced_there = fenced
+            order.far.fenced = fenced
             self.advance(order, now)
 
     def _on_freed(self, freed: peer.Freed, end: int, now: int) -> None:

@@ -278,4 +278,5 @@ class Reservations:
 
     def _fail(self, order: LinkOrder, reason: Reason, now: int) -> None:
         if not order.failing:
-            order.failing, self._end.alarms[self._expire, order] = reason, now
+            order.fail(reason)
+            self._end.alarms[self._expire, order] = now
