@@ -7,7 +7,7 @@ import msgspec
 
 from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
 from entlink.model.time import SECOND
-from entlink.node import first_release
+from entlink.upgrade import first_release
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import (
     MAX_REQUEST_BYTES,

@@ -14,7 +14,6 @@ from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND, US
-from entlink.node import first_release
 from entlink.node.api import reports
 from entlink.node.api.console import Console
 from entlink.node.api.requests import Requests
@@ -23,6 +22,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.storage.interface import DiskError, Ledger
+from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram

@@ -4,20 +4,19 @@ import errno
 import fcntl
 import os
 import shutil
-from contextlib import AbstractContextManager, suppress
+from contextlib import suppress
 from pathlib import Path
 
-from entlink.storage import format_1
 from entlink.storage.disk import (
     FORMAT_VERSION,
     LOGS,
     SEGMENT_PREFIX,
     File,
     NewerFormat,
-    OldArchive,
     read_patiently,
 )
 from entlink.storage.interface import DiskError
+from entlink.storage.stub import STUB, declared_version
 
 DATABASE = "archive.db"
 LOCK = "lock"
@@ -77,9 +76,6 @@ class RealFile:
             _flush(self._fd)
         except OSError as error:
             raise _failure("write", self._path, error) from error
-
-    def flush(self) -> None:
-        self.put(0, b"")
 
     def truncate(self, size: int) -> None:
         try:
@@ -181,22 +177,19 @@ class Directory:
         except OSError as error:
             raise _failure("remove", self._path / name, error) from error
 
-    def old_archive(self) -> AbstractContextManager[OldArchive]:
-        return format_1.read_archive(self._path / DATABASE)
-
     def check_format(self) -> bool:
-        declaration = read_patiently(self, DATABASE, 0, len(format_1.STUB))
-        if (version := format_1.declared_version(declaration)) > FORMAT_VERSION:
+        declaration = read_patiently(self, DATABASE, 0, len(STUB))
+        if (version := declared_version(declaration)) > FORMAT_VERSION:
             raise NewerFormat(self._path / DATABASE, version)
         return bool(declaration)
 
     def declare_format(self) -> None:
-        if self.read(DATABASE, 0, len(format_1.STUB) + 1) != format_1.STUB:
+        if self.read(DATABASE, 0, len(STUB) + 1) != STUB:
             for name in _ONLY_IN_FORMAT_1:
                 self.remove(name)
             file = self.open(DATABASE)
             file.truncate(0)
-            file.put(0, format_1.STUB)
+            file.put(0, STUB)
             file.close()
 
     def set_aside(self) -> None:

@@ -1,12 +1,11 @@
 """What the ledger needs from a disk, real or simulated. Every call may raise `DiskError`."""
 
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, suppress
-from typing import NamedTuple, Protocol
+from contextlib import suppress
+from typing import Protocol
 
-from entlink.storage.interface import ArchivedOrder, DiskError
+from entlink.storage.interface import DiskError
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 LOGS = ("log.0", "log.1")
 SEGMENT_PREFIX = "archive-"
 READ_ATTEMPTS = 3
@@ -30,22 +29,12 @@ class ForeignDisk(DiskError):
     """The files are another node's, or another network's. They are left untouched."""
 
 
-class OldArchive(NamedTuple):
-    """The archive of format 1."""
-
-    generation: int
-    """Of the log that goes with it."""
-    running_ns: int
-    forgotten: dict[str, int]
-    rows: Iterator[tuple[int, ArchivedOrder]]
-    """Each entry with the time of its filing, oldest first."""
-
-
 class File(Protocol):
     def put(self, offset: int, data: bytes | memoryview) -> None:
-        """Write and flush. Until it returns, a crash may keep any part of the data."""
+        """Write and flush. Until it returns, a crash may keep any part of the data.
 
-    def flush(self) -> None: ...
+        If it raises, reads may return the data, although no later flush writes it to the disk.
+        """
 
     def truncate(self, size: int) -> None: ...
 
@@ -73,9 +62,6 @@ class Disk(Protocol):
 
     def new_secret(self) -> int:
         """56 bits that no client can guess."""
-
-    def old_archive(self) -> AbstractContextManager[OldArchive]:
-        """Raises `Corrupt` if it is missing or damaged."""
 
     def check_format(self) -> bool:
         """Whether any release has declared the disk its own. A later one raises `NewerFormat`."""

@@ -2,14 +2,11 @@
 
 A checkpoint adds to the archive, writes the idle log, and erases the other. The new log says how
 far the archive reaches, and writing it is the one atomic step, so the two always agree.
-
-The idle log is kept as long as the other, so that a checkpoint can free a disk that the log fills.
 """
 
 import logging
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from functools import partial
 from itertools import chain, islice
 from pathlib import Path
 
@@ -20,7 +17,6 @@ from entlink.storage.archive import Archive, Extent
 from entlink.storage.directory import Directory
 from entlink.storage.disk import (
     FORMAT_VERSION,
-    LOGS,
     SEGMENT_PREFIX,
     Corrupt,
     Disk,
@@ -28,7 +24,8 @@ from entlink.storage.disk import (
     NewerFormat,
 )
 from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
-from entlink.storage.log import LENGTH, MAX_IDLE_BYTES, LogFile
+from entlink.storage.log import LENGTH
+from entlink.storage.log_pair import LogPair
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -36,12 +33,11 @@ CHECKPOINT_ENTRIES = 128
 """Or once this many entries wait to be archived, which keeps each checkpoint short."""
 MAX_EXTRA_FORGOTTEN = 256
 """A checkpoint spends only so many more steps on forgetting than on filing, for the same reason."""
-_MIGRATED_AT_ONCE = 4096
 
 _log = logging.getLogger("entlink.storage")
 
 
-class _Head(Struct, array_like=True):
+class Head(Struct, array_like=True):
     """A checkpoint's first record."""
 
     running_ns: int
@@ -57,11 +53,30 @@ def open_ledger(directory: Path | str, retention_s: float, *, owner: str = "") -
     return DiskLedger(Directory(Path(directory)), retention_s, owner=owner)
 
 
+def read_checkpoint(disk: Disk, logs: LogPair, owner: str) -> tuple[Head, list[bytes]]:
+    """The current log's head and records. A disk that names another `owner` is refused."""
+    try:
+        disk.check_format()
+    except NewerFormat:
+        raise
+    except DiskError as error:  # The log says the format too.
+        _log.error("%s", error)
+    first, *records = logs.recover()
+    head = msgpack.decode(first, type=Head)
+    if owner and head.owner not in ("", owner):
+        raise ForeignDisk(f"{disk} is the disk of {head.owner}, and not of {owner}")
+    return head, records
+
+
+def set_aside(disk: Disk, cause: Corrupt) -> None:
+    _log.error(
+        "%s: %s. Setting the files aside, and starting empty to catch up from peers", disk, cause
+    )
+    disk.set_aside()
+
+
 class DiskLedger:
     """Implements `Ledger`. It owns `disk` until `close`."""
-
-    _current_log: LogFile
-    _idle_log: LogFile
 
     def __init__(
         self,
@@ -82,9 +97,9 @@ class DiskLedger:
         self._carried: dict[
             ArchivedOrder, int
         ] = {}  # since when the archive has had no room for each
-        self._running_ns = self._reserved_for = 0
+        self._running_ns = 0
         self._counted_until: int | None = None
-        self._idle_in_doubt = self._has_more_to_forget = False
+        self._has_more_to_forget = False
         try:
             self._recovered = self._open_or_start_empty()
         except BaseException:
@@ -111,21 +126,17 @@ class DiskLedger:
     def begin_sync(self) -> Callable[[], None]:
         assert self._syncing is None
         self._syncing = len(self._unsynced)
-        if not self._syncing:
-            return _nothing
-        work = self._current_log.begin_append(self._unsynced)
-        is_growing = self._current_log.reach > self._reserved_for
-        return partial(self._prepare_for, work) if is_growing or self._idle_in_doubt else work
+        return self._logs.begin_append(self._unsynced) if self._syncing else _nothing
 
     def end_sync(self, succeeded: bool) -> None:
         if succeeded and self._syncing:
             del self._unsynced[: self._syncing]
-            self._current_log.written()
+            self._logs.current.written()
         self._syncing = None
 
     @property
     def wants_checkpoint(self) -> bool:
-        log = self._current_log
+        log = self._logs.current
         return (
             log.end - log.checkpoint_end > max(self._checkpoint_bytes, log.checkpoint_end)
             or len(self._unarchived) >= CHECKPOINT_ENTRIES
@@ -142,7 +153,7 @@ class DiskLedger:
 
     def is_log_intact(self) -> bool:
         with suppress(DiskError):
-            return self._current_log.is_intact()
+            return self._logs.current.is_intact()
         return False
 
     def keep_house(self, now: int) -> None:
@@ -170,7 +181,7 @@ class DiskLedger:
                     self._replace_log(records)
             archive.free_space()
             with suppress(DiskError):
-                self._erase_idle_log(spare_bytes=0)
+                self._logs.erase_idle(spare_bytes=0)
             raise
         archive.free_space()
 
@@ -228,118 +239,53 @@ class DiskLedger:
                     del self._unarchived[entry.name]
 
     def _replace_log(self, records: Iterable[bytes]) -> None:
-        self._advance(records)
-        self._erase_idle_log()
-
-    def _advance(self, records: Iterable[bytes]) -> None:
         """Move to the next generation, which starts with `records`."""
         extent = self._archive.extent
-        head = msgpack.encode(_Head(self._running_ns, extent, self.owner, self._waiting()))
-        self._idle_in_doubt = True
-        self._idle_log.begin(self._current_log.generation + 1, chain([head], records))
-        self._idle_in_doubt = False
-        self._current_log, self._idle_log = self._idle_log, self._current_log
+        head = msgpack.encode(Head(self._running_ns, extent, self.owner, self._waiting()))
+        self._logs.advance(chain([head], records))
         self._unsynced.clear()
-
-    def _erase_idle_log(self, spare_bytes: int = MAX_IDLE_BYTES) -> None:
-        self._idle_log.erase()
-        self._current_log.shrink(spare_bytes)
-        self._reserved_for = self._current_log.reach
-        self._idle_log.shrink(max(spare_bytes, self._reserved_for))
-        with suppress(DiskError):
-            self._idle_log.reserve(self._reserved_for)
-
-    def _prepare_for(self, work: Callable[[], None]) -> None:
-        if self._idle_in_doubt:  # A failed checkpoint may be whole, and would hide later records.
-            self._idle_log.spoil()
-            self._idle_in_doubt = False
-        if (reach := self._current_log.reach) > self._reserved_for:
-            self._idle_log.reserve(reach)
-            self._reserved_for = reach
-        work()
+        self._logs.erase_idle()
 
     def _open_or_start_empty(self) -> list[bytes]:
         try:
             return self._open()
         except Corrupt as cause:
-            _log.error(
-                "%s: %s. Setting the files aside, and starting empty to catch up from peers",
-                self._disk,
-                cause,
-            )
-            self._disk.set_aside()
-            self._running_ns = 0
+            set_aside(self._disk, cause)
             return self._open()
 
     def _open(self) -> list[bytes]:
-        logs = [LogFile(self._disk, name) for name in reversed(LOGS)]
-        logs.sort(key=lambda log: (log.version, log.generation))
-        self._idle_log, self._current_log = logs
-        version, last_owner = self._current_log.version, ""
-        if version > 1:
-            records, last_owner = self._resume()
+        self._logs = LogPair(self._disk)
+        if not (version := self._logs.current.version):
+            records = self._start_empty()
+        elif version == FORMAT_VERSION:
+            records = self._resume()
         else:
-            records = self._migrate() if version else self._start_empty()
-        if version < FORMAT_VERSION:  # earlier releases must refuse the records that follow
-            self._advance(records)
-        elif self.owner != last_owner:
-            with suppress(DiskError):
-                self._advance(records)
-        self._erase_idle_log()
-        with suppress(DiskError):  # a node can start on a full disk
+            raise DiskError(f"{self._disk} has format {version}, and must be converted first")
+        with suppress(DiskError):
             self._disk.declare_format()
         return records
 
-    def _resume(self) -> tuple[list[bytes], str]:
-        """Returns the records, and the owner that the disk names."""
-        try:
-            self._disk.check_format()
-        except NewerFormat:
-            raise
-        except DiskError as error:  # The log says the format too.
-            _log.error("%s", error)
-        first, *records = self._replay()
-        head = msgpack.decode(first, type=_Head)
-        self.owner = self.owner or head.owner
-        if head.owner not in ("", self.owner):
-            raise ForeignDisk(f"{self._disk} is the disk of {head.owner}, and not of {self.owner}")
-        self._running_ns = head.running_ns
+    def _resume(self) -> list[bytes]:
+        head, records = read_checkpoint(self._disk, self._logs, self.owner)
+        self.owner, self._running_ns = self.owner or head.owner, head.running_ns
+        with suppress(DiskError):  # A node can start on a full disk. Its syncs try this again.
+            self._logs.erase_idle()
         self._archive = Archive(self._disk, head.extent, head.running_ns)
         for entry in head.unarchived:
             self.file(entry)
-        return records, head.owner
-
-    def _replay(self) -> list[bytes]:
-        records, damaged_at = self._current_log.recover()
-        if damaged_at is not None:
-            _log.error(
-                "%s: the log is damaged at byte %d. Dropping what follows, to catch up from peers",
-                self._disk,
-                damaged_at,
-            )
+        if self.owner != head.owner:
+            with suppress(DiskError):
+                self._replace_log(records)
         return records
 
     def _start_empty(self) -> list[bytes]:
         was_used = self._disk.check_format()
         has_archive = any(name.startswith(SEGMENT_PREFIX) for name in self._disk.names())
-        if was_used or has_archive or not (self._current_log.is_blank and self._idle_log.is_blank):
+        if was_used or has_archive or not self._logs.is_blank:
             raise Corrupt("the log's checkpoint is damaged or missing")
         self._archive = Archive(self._disk, Extent(self._disk.new_secret()))
+        self._replace_log([])
         return []
-
-    def _migrate(self) -> list[bytes]:
-        """From format 1, in which the archive said whose turn it was."""
-        with self._disk.old_archive() as old:
-            if self._idle_log.version and self._idle_log.generation == old.generation:
-                self._current_log, self._idle_log = self._idle_log, self._current_log
-            if self._current_log.generation != old.generation:
-                raise Corrupt(f"the log of generation {old.generation} is damaged or missing")
-            self._running_ns = old.running_ns
-            extent = Extent(self._disk.new_secret(), forgotten=old.forgotten)
-            self._archive = Archive(self._disk, extent)
-            while rows := list(islice(old.rows, _MIGRATED_AT_ONCE)):
-                self._archive.add(rows)
-        return self._replay()
 
 
 def _nothing() -> None:

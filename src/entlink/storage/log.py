@@ -33,20 +33,27 @@ class Recovered(NamedTuple):
     """Where synced records were lost to corruption. A torn last frame is not damage."""
 
 
+def declared_version(disk: Disk, name: str) -> int:
+    """The format that a log's first frame names, or 0. The rest of the log may be damaged."""
+    header = read_patiently(disk, name, _FRAME.size, _FORMAT.size)
+    is_header = header.startswith(_MAGIC) and len(header) == _FORMAT.size
+    return _FORMAT.unpack(header)[1] if is_header else 0
+
+
 class LogFile:
     def __init__(self, disk: Disk, name: str) -> None:
         self._disk, self._name = disk, name
         self._found = read_patiently(disk, name)
-        self._size = len(self._found)
-        self._dirty_end = len(self._found.rstrip(b"\0"))
-        """The file is all zeros from here on."""
+        self._size = self._dirty_end = len(self._found)
+        """From `_dirty_end` on, the file is known to be all zeros on the disk itself."""
+        self.was_blank = not self._found.rstrip(b"\0")
         self._mark = self._found[: _MARK.size]
         self._put_ends = (0, 0)
         """Where the last write's data ended, and where its zeros did."""
         self.end = self.checkpoint_end = 0
         self.version = self.generation = 0
         """Both are 0 unless it has an intact checkpoint."""
-        frames = self._frames()
+        frames = self._frames(self._found)
         if header := next(frames, None):
             _, version = _FORMAT.unpack_from(header)
             if version > FORMAT_VERSION:
@@ -56,30 +63,29 @@ class LogFile:
         self._file = disk.open(name)
 
     @property
-    def is_blank(self) -> bool:
-        return self._dirty_end == 0
-
-    @property
     def reach(self) -> int:
         """The length of the file once the write that has been begun is done."""
         return max(self._size, self._put_ends[1])
 
     def recover(self) -> Recovered:
-        """Read the intact prefix, and erase what follows."""
-        payloads = list(self._frames())
+        """Read the intact prefix. Call `rewrite` before adding to it."""
+        payloads = list(self._frames(self._found))
         self.checkpoint_end = sum(_FRAME.size + len(payload) for payload in payloads[:2])
         self.end = sum(_FRAME.size + len(payload) for payload in payloads)
         records = [record for payload in payloads[1:] for record in _split(payload)]
         damaged_at = self.end if self._has_frame_after(self.end) else None
-        self._erase_tail()
         return Recovered(records, damaged_at)
+
+    def rewrite(self) -> None:
+        """Durably write what was recovered over itself, and zeros over the rest, once."""
+        if self._found:
+            self._file.put(0, self._found[: self.end].ljust(self._size, b"\0"))
+            self._found, self._dirty_end = b"", max(self.end, self._put_ends[0])
 
     def is_intact(self) -> bool:
         """Whether a start would find all that has been written."""
-        self._found = read_patiently(self._disk, self._name, 0, self.end)
-        found_end = sum(_FRAME.size + len(payload) for payload in self._frames())
-        self._found = b""
-        return found_end == self.end
+        found = read_patiently(self._disk, self._name, 0, self.end)
+        return sum(_FRAME.size + len(payload) for payload in self._frames(found)) == self.end
 
     def begin(self, generation: int, records: Iterable[bytes]) -> None:
         """Durably replace the contents with a checkpoint."""
@@ -118,24 +124,14 @@ class LogFile:
             self._file.truncate(size)
 
     def erase(self) -> None:
-        """This needs no new space."""
-        self.end, self._put_ends = 0, (0, 0)
+        """Durably zero the file, so that no frame can revive. This needs no new space."""
+        self._found, self.end, self._put_ends = b"", 0, (0, 0)
         self._size = self._disk.size(self._name)  # which a failed write may have changed
-        self._dirty_end = min(self._dirty_end, self._size)
-        self._erase_tail()
-
-    def _erase_tail(self) -> None:
-        """Zero all that follows the last frame, so that none of it can revive, and flush.
-
-        After a kill, the flush also secures frames that had reached only the kernel's cache.
-        """
-        self._found = b""
-        if (size := self._dirty_end - self.end) > 0:
+        size = self._dirty_end = min(self._dirty_end, self._size)
+        if size:
             # Every checkpoint erases a log, which would otherwise be a node's largest allocation.
-            self._file.put(self.end, _ZEROS[:size] if size <= len(_ZEROS) else bytes(size))
-            self._dirty_end = self.end
-        else:
-            self._file.flush()
+            self._file.put(0, _ZEROS[:size] if size <= len(_ZEROS) else bytes(size))
+            self._dirty_end = 0
 
     def _prepare(self, data: bytes) -> Callable[[], None]:
         """A write at the end, which zeroes what a failed one left, and grows the file if due."""
@@ -153,23 +149,23 @@ class LogFile:
         checksum = crc32(payload, crc32(_PLACE.pack(mark, offset, length)))
         return _FRAME.pack(mark, length, checksum) + payload
 
-    def _frames(self) -> Iterator[bytes]:
+    def _frames(self, found: bytes) -> Iterator[bytes]:
         offset = 0
-        while (payload := self._payload_at(offset)) is not None:
+        while (payload := self._payload_at(found, offset)) is not None:
             yield payload
             offset += _FRAME.size + len(payload)
 
-    def _payload_at(self, offset: int) -> bytes | None:
+    def _payload_at(self, found: bytes, offset: int) -> bytes | None:
         start = offset + _FRAME.size
-        if start > len(self._found):
+        if start > len(found):
             return None
-        _, length, _ = _FRAME.unpack_from(self._found, offset)
-        payload = self._found[start : start + length]
-        return payload if self._found.startswith(self._frame(offset, payload), offset) else None
+        _, length, _ = _FRAME.unpack_from(found, offset)
+        payload = found[start : start + length]
+        return payload if found.startswith(self._frame(offset, payload), offset) else None
 
     def _has_frame_after(self, offset: int) -> bool:
         while (offset := self._found.find(self._mark, offset + 1)) >= 0:
-            if self._payload_at(offset) is not None:
+            if self._payload_at(self._found, offset) is not None:
                 return True
         return False
 

@@ -1,12 +1,12 @@
 """A disk in memory that fails as real ones do, for running the ledger in a simulation."""
 
-from contextlib import AbstractContextManager
 from random import Random
 
-from entlink.storage.disk import Corrupt, File, OldArchive
+from entlink.storage.disk import File
 from entlink.storage.interface import DiskError
 
 SECTOR_BYTES = 512
+PAGE_BYTES = 4096
 
 Snapshot = dict[str, bytes]
 """The durable contents of each file."""
@@ -72,9 +72,6 @@ class MemoryDisk:
     def remove(self, name: str) -> None:
         self._files.pop(name, None)
 
-    def old_archive(self) -> AbstractContextManager[OldArchive]:
-        raise Corrupt("a simulated disk has no archive of format 1")
-
     def check_format(self) -> bool:
         return False
 
@@ -90,7 +87,8 @@ class MemoryDisk:
     def fail_after(self, steps: int, fault: Exception | None = None) -> None:
         """Let this many I/O steps pass, then raise `fault` (a `PowerCut` by default), once.
 
-        A sync takes two steps, and a checkpoint up to six.
+        A sync takes two steps, and a checkpoint up to six. A `DiskError` at a flush acts as on
+        Linux: the pages can still be read, but no later flush writes them unless they change again.
         """
         self._steps_to_fault, self._fault = steps, fault or PowerCut()
 
@@ -132,15 +130,22 @@ def _overwrite(contents: bytearray, offset: int, data: bytes) -> None:
     contents[offset : offset + len(data)] = data
 
 
+def _pages(offset: int, data: bytes) -> range:
+    """Where each page begins that this write touches."""
+    return range(offset - offset % PAGE_BYTES, offset + len(data) if data else 0, PAGE_BYTES)
+
+
 class _MemoryFile:
     def __init__(self, disk: MemoryDisk, contents: bytes, unflushed: bytes = b"") -> None:
         self._disk = disk
         self.durable = bytearray(contents)
         self._unflushed = [(0, unflushed)] if unflushed else []
+        self._stranded: dict[int, bytes] = {}
+        """By offset, the pages of failed flushes. The cache has them, and takes them for clean."""
 
     def contents(self) -> bytearray:
-        contents = self.durable.copy() if self._unflushed else self.durable
-        for offset, data in self._unflushed:
+        contents = self.durable.copy() if self._unflushed or self._stranded else self.durable
+        for offset, data in (*self._stranded.items(), *self._unflushed):
             _overwrite(contents, offset, data)
         return contents
 
@@ -148,29 +153,42 @@ class _MemoryFile:
         self._disk.step()
         growth = offset + len(data) - len(self.durable)
         excess = growth - self._disk.room_for(growth)
-        self._unflushed.append((offset, bytes(data[: len(data) - excess])))
-        self.flush()
+        written = bytes(data[: len(data) - excess])
+        for page in _pages(offset, written) if self._stranded else ():
+            if page in self._stranded:
+                self._unflushed.append((page, self._stranded.pop(page)))
+        self._unflushed.append((offset, written))
+        self._flush()
         if excess:
             raise DiskError("the disk is full")
 
-    def flush(self) -> None:
-        if self._unflushed:
+    def _flush(self) -> None:
+        try:
             self._disk.step()
+        except DiskError:
+            cached = self.contents()
+            for page in (page for write in self._unflushed for page in _pages(*write)):
+                self._stranded[page] = bytes(cached[page : page + PAGE_BYTES])
+            self._unflushed.clear()
+            raise
         for offset, data in self._unflushed:
             _overwrite(self.durable, offset, data)
         self._unflushed.clear()
 
     def truncate(self, size: int) -> None:
         del self.durable[size:]
+        self._stranded = {at: data[: size - at] for at, data in self._stranded.items() if at < size}
 
     def close(self) -> None:
         pass
 
     def crash(self, rng: Random) -> None:
-        for offset, data in self._unflushed:
+        """A failed flush may have written any part of its pages."""
+        for offset, data in (*self._stranded.items(), *self._unflushed):
             survival = rng.choice((0.0, 0.5, 1.0))
             for start in range(-(offset % SECTOR_BYTES), len(data), SECTOR_BYTES):
                 if rng.random() < survival:
                     sector = data[max(0, start) : start + SECTOR_BYTES]
                     _overwrite(self.durable, offset + max(0, start), sector)
         self._unflushed.clear()
+        self._stranded.clear()

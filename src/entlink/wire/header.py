@@ -3,7 +3,7 @@
 import struct
 from hashlib import sha256
 
-VERSION = 3
+VERSION = 4
 ID_BYTES = 8
 
 HEADER = struct.Struct(f"!{1 + ID_BYTES}sQ")

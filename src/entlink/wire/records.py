@@ -1,7 +1,7 @@
 """An order as both ends of its link record it, and the facts that change it.
 
-The same structures go over the wire and onto the disk. Fields may be added at the end, with
-defaults; any other change needs a new version of both formats.
+The same structures go over the wire and onto the disk, by position. Whoever changes one also
+says in `upgrade/conversion.py` how it is made from the records of earlier releases.
 """
 
 from typing import Literal
@@ -59,7 +59,6 @@ class Commit(Struct, frozen=True, array_like=True):
     bells: bytes
     attempts: list[int]
     """A measured batch's first attempt time, which names it."""
-    _unused: int = 0
     in_doubt: bool = False
     """Nobody knows whether these pairs were made."""
     fidelity: float = 0.0
@@ -302,7 +301,6 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
 class Decided(Struct, frozen=True, array_like=True, tag=10):
     name: str
     verdict: RecordedVerdict
-    hurry: bool = False
 
 
 class Rebased(Struct, frozen=True, array_like=True, tag=11):
@@ -396,7 +394,6 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     """Any order that this end lacks is over, if it was opened up to this stamp."""
     lineage: int = 0
     """The history in which stamps compare with that one."""
-    _unused: int = 0
     count: int = 0
     """How often the link has been removed."""
     is_whole: bool = False

@@ -5,7 +5,6 @@ import time
 from contextlib import suppress
 
 from entlink.model.machine import Machine
-from entlink.model.names import link_name
 from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.node import Node
@@ -23,13 +22,13 @@ from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
 from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.desk import DeskAnswer
-from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.runtime.parts.name_book import NameBook
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.system import lifeline
+from entlink.upgrade.folder import convert_folder
 
 _MAX_NAMED = 10
 _TESTED_WITHIN_NS = 30 * SECOND
@@ -43,11 +42,10 @@ class NodeHost:
         config, folder = settings.config(self._names), layout.node_disk(name)
         owner, self._started_at = settings.network.owner_of_disk(name), now_ns()
         try:
-            links = [link_name(config.name, end.peer) for end in config.links]
             disk_swap.finish_if_begun(folder)
             self._restored = folder / disk_swap.RESTORED
             is_restored = self._restored.exists()
-            merge_ledgers(folder, links, config.retention_s)
+            convert_folder(folder, owner)
             self._disk = SlowDisk(folder, config.name)
             self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
             self._node = Node(config, self._ledger, os.urandom, now_ns())

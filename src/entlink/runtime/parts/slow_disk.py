@@ -30,7 +30,7 @@ class SlowDisk(Directory):
 class _SlowFile:
     def __init__(self, real: File, wait: Callable[[], None]) -> None:
         self._real, self._wait = real, wait
-        self.flush, self.truncate, self.close = real.flush, real.truncate, real.close
+        self.truncate, self.close = real.truncate, real.close
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
         self._real.put(offset, data)

@@ -12,12 +12,12 @@ from entlink.runtime.config import files
 from entlink.runtime.config.keyring import MAX_RETENTION_S
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.disk_swap import is_data
-from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.runtime.supervision import disks
 from entlink.runtime.supervision.disks import Snapshot
 from entlink.storage.directory import SET_ASIDE, ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
+from entlink.upgrade.folder import convert_folder
 
 
 def save(snapshot: Snapshot, node: str, path: Path) -> None:
@@ -71,7 +71,7 @@ def check(snapshot: Snapshot, what: object, scratch: Path) -> str:
             raise NetworkError(f"{what} holds no node's records")
         logging.disable()  # It would speak of the scratch copy.
         try:
-            merge_ledgers(folder, (), MAX_RETENTION_S)
+            convert_folder(folder)
             with closing(open_ledger(folder, MAX_RETENTION_S)) as ledger:
                 owner = ledger.owner
         except DiskError as error:

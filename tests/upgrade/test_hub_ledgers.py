@@ -3,19 +3,20 @@
 import itertools
 import os
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec import msgpack
 
 from entlink.model.time import SECOND
-from entlink.runtime.parts import merged_ledger
-from entlink.runtime.parts.merged_ledger import merge_ledgers
 from entlink.storage import directory
 from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
+from entlink.upgrade import folder
+from entlink.upgrade.folder import convert_folder
 from entlink.wire.records import Marks
-from tests.node.test_old_ledgers import FIXTURES, assert_opens_whole
+from tests.upgrade.test_interruptions import contents
+from tests.upgrade.test_old_ledgers import FIXTURES, assert_opens_whole
 
 LINKS = ("a:b", "a:c", "a:d")
 FILED = {
@@ -26,7 +27,7 @@ FILED = {
 @pytest.fixture
 def disk(tmp_path, monkeypatch):
     """On each link, one forgotten order, seven in the archive and one record in the log."""
-    monkeypatch.setattr(merged_ledger, "_BATCH", 3)
+    monkeypatch.setattr(folder, "_BATCH", 3)
     for number, links in enumerate((LINKS[:1], LINKS[1:])):
         with closing(open_ledger(tmp_path / "a" / "workers-2" / str(number), 1)) as ledger:
             for name in links:
@@ -51,7 +52,7 @@ def assert_whole(disk):
 
 def test_every_links_history_is_merged_once_and_leaves_no_copy(disk):
     for _ in range(2):
-        merge_ledgers(disk, LINKS, 1)
+        convert_folder(disk)
         assert_whole(disk)
 
 
@@ -61,18 +62,18 @@ def test_the_merge_can_stop_at_any_step(disk, tmp_path, monkeypatch):
         with monkeypatch.context() as patch:
             fail_from_step(patch, stop_at)
             try:
-                merge_ledgers(copy, LINKS, 1)
+                convert_folder(copy)
                 break
             except (DiskError, OSError):
                 pass
-        merge_ledgers(copy, LINKS, 1)
+        convert_folder(copy)
         assert_whole(copy)
     assert stop_at > 10
 
 
 def test_a_node_whose_workers_ledgers_were_removed_starts_empty(disk):
     shutil.rmtree(disk / "workers-2")
-    merge_ledgers(disk, LINKS, 1)
+    convert_folder(disk)
     with closing(open_ledger(disk, 1)) as ledger:
         assert ledger.recover() == []
 
@@ -96,5 +97,23 @@ def fail_from_step(patch, stop_at):
 def test_a_released_hubs_folder_opens_whole(kept, tmp_path):
     moved = shutil.copytree(FIXTURES / "hub-1.2", tmp_path / "moved")
     for node in kept:
-        merge_ledgers(moved / node, ["a:b"], 3600)
+        convert_folder(moved / node)
     assert_opens_whole(moved, kept, tmp_path)
+
+
+def test_a_released_hubs_merge_can_stop_at_any_step(tmp_path, monkeypatch):
+    for stop_at in itertools.count():
+        hub = shutil.copytree(FIXTURES / "hub-1.2", tmp_path / str(stop_at))
+        with monkeypatch.context() as patch, suppress(DiskError, OSError):
+            fail_from_step(patch, stop_at)
+            convert_folder(hub / "b")
+            break
+        convert_folder(hub / "b")
+        assert contents(open_ledger(hub / "b", 1)) == merged_undisturbed(tmp_path)
+    assert stop_at > 10
+
+
+def merged_undisturbed(tmp_path):
+    if not (hub := tmp_path / "undisturbed").exists():
+        convert_folder(shutil.copytree(FIXTURES / "hub-1.2" / "b", hub))
+    return contents(open_ledger(hub, 1))

@@ -15,6 +15,7 @@ from entlink.storage import directory, log
 from entlink.storage.disk import FORMAT_VERSION
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
+from entlink.upgrade.folder import convert_folder
 from tests.fixtures import write_ledger as fixture
 from tests.fixtures import write_standing_orders as standing
 from tests.fixtures import write_stored_orders as stored
@@ -162,6 +163,7 @@ def test_a_migration_can_stop_at_any_step(killed, tmp_path, monkeypatch):
         ledgers, steps = shutil.copytree(killed, tmp_path / str(stop_at)), itertools.count()
         with monkeypatch.context() as patch, suppress(DiskError):
             patch.setattr(directory, "_flush", flush_or_fail)
+            convert_folder(ledgers / "a")
             open_ledger(ledgers / "a", 3600).close()
         assert_opens_whole(ledgers, "a", ledgers / "running")
         if next(steps) <= stop_at:
@@ -182,15 +184,15 @@ def test_a_flipped_bit_in_format_1_is_healed_from_the_peer(killed, tmp_path, see
 
 
 def test_the_release_before_refuses_a_ledger_that_this_one_has_opened(tmp_path, monkeypatch):
-    ledger = shutil.copytree(FIXTURES / "ledger-2.2" / "a", tmp_path / "a")
-    open_ledger(ledger, 3600).close()
-    monkeypatch.setattr(log, "FORMAT_VERSION", 2)
-    with pytest.raises(DiskError, match="format 3"):
+    ledger = shutil.copytree(FIXTURES / "ledger-3.4" / "a", tmp_path / "a")
+    convert_folder(ledger)
+    monkeypatch.setattr(log, "FORMAT_VERSION", 3)
+    with pytest.raises(DiskError, match="format 4"):
         open_ledger(ledger, 3600)
 
 
-def test_every_version_of_the_format_has_a_kept_ledger():
-    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, FORMAT_VERSION + 1))
+def test_every_earlier_format_has_a_kept_ledger():
+    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, FORMAT_VERSION))
 
 
 def test_the_script_still_writes_one(tmp_path):

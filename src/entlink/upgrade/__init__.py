@@ -1,0 +1,1 @@
+"""All the code that knows about earlier releases: their disks, and their clients."""

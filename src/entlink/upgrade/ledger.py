@@ -1,0 +1,91 @@
+"""Converts one ledger of disk format 1, 2 or 3 to today's, in place.
+
+The converted orders are added after the end of the old archive, where the old log does not reach.
+One checkpoint then moves the archive's start to them and replaces the log. Until that checkpoint is
+whole, a start finds the old ledger and begins again.
+"""
+
+import logging
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from itertools import islice
+from pathlib import Path
+
+from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
+
+from entlink.storage.archive import Archive, Extent
+from entlink.storage.directory import DATABASE, Directory
+from entlink.storage.disk import FORMAT_VERSION, LOGS, Corrupt, Disk
+from entlink.storage.index import Row
+from entlink.storage.interface import ArchivedOrder, DiskError
+from entlink.storage.ledger import Head, read_checkpoint, set_aside
+from entlink.storage.log import declared_version
+from entlink.storage.log_pair import LogPair
+from entlink.storage.segments import Segments, scan
+from entlink.upgrade import conversion
+from entlink.upgrade.sqlite_archive import read_archive
+
+_CONVERTED_AT_ONCE = 4096
+
+_log = logging.getLogger("entlink.storage")
+
+
+def convert_ledger(folder: Path, owner: str = "") -> None:
+    """A ledger of today's format is left alone. Raises `DiskError`."""
+    with closing(Directory(folder)) as disk:
+        if not any(0 < declared_version(disk, name) < FORMAT_VERSION for name in LOGS):
+            return
+        logs = LogPair(disk)
+        try:
+            if logs.current.version == 1:
+                _from_sqlite(disk, logs, folder / DATABASE)
+            elif 1 < logs.current.version < FORMAT_VERSION:
+                _from_files(disk, logs, owner)
+        except Corrupt as cause:
+            set_aside(disk, cause)
+        except DecodeError as error:
+            raise DiskError(f"{disk} has a record that no release wrote: {error}") from error
+
+
+def _from_sqlite(disk: Disk, logs: LogPair, database: Path) -> None:
+    """In format 1, the archive said which log was current."""
+    with read_archive(database) as old:
+        if not logs.choose(old.generation):
+            raise Corrupt(f"the log of generation {old.generation} is damaged or missing")
+        head = Head(old.running_ns, Extent(disk.new_secret(), forgotten=old.forgotten))
+        _write(disk, logs, head, logs.recover(), old.rows)
+
+
+def _from_files(disk: Disk, logs: LogPair, owner: str) -> None:
+    """Opening the old archive finds its damage, for which the links' peers then make up."""
+    head, records = read_checkpoint(disk, logs, owner)
+    extent = Archive(disk, head.extent, head.running_ns).extent
+    _write(disk, logs, replace(head, extent=extent), records, _rows(disk, extent))
+
+
+def _rows(disk: Disk, extent: Extent) -> Iterator[Row]:
+    """A file that cannot be read raises, because its orders could not be converted later."""
+    segments = Segments(disk, extent.end)
+    return (
+        row
+        for start, end in segments.spans(extent.floor)
+        for place, _, row in scan(segments.read(start, end - start), start)
+        if place >= extent.floor
+    )
+
+
+def _write(disk: Disk, logs: LogPair, old: Head, records: list[bytes], rows: Iterator[Row]) -> None:
+    _log.info("%s: converting format %d to %d", disk, logs.current.version, FORMAT_VERSION)
+    records = conversion.log_records(records)
+    archive = Archive(disk, replace(old.extent, floor=old.extent.end, holes=[]))
+    while batch := list(islice(rows, _CONVERTED_AT_ONCE)):
+        archive.add([(filed_ns, _converted(entry)) for filed_ns, entry in batch])
+    head = replace(old, extent=archive.extent, unarchived=list(map(_converted, old.unarchived)))
+    logs.advance([msgpack.encode(head), *records])
+    with suppress(DiskError):  # The node's first checkpoint tries again.
+        archive.free_space()
+
+
+def _converted(entry: ArchivedOrder) -> ArchivedOrder:
+    return entry._replace(body=conversion.archived_record(entry.body))

@@ -1,0 +1,54 @@
+"""The frozen types read all that a release wrote, and the conversion keeps it."""
+
+from pathlib import Path
+
+from msgspec import Struct, msgpack
+
+from entlink.upgrade import conversion, released
+from entlink.wire.records import Entry
+from tests.fixtures import write_entries
+
+SAMPLE = Path(write_entries.__file__).with_name("entries-3.msgpack")
+RECORDS = msgpack.decode(SAMPLE.read_bytes())
+
+RETIRED = {"Commit.unused", "Decided.hurry", "Removed.unused"}
+"""The released fields that today's types lack. A field that has moved needs a test of its own."""
+RENAMED = {"Record.doubted": "both_ends_restarted", "Notes.forsaken": "voided_through"}
+"""Today's name of each released field that has another."""
+
+
+def released_entry(record):
+    return msgpack.decode(record, type=tuple[str, released.Entry])
+
+
+def assert_kept(old, new):
+    if isinstance(old, Struct):
+        for field in old.__struct_fields__:
+            if (name := f"{type(old).__name__}.{field}") not in RETIRED:
+                assert_kept(getattr(old, field), getattr(new, RENAMED.get(name, field)))
+    elif isinstance(old, list | tuple):
+        for items in zip(old, new, strict=True):
+            assert_kept(*items)
+    else:
+        assert old == new
+
+
+def test_the_sample_has_every_kind_of_entry():
+    kinds = {type(released_entry(record)[1]) for record in RECORDS}
+    assert kinds == set(released.Entry.__args__)
+
+
+def test_the_frozen_types_drop_nothing():
+    for record in RECORDS:
+        assert msgpack.decode(msgpack.encode(released_entry(record))) == msgpack.decode(record)
+
+
+def test_every_field_reaches_todays_entry():
+    for record in RECORDS:
+        (converted,) = conversion.log_records([record])
+        assert_kept(released_entry(record), msgpack.decode(converted, type=tuple[str, Entry]))
+
+
+def test_the_script_still_samples_entries():
+    entries = [msgpack.decode(r, type=tuple[str, Entry]) for r in write_entries.sample([0])]
+    assert len({type(entry) for _, entry in entries}) > 10
