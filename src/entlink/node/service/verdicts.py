@@ -97,19 +97,18 @@ class Verdicts:
             self._speak(order, now, has_heir=True)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
-        end, ended_by = self._end, now - retention_ns
+        end = self._end
         self._pulses.begin_round()
         for order in list(end.book.open.values()):
-            self._ask_holder_again(order, now)
-            if self._is_holder_mute(order, now):
-                self._speak(order, now)
-            if order.record.both_ends_restarted and order.record.failure:
+            record = order.record
+            if record.both_ends_restarted and record.failure:
                 end.old_disks.review_failure(order, now)
-            self.await_verdict(order, now)
-            # On a removed link no client is waited for until a deadline, which may be a guess.
-            is_old = end.config.is_removed and (order.quiet_since or NEVER) <= ended_by
-            if is_old and _awaits_verdict(order) and self._holder_lost_at(order, ended_by) <= now:
-                self._speak(order, now)
+            is_peers = record.notes.removed and record.verdict == stages.UNCONFIRMED
+            if order.side == REQUESTER and (is_peers or not record.verdict):
+                self._ask_holder_again(order, now)
+                self.await_verdict(order, now)
+                if _awaits_verdict(order) and self._is_given_up(order, now - retention_ns, now):
+                    self._speak(order, now)
 
     def await_verdict(self, order: LinkOrder, now: int) -> None:
         """Give an ended order a verdict once its holder is lost, or could only say `failed`."""
@@ -165,18 +164,22 @@ class Verdicts:
         An order that two backups have ended has no other answer to get.
         """
         record = order.record
-        is_peers = record.notes.removed and record.verdict == stages.UNCONFIRMED
-        if order.side == REQUESTER and (is_peers or not record.verdict):
-            is_lost = record.ended and stages.trust_in(record) is stages.Trust.RESTORED
-            is_due = is_lost or now >= deadlines.passed_at(order)
-            holder = self._clients.find(order.app, order.holder)
-            if holder and is_due and not self._readers.has_holder(order):
-                holder.send(status(self._end, order, now, holding=True))
+        is_lost = record.ended and stages.trust_in(record) is stages.Trust.RESTORED
+        is_due = is_lost or now >= deadlines.passed_at(order)
+        holder = self._clients.find(order.app, order.holder)
+        if holder and is_due and not self._readers.has_holder(order):
+            holder.send(status(self._end, order, now, holding=True))
+
+    def _is_given_up(self, order: LinkOrder, ended_by: int, now: int) -> bool:
+        """On a removed link no client is waited for until a deadline, which may be a guess."""
+        is_old = self._end.config.is_removed and (order.quiet_since or NEVER) <= ended_by
+        is_lost = is_old and self._holder_lost_at(order, ended_by) <= now
+        return is_lost or self._is_holder_mute(order, now)
 
     def _is_holder_mute(self, order: LinkOrder, now: int) -> bool:
         """Whether the holder runs, long past its deadline, and still gives no verdict."""
         is_overdue = now >= max(deadlines.passed_at(order), self.listening_since) + MUTE_HOLDER_NS
-        if not (is_overdue and _awaits_verdict(order)) or stages.knowledge(order) is stages.FAILURE:
+        if not is_overdue or stages.knowledge(order) is stages.FAILURE:
             return False
         holder = self._clients.find(order.app, order.holder)
         if holder is None or self._end.trouble(now) is Reason.LINK_DOWN:
