@@ -9,6 +9,7 @@ from msgspec import msgpack
 from entlink.link.history import catch_up as module
 from entlink.link.history import deadlines
 from entlink.link.history.catch_up import CatchUp
+from entlink.link.history.entries import Entry, SavedOutcomes
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import SECOND
 from entlink.storage.disk import READ_ATTEMPTS
@@ -171,7 +172,7 @@ def test_what_both_ends_have_is_not_written_again(disks):
     one.ledger.lacking[LINK] = 0
     catch_up(one, other)
     sync(one.ledger)
-    logged = [msgpack.decode(each, type=r.Entry) for each in DiskLedger(one.disk, 1).recover()]
+    logged = [msgpack.decode(each, type=Entry) for each in DiskLedger(one.disk, 1).recover()]
     assert sum(isinstance(entry, r.OrderOpened | r.OrderArchived) for entry in logged) == len(
         one.book.open
     )
@@ -272,7 +273,7 @@ def test_an_acknowledgement_that_comes_by_a_catch_up_erases_outcomes():
     crashed, peer = Writer(), Writer()
     for writer in (crashed, peer):
         writer.save(r.OrderOpened(record(LONG, 1, pairs=5)))
-    crashed.save(r.SavedOutcomes(LONG, 1, bytes(5), b"\1" * 5))
+    crashed.save(SavedOutcomes(LONG, 1, bytes(5), b"\1" * 5))
     peer.save(r.Acked(LONG, r.REQUESTER, r.AckCursor(3)))
     catch_up(crashed, peer)
     assert crashed.book.open[LONG].outcomes[1].bits == b"\0\0\0\1\1"

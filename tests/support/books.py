@@ -4,6 +4,7 @@ from msgspec import msgpack
 
 from entlink.link.history import rules
 from entlink.link.history.book import Book
+from entlink.link.history.entries import Entry, SavedOutcomes
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import X, Z
 from entlink.storage.ledger import DiskLedger
@@ -30,7 +31,7 @@ def open_book(disk=None, node="a"):
     ledger = DiskLedger(disk or MemoryDisk(), RETENTION_S)
     book = Book(LINK, node, ledger, {})
     for entry in ledger.recover():
-        book.apply(msgpack.decode(entry, type=r.Entry))
+        book.apply(msgpack.decode(entry, type=Entry))
     return book, ledger
 
 
@@ -103,7 +104,7 @@ def link_history(rng, book, length):
             yield (change := next_change(rng, order.record, stamp))
             if isinstance(change, r.Committed):
                 count = len(change.commit.seqs)
-                yield r.SavedOutcomes(order.name, stamp, bytes(count), rng.randbytes(count))
+                yield SavedOutcomes(order.name, stamp, bytes(count), rng.randbytes(count))
 
 
 def contents(book):

@@ -5,9 +5,9 @@ from random import Random
 from msgspec import msgpack
 
 from entlink.link.history.catch_up import CatchUp
+from entlink.link.history.entries import Entry
 from entlink.storage.memory import MemoryDisk
 from entlink.wire.peer_messages import PeerMessage
-from entlink.wire.records import Entry
 from tests.support.books import contents, copy, link_history, open_book
 from tests.support.ledgers import sync
 

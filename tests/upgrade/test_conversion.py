@@ -4,8 +4,8 @@ from pathlib import Path
 
 from msgspec import Struct, msgpack
 
+from entlink.link.history.entries import Entry
 from entlink.upgrade import conversion, released
-from entlink.wire.records import Entry
 from tests.fixtures import write_entries
 
 SAMPLE = Path(write_entries.__file__).with_name("entries-3.msgpack")

@@ -8,12 +8,13 @@ from bisect import insort
 
 from msgspec import Struct, field
 
+from entlink.link.history.entries import SavedOutcomes
 from entlink.model.orders import Lost, Reason
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
 from entlink.policy.interface import Delays
 from entlink.wire.peer_messages import Fenced
-from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record, SavedOutcomes
+from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record
 
 
 class FarEnd(Struct):

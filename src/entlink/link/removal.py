@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
+from entlink.link.history.entries import Untold
 from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
@@ -26,7 +27,6 @@ from entlink.wire.records import (
     Notes,
     OrderOpened,
     RecordedVerdict,
-    Untold,
 )
 
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS

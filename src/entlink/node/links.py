@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from entlink.link.history.book import link_of_filed
+from entlink.link.history.entries import Entry
 from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import ends_of, link_name
@@ -10,7 +11,6 @@ from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
 from entlink.wire.channel import Channel
-from entlink.wire.records import Entry
 
 
 class NodeLinks:

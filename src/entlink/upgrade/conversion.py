@@ -8,6 +8,7 @@ from typing import assert_never
 from msgspec import msgpack
 from msgspec.structs import asdict
 
+from entlink.link.history.entries import Entry, Lacks, SavedOutcomes, Untold
 from entlink.model import orders, physics
 from entlink.model.delays import Delay
 from entlink.upgrade import released as old
@@ -28,7 +29,7 @@ def archived_record(body: bytes) -> bytes:
     return _encode(_record(_decode_record(body)))
 
 
-def _entry(entry: old.Entry) -> new.Entry:
+def _entry(entry: old.Entry) -> Entry:
     if isinstance(entry, old.Change):
         return _change(entry)
     match entry:
@@ -45,13 +46,13 @@ def _entry(entry: old.Entry) -> new.Entry:
         case old.Marks():
             return _marks(entry)
         case old.Untold():
-            return new.Untold(record=_record(entry.record))
+            return Untold(record=_record(entry.record))
         case old.Outcomes():
-            return new.SavedOutcomes(
+            return SavedOutcomes(
                 name=entry.name, stamp=entry.stamp, bases=entry.bases, bits=entry.bits
             )
         case old.Lacks():
-            return new.Lacks(
+            return Lacks(
                 filed_after=entry.filed_after,
                 opened_after=entry.opened_after,
                 is_restored=entry.is_restored,

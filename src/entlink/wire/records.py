@@ -1,7 +1,7 @@
 """An order as both ends of its link record it, and the facts that change it.
 
-The same structures go over the wire and onto the disk, by position. Whoever changes one also
-says in `upgrade/conversion.py` how it is made from the records of earlier releases.
+The same structures go over the wire and onto the disk, by position. Entries that only a disk has
+are in `link/history/entries.py`. `upgrade/conversion.py` makes both from earlier formats.
 """
 
 from typing import Literal
@@ -11,7 +11,6 @@ from msgspec import Struct
 from entlink.model.delays import Delay
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
-from entlink.model.time import NEVER
 
 REQUESTER, RECEIVER = 0, 1
 BOTH_SIDES = 1 << REQUESTER | 1 << RECEIVER
@@ -350,15 +349,6 @@ Change = (
 Fact = OrderOpened | OrderArchived | Epoch | Found | Change
 
 
-class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
-    """This end's results for one commit. They are secret: on this disk only, until acknowledged."""
-
-    name: str
-    stamp: int
-    bases: bytes
-    bits: bytes
-
-
 class Marks(Struct, frozen=True, array_like=True, tag=21):
     """How far a link's history reaches at this end."""
 
@@ -376,17 +366,6 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     found: Found | None = None
 
 
-class Lacks(Struct, frozen=True, array_like=True, tag=22):
-    """What this end knows that it has yet to get from its peer. By default, nothing."""
-
-    filed_after: int = NEVER
-    """The peer could not read some of its archive after this position."""
-    opened_after: int = NEVER
-    """A catch-up is unfinished, so an order that was opened later may be missing and still run."""
-    is_restored: bool = False
-    """The disk is a backup, and has yet to be merged with the peer's."""
-
-
 class Removed(Struct, frozen=True, array_like=True, tag=23):
     """The link's last removal, as this end has had it."""
 
@@ -398,13 +377,3 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     """How often the link has been removed."""
     is_whole: bool = False
     """Whether this disk has every order from before that."""
-
-
-class Untold(Struct, frozen=True, array_like=True, tag=30):
-    """A filed order, whose client at this end may not have heard how it ended."""
-
-    record: Record
-
-
-Entry = Fact | Untold | Forgotten | SavedOutcomes | Marks | Lacks | Removed
-"""What a node's log holds, each with the name of its link."""

@@ -5,10 +5,11 @@ wait for too many others are dropped, here or at the device, and their pairs are
 """
 
 from entlink.hardware import device
+from entlink.link.history.entries import SavedOutcomes
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
 from entlink.wire.channel import Channel
-from entlink.wire.records import Commit, SavedOutcomes
+from entlink.wire.records import Commit
 
 _MAX_UNCLAIMED_BATCHES = 4096
 

@@ -11,6 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from entlink.link.history import deadlines, rules
+from entlink.link.history.entries import Entry, Lacks, SavedOutcomes, Untold
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
@@ -19,18 +20,14 @@ from entlink.wire.records import (
     STAMP_BITS,
     Acked,
     Change,
-    Entry,
     Epoch,
     Forgotten,
     Found,
-    Lacks,
     Marks,
     OrderArchived,
     OrderOpened,
     Record,
     Removed,
-    SavedOutcomes,
-    Untold,
 )
 
 _MAX_ANCESTRY = 32

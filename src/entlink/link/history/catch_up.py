@@ -16,21 +16,13 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.history.book import Book, submitted
+from entlink.link.history.entries import Entry, Lacks, SavedOutcomes
 from entlink.link.history.left import LeftOrders, from_backups, is_worth_keeping
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import ArchiveBacklog, Merged, Summary
-from entlink.wire.records import (
-    Entry,
-    Forgotten,
-    Lacks,
-    Marks,
-    OrderArchived,
-    OrderOpened,
-    Record,
-    SavedOutcomes,
-)
+from entlink.wire.records import Forgotten, Marks, OrderArchived, OrderOpened, Record
 
 _ENTRIES_A_MESSAGE = 32
 _PAIRS_A_MESSAGE = 16_384

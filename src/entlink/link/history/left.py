@@ -8,9 +8,10 @@ from collections.abc import Callable
 
 from entlink.link.history import rules
 from entlink.link.history.book import Book
+from entlink.link.history.entries import Entry, SavedOutcomes
 from entlink.link.stages import Trust, distrusted
 from entlink.model.runs import count_between
-from entlink.wire.records import BOTH_SIDES, Entry, Forgotten, OrderOpened, Record, SavedOutcomes
+from entlink.wire.records import BOTH_SIDES, Forgotten, OrderOpened, Record
 
 
 def from_backups(record: Record) -> OrderOpened:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import msgpack
 
+from entlink.link.history.entries import Entry
 from entlink.link.load import Load
 from entlink.model.delays import Saves, coarse
 from entlink.model.limits import (
@@ -17,7 +18,7 @@ from entlink.model.limits import (
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire.peer_messages import DiskState
-from entlink.wire.records import Entry, Marks, OrderArchived
+from entlink.wire.records import Marks, OrderArchived
 
 _MAX_UNARCHIVED = 256
 """A checkpoint waits for nothing once this many orders are filed, as in a catch-up."""

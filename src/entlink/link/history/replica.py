@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from entlink.link.history.book import Book
 from entlink.link.history.catch_up import CatchUp
+from entlink.link.history.entries import Entry
 from entlink.link.history.log import SharedLog
 from entlink.link.order import LinkOrder
 from entlink.link.stages import Stage, stage_of
@@ -29,7 +30,6 @@ from entlink.wire.records import (
     Change,
     Committed,
     Decided,
-    Entry,
     Epoch,
     Fact,
     Found,

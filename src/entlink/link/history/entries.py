@@ -1,0 +1,39 @@
+"""What a node's log holds: the facts that both ends share, and entries that never leave this end.
+
+Entries are stored by position, so a release that changes one needs a new disk format.
+"""
+
+from msgspec import Struct
+
+from entlink.model.time import NEVER
+from entlink.wire.records import Fact, Forgotten, Marks, Record, Removed
+
+
+class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
+    """This end's results for one commit. They are secret, and are kept only until acknowledged."""
+
+    name: str
+    stamp: int
+    bases: bytes
+    bits: bytes
+
+
+class Lacks(Struct, frozen=True, array_like=True, tag=22):
+    """What this end knows that it has yet to get from its peer. By default, it lacks nothing."""
+
+    filed_after: int = NEVER
+    """The peer could not read some of its archive after this position."""
+    opened_after: int = NEVER
+    """A catch-up is unfinished, so an order that was opened later may be missing and still run."""
+    is_restored: bool = False
+    """The disk is a backup, and has yet to be merged with the peer's."""
+
+
+class Untold(Struct, frozen=True, array_like=True, tag=30):
+    """A filed order, whose client at this end may not have heard how it ended."""
+
+    record: Record
+
+
+Entry = Fact | Forgotten | Marks | SavedOutcomes | Lacks | Removed | Untold
+"""The log stores each entry with the name of its link."""
