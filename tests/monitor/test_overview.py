@@ -1,7 +1,6 @@
 """How two ends' reports become one state, and how states are shown."""
 
 import itertools
-from types import SimpleNamespace
 from typing import get_args
 
 import pytest
@@ -94,9 +93,8 @@ def test_a_large_network_fits_a_screen_with_the_worst_first():
 def test_a_noisy_link_is_trouble_and_its_measurements_are_shown():
     at_lead = link_report("b", "noisy")
     at_lead.measured = Measurements(198.7, 0.8014, 1200, 0.22)
-    network = SimpleNamespace(nodes=dict.fromkeys("ab"), links={"a:b": None})
     readings = {"a": report("a", at_lead), "b": report("b", link_report("a", "noisy"))}
-    overview = assess(network, readings)
+    overview = assess(PAIR, readings)
     assert overview.health == "degraded"
     assert "a:b noisy 0 0 0 0 0 198.7 0.801 test pairs" in " ".join(as_text(overview).split())
     snapshot = NetworkSnapshot(0, 1, overview, {}, (), readings, ())

@@ -14,7 +14,7 @@ from msgspec.structs import asdict
 
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
-from entlink.cli.init import read_calibrations
+from entlink.cli.init import read_calibrations, warn_of_exposed_links
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce, reload_here
 from entlink.runtime.config import changes
@@ -25,7 +25,7 @@ from entlink.runtime.config.network_file import load_network
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("links", type=Path, metavar="LINKS_CSV")
     add_directory(parser)
-    parser.add_argument("--host", help="where new nodes go (default: beside their neighbour)")
+    parser.add_argument("--host", help="where new nodes go (default: apart from their neighbours)")
     answer = parser.add_mutually_exclusive_group()
     answer.add_argument("-y", "--yes", action="store_true", help="do not ask")
     answer.add_argument("--dry-run", action="store_true", help="only show what would change")
@@ -47,6 +47,7 @@ def run(args: argparse.Namespace) -> int:
 def _approve(args: argparse.Namespace, before: Network, after: Network) -> bool:
     lines = list(_differences(before, after))
     print(*lines or [f"{args.dir / 'network.json'} already matches {args.links}."], sep="\n")
+    warn_of_exposed_links(after)
     if args.dry_run:
         return False
     if args.yes or not lines:  # An earlier run may have been interrupted before it had reloaded.

@@ -14,12 +14,14 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
 from entlink.lab.scenario import ScenarioError, read_links
 from entlink.model.physics import Calibration
+from entlink.monitor.table import exposure
 from entlink.policy import policies
 from entlink.runtime import setup
 from entlink.runtime.config import addresses
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.placement import exposed_links
 
 DEFAULT_APP = "app"
 
@@ -49,7 +51,7 @@ def add_setup_options(parser: argparse.ArgumentParser) -> None:
         "--hosts",
         type=lambda text: text.replace(",", " ").split(),
         metavar="HOST,...",
-        help="spread the nodes over these names or addresses (default: loopback)",
+        help="spread the nodes over these names or addresses, neighbours apart (default: loopback)",
     )
     group.add_argument(
         "--base-port",
@@ -110,7 +112,9 @@ def unmet_options(args: argparse.Namespace, network: Network) -> list[str]:
 
 def run(args: argparse.Namespace) -> int:
     layout = create(args)
-    print(f"Wrote {args.dir}: {describe(load_network(layout))}.")
+    network = load_network(layout)
+    print(f"Wrote {args.dir}: {describe(network)}.")
+    warn_of_exposed_links(network)
     return 0
 
 
@@ -146,6 +150,11 @@ def describe(network: Network) -> str:
     return numbers.counted(
         node=len(network.nodes), link=len(network.links), station=len(network.stations)
     )
+
+
+def warn_of_exposed_links(network: Network) -> None:
+    if links := exposed_links(network):
+        print(exposure(links))
 
 
 def _applications(options: Iterable[str], nodes: Iterable[str]) -> dict[str, list[str]]:

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from entlink.cli import numbers
-from entlink.cli.init import read_calibrations
+from entlink.cli.init import read_calibrations, warn_of_exposed_links
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.model.physics import Calibration
@@ -25,7 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_directory(actions.add_parser("list", help="show each link's station and hardware"))
     add = actions.add_parser("add", help="add every link of a links.csv, and any new nodes")
     add.add_argument("links", type=Path, metavar="LINKS_CSV")
-    add.add_argument("--host", help="where new nodes go (default: beside their neighbour)")
+    add.add_argument("--host", help="where new nodes go (default: apart from their neighbours)")
     add_directory(add)
     remove = actions.add_parser("remove", help="remove a link; its open orders fail")
     remove.add_argument("link", metavar="A:B")
@@ -44,6 +44,7 @@ def run(args: argparse.Namespace) -> int:
         print(*columns([name.upper() for name in headings], rows), sep="\n")
     elif args.action == "add":
         announce(changes.add_links(layout_of(args), read_calibrations(args.links), args.host))
+        warn_of_exposed_links(load_network(layout_of(args)))
     else:
         announce(changes.remove_link(layout_of(args), args.link))
     return 0

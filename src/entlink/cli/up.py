@@ -97,7 +97,9 @@ def _await_links(supervisor: Supervisor) -> None:
 def _find_or_create(args: argparse.Namespace) -> Layout:
     """The command that made a network also starts it again."""
     if args.links and not Layout(args.dir).network_file.exists():
-        return init.create(args)
+        layout = init.create(args)
+        init.warn_of_exposed_links(load_network(layout))
+        return layout
     layout = layout_of(args)
     network = load_network(layout)
     if args.links:

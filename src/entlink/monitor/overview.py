@@ -20,6 +20,7 @@ from entlink.monitor.probe import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.placement import exposed_links
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import LinkReport, LinkState, Report
 
@@ -70,13 +71,16 @@ class Overview(Struct, frozen=True):
     links: list[LinkView]
     unwatched: list[str]
     """Nodes that were not asked. A link to one is judged by its other end alone."""
+    exposed: list[str] = []
+    """Links with both ends on one host, whose history the loss of that host would destroy."""
     version: int = VERSION
 
     def around(self, names: Collection[str]) -> "Overview":
         """Only these nodes and their links, with the health of just those."""
         nodes = [node for node in self.nodes if node.name in names]
         links = [link for link in self.links if any(end in names for end in ends_of(link.name))]
-        return Overview(_health(nodes, links), nodes, links, [])
+        exposed = [link for link in self.exposed if any(end in names for end in ends_of(link))]
+        return Overview(_health(nodes, links), nodes, links, [], exposed)
 
 
 async def survey(
@@ -114,7 +118,8 @@ def assess(
     }
     nodes = [_node(name, readings[name], links) for name in sorted(readings)]
     unwatched = sorted(network.nodes.keys() - readings.keys())
-    return Overview(_health(nodes, links.values()), nodes, list(links.values()), unwatched)
+    views = list(links.values())
+    return Overview(_health(nodes, views), nodes, views, unwatched, exposed_links(network))
 
 
 def by_reason(counters: Mapping[str, Number], kind: str) -> dict[str, Number]:

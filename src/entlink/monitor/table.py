@@ -50,6 +50,8 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
     ]
     if overview.unwatched:
         summary.append(f"Nodes not asked, for want of their credentials: {len(overview.unwatched)}")
+    if overview.exposed:
+        summary.append(exposure(overview.exposed, everything=everything))
     sections = [
         summary,
         columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
@@ -61,6 +63,17 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
         more = "These are the latest refusals and failures. For more, run `entlink refusals`."
         sections.append([*_groups(groups[:MAX_GROUPS_IN_STATUS]), more])
     return _joined(sections)
+
+
+def exposure(links: Sequence[str], *, everything: bool = False) -> str:
+    """A warning about the links that have both ends on one host."""
+    named = links if everything else links[:MAX_ROWS]
+    rest = len(links) - len(named)
+    more = f" and {rest:,} more, which `entlink status --all` lists" if rest else ""
+    return (
+        "These links have both ends on one host, so losing it loses their orders: "
+        f"{', '.join(named)}{more}."
+    )
 
 
 def setbacks_as_text(groups: Sequence[Group], *, each: bool, everything: bool) -> str:

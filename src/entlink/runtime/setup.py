@@ -9,7 +9,7 @@ from types import MappingProxyType
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
-from entlink.runtime.config import addresses, files
+from entlink.runtime.config import addresses, files, placement
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
@@ -49,9 +49,9 @@ def create_network(
 ) -> Layout:
     """Write the network file, the secrets and the credentials.
 
-    `applications` names each node's, and `weights` is by application name. Nodes are dealt out to
-    `hosts` in turn, and a link's station goes on its lead's host. Each link in `own_station` gets a
-    process to itself. TLS is always on beyond loopback.
+    `applications` names each node's, and `weights` is by application name. Neighbours go on
+    different `hosts` where they can, and a link's station goes on its lead's host. Each link in
+    `own_station` gets a process to itself. TLS is always on beyond loopback.
     """
     layout = Layout(directory.absolute())
     network = plan_network(
@@ -107,8 +107,7 @@ def plan_network(
     ports = {host: counters[addresses.machine(host)] for host in hosts}
     network = Network(policy=policy, retention_s=retention_s, stations={}, nodes={}, links={})
 
-    names = sorted({end for ends in links for end in ends})
-    for name, host in zip(names, itertools.cycle(hosts)):
+    for name, host in placement.place(calibrations, hosts).items():
         network.nodes[name] = new_node(host, next(ports[host]), tls)
     for name, apps in applications.items():
         for app in apps:

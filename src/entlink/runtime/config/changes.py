@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.runtime import setup
-from entlink.runtime.config import addresses, files, upkeep
+from entlink.runtime.config import addresses, files, placement, upkeep
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -53,10 +53,9 @@ class Drivers(NamedTuple):
 
 
 def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str]:
-    """A node that is new goes on `host`, or else on that of the link's other end."""
+    """A node that is new goes on `host`, or else on a host that has none of its neighbours."""
     with _editing(layout) as (network, left):
-        for ends, calibration in links.items():
-            _add_link(network, ends, calibration, host)
+        _add_links(network, links, host)
         return _save(layout, network, left)
 
 
@@ -69,11 +68,13 @@ def match_links(
     """
     before = load_network(layout)
     network = copy.deepcopy(before)
+    new = {}
     for ends, calibration in links.items():
         if known := network.links.get(link_name(*ends)):
             known.calibration = calibration
         else:
-            _add_link(network, ends, calibration, host)
+            new[ends] = calibration
+    _add_links(network, new, host)
     for link in network.links.keys() - {link_name(*ends) for ends in links}:
         _remove_link(network, link)
     for node in network.nodes.keys() - {end for ends in links for end in ends}:
@@ -179,8 +180,16 @@ def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
     return left
 
 
+def _add_links(network: Network, links: Links, host: str | None) -> None:
+    fixed = {name: node.host for name, node in network.nodes.items()}
+    hosts = [host] if host else list(fixed.values())
+    placed = placement.place((link_name(*ends) for ends in links), hosts, fixed)
+    for ends, calibration in links.items():
+        _add_link(network, ends, calibration, placed)
+
+
 def _add_link(
-    network: Network, ends: tuple[str, str], calibration: Calibration, host: str | None
+    network: Network, ends: tuple[str, str], calibration: Calibration, placed: Mapping[str, str]
 ) -> None:
     name = link_name(*ends)
     if name in network.links:
@@ -190,7 +199,7 @@ def _add_link(
     for end in ends:
         if end not in network.nodes:
             check_unmistakable("node", end, network.nodes)
-            at = _new_endpoint(network, host or neighbour.host)
+            at = _new_endpoint(network, placed[end])
             network.nodes[end] = setup.new_node(at.host, at.port, neighbour.tls)
     station = _station_with_room(network, network.nodes[ends_of(name)[0]].host)
     network.links[name] = LinkEntry(station, calibration)
