@@ -15,6 +15,7 @@ from entlink.model.names import is_quote
 from entlink.model.orders import Quote
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
+from entlink.node.service.claims import Claims
 from entlink.node.service.crowding import ask_for_room
 from entlink.node.service.holders import Holders
 from entlink.node.service.last_words import OwedReports
@@ -44,7 +45,8 @@ class ServedLink:
         self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, self))
         self.verdicts = Verdicts(end, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
-        self.progress = Progress(end, self.readers, self.verdicts, self.holders)
+        self.progress = Progress(end, self.readers)
+        self.claims = Claims(end, self.readers, self.verdicts, self.holders, self.progress)
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
         self.last_words = OwedReports(end, self.readers, clients)
@@ -94,8 +96,8 @@ class ServedLink:
             self.end.alarms[self._find_readers, None] = now
         if self.placing.asked:
             self.placing.acknowledged(order, now)
-        if self.progress.claims:
-            self.progress.answer_claim(order, now)
+        if self.claims.pending:
+            self.claims.review(order, now)
         self.readers.report(order, now)
         if order.record.both_ends_restarted:
             self.verdicts.speak_for_reading_heir(order, now)
@@ -113,11 +115,11 @@ class ServedLink:
         if not self.verdicts.listening_since:
             self.verdicts.listening_since = self.receiving.listening_since = now
         self.removal.caught_up(now)
-        self.progress.reconsider(now)
+        self.claims.reconsider(now)
         self._find_readers(None, now)
 
     def ask_again(self, now: int) -> None:
-        self.progress.ask_again(now)
+        self.claims.ask_again(now)
 
     def _find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""

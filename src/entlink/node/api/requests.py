@@ -17,7 +17,8 @@ from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
-from entlink.node.service import statements
+from entlink.node.service import seat, statements
+from entlink.node.service.claims import Claim
 from entlink.wire import client_messages as client
 from entlink.wire.records import RECEIVER, REQUESTER
 
@@ -74,9 +75,9 @@ class Requests:
                 order.holder_left, order.left_at = not connection.rejected, now
         for link, order in read:
             link.readers.detach(order, now)
-        for link in [link for link in self._links if link.progress.claims]:
+        for link in [link for link in self._links if link.claims.pending]:
             self._links.stirred[link] = None
-            link.progress.hung_up(connection, now)
+            link.claims.hung_up(connection, now)
 
     def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
         self._save_last_words(connection, now)
@@ -162,12 +163,12 @@ class Requests:
                 link.verdicts.decide(order, connection, request, now)
             case client.LetGo():  # A client that has since come back says what still holds.
                 if self._clients.find(connection.app, connection.client) in (None, connection):
-                    link.progress.let_go(order, connection, request, now)
+                    link.claims.let_go(order, connection, request, now)
             case client.Resume():
                 holds = request.take_over or order.record.holder == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:
                     link.restate(order, request.deadline, connection.clock, now)
-                link.progress.resume(order, connection, request, now)
+                link.claims.resume(order, Claim(connection, request), now)
 
     def _cancel(self, connection: ClientConnection, request: client.Cancel, now: int) -> None:
         """`ok` says that the order will not go on, which is also true of one that was refused."""
@@ -190,8 +191,8 @@ class Requests:
 
         order = link.end.book.find(name) if link else None
         if link and order and (operator or order.app == connection.app):
-            if request.if_abandoned and not link.holders.is_abandoned(
-                order, connection, request.gone, now
+            if request.if_abandoned and not seat.is_abandoned(
+                connection.client, request.gone, order, link.holders.status(order, now)
             ):
                 connection.send(client.Error("busy", "its holder is there, or may be back", ref))
             else:

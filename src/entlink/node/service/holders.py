@@ -1,4 +1,4 @@
-"""Whether an order's holder is there, or may yet be back. A repeated ID leaves it its order."""
+"""What a node sees of its orders' clients: whether each is there, may be back, or has let go."""
 
 from msgspec import Struct
 
@@ -8,12 +8,10 @@ from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS
 from entlink.node.clients import Clients
-from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
-from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Status
-from entlink.wire.records import REQUESTER, Noted, Notes
+from entlink.wire.records import REQUESTER, Notes
 
 MAX_STEP_NS = 150 * MS
 """The most that counts of the time between two questions, as the node may have been paused."""
@@ -34,7 +32,7 @@ class Holders:
         self._absences: dict[LinkOrder, _Absence] = {}
 
     def status(self, order: LinkOrder, now: int, ref: int | None = None) -> Status:
-        """With `attended` and `awaited`."""
+        """The order's status, with what a client needs to know before it takes the order over."""
         found = status(self._end, order, now, ref=ref)
         found.attended = order in self._readers
         if order.side == REQUESTER:
@@ -46,27 +44,6 @@ class Holders:
             self._absences.pop(order, None)
         return found
 
-    def is_abandoned(self, order: LinkOrder, asker: ClientConnection, gone: str, now: int) -> bool:
-        """`gone` is the lifeline of a client that is known to be."""
-        if asker.client == order.record.holder:
-            return True
-        found = self.status(order, now)
-        is_gone = bool(gone) and gone == order.record.lifeline
-        return not found.attended and (is_gone or not found.awaited)
-
-    def may_be_replaced(
-        self, order: LinkOrder, asker: ClientConnection, gone: str, now: int
-    ) -> bool:
-        """A holder that is only cut off will say `failed` at its deadline, so absence is no proof.
-
-        Of one with no lifeline there can be none, and the new client must know better.
-        """
-        record = order.record
-        if asker.client == record.holder:
-            return True
-        is_sure = order.is_released or record.lifeline in ("", gone) or record.verdict is not None
-        return self.is_abandoned(order, asker, gone, now) and is_sure
-
     def decline(self, order: LinkOrder, client: str) -> None:
         """A receiving client has let go. Those that have since hung up will say so again."""
         last, find = order.record.notes.reader[1], self._clients.find
@@ -74,10 +51,10 @@ class Holders:
         order.declined_by.add(client)
 
     def release(self, order: LinkOrder, now: int) -> None:
-        """Its holder has let go."""
+        """The order's holder has let go."""
         if order.holder and order.name in self._end.book.open and not order.record.verdict:
-            order.left_at, notes = now, Notes(released=order.record.revision)
-            self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
+            order.left_at = now
+            self._end.replica.note(order, Notes(released=order.record.revision))
 
     def cancel_for_removed_applications(self, now: int) -> None:
         """No client can come back for their orders, which would keep their part of the link."""

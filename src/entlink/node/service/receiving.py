@@ -4,12 +4,12 @@ from collections import Counter
 
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
-from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
 from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
+from entlink.node.service.seat import offered_at, seat_of
 from entlink.wire.channel import Pace
 from entlink.wire.records import RECEIVER, Accepted, AckCursor, Acked, Ticket
 
@@ -106,16 +106,16 @@ class Receiving:
     def _heir(
         self, order: LinkOrder, newcomer: ClientConnection | None, now: int
     ) -> ClientConnection | None:
-        """The last reader, or once that has had time to come back, the newest with room for it."""
-        terms, (_, last) = order.record.ticket.terms, order.record.notes.reader
-        own = self._clients.find(order.app, last)
+        """The seat's own client, or once the seat is on offer, the newest that has room."""
+        terms, seat = order.record.ticket.terms, seat_of(order)
+        own = self._clients.find(order.app, seat.client)
         if own and _wants(own, order) and takes_periods(own, terms):
             return own
-        if newcomer and order.left_at and _wants(newcomer, order) and has_room_for(newcomer, terms):
-            return newcomer
-        heir = self._search(order, now)
-        if heir and last and now < (until := self._awaited_until(order)):
-            self._look_again(order, until)
+        is_ready = newcomer and _wants(newcomer, order) and has_room_for(newcomer, terms)
+        at = offered_at(seat, order, self.listening_since, is_newcomer=bool(is_ready))
+        heir = newcomer if is_ready and not at else self._search(order, now)
+        if heir and now < at:
+            self._look_again(order, at)
             return None
         return heir
 
@@ -146,12 +146,6 @@ class Receiving:
         for order in orders:
             if self._end.book.open.get(order.name) is order:
                 self._look_after(order, None, now)
-
-    def _awaited_until(self, order: LinkOrder) -> int:
-        """A reader that this process has not seen leave gets longer: it has yet to find it."""
-        if order.left_at:
-            return order.left_at + RECONNECT_GRACE_NS
-        return self.listening_since + VERDICT_GRACE_NS
 
 
 def _wants(connection: ClientConnection, order: LinkOrder) -> bool:

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from entlink.link import stages
 from entlink.link.end import End
-from entlink.link.history import deadlines
-from entlink.link.history.rules import commit_of
+from entlink.link.history import deadlines, rules
+from entlink.link.old_disks import has_periods_left
 from entlink.link.order import LinkOrder
 from entlink.model.limits import DEADLINE_SLACK_NS, MAX_RECORDED_LOST_RUNS
 from entlink.model.names import pair_id, pair_prefix
@@ -19,12 +19,12 @@ from entlink.model.orders import Lost, Reason
 from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
 from entlink.wire import client_messages as client
-from entlink.wire.records import Record, RecordedVerdict
+from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Acked, Record, RecordedVerdict
 
 
 def pair_at(link: str, record: Record, position: int) -> str | None:
     """The pair's ID, unless both applications have acknowledged it."""
-    granted = (commit_of(record.grant, record.granted),) if record.grant else ()
+    granted = (rules.commit_of(record.grant, record.granted),) if record.grant else ()
     for commit in record.commits + granted:
         if commit.position <= position < commit.end:
             prefix = pair_prefix(link, commit.epoch, commit.nonce)
@@ -97,6 +97,51 @@ def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> Rec
         return RecordedVerdict("failed", stated.reason)
     missed = Reason.HANDOVER_MISSED if order.is_spoilt else None
     return RecordedVerdict("failed", record.failure or missed or Reason.CANCELLED)
+
+
+def knows_more(link: str, who: str, request: client.Resume, order: LinkOrder) -> bool:
+    """Whether a client has seen pairs, losses or a take-over that the order's record lacks."""
+    record, seen = order.record, request.last_seen
+    if max(request.through, request.send_from) > record.granted:
+        return True
+    if request.settled > order.cursor.through:
+        return True
+    if seen and pair_at(link, record, seen[0]) not in (None, seen[1]):
+        return True
+    held = order.side == REQUESTER and request.deadline is not None and not request.take_over
+    unheard_of = who != record.holder and who not in record.replaced
+    return held and unheard_of and record.both_ends_restarted and not record.verdict
+
+
+def may_be_fulfilled(
+    end: End, who: str, request: client.Resume, order: LinkOrder, now: int
+) -> bool:
+    """Whether, with this client's cursor, two old disks may have lost the order's fulfilment.
+
+    A holder may have heard `complete`, and only have yet to take the pairs that it has seen.
+    """
+    if not order.record.both_ends_restarted:
+        return False
+    if order.standing:
+        return not has_periods_left(order, now)
+    cursor = AckCursor(*progress(end.link, order, request, end.replica.safe_stamp))
+    rules.apply(record := replace(order.record), Acked(order.name, order.side, cursor))
+    seen = request.send_from if order.side == RECEIVER or who == order.holder else 0
+    has_all = max(record.cursors[order.side].through, seen) >= record.committed
+    return has_all and rules.missing(record) <= 0
+
+
+def is_short(who: str, request: client.Resume, order: LinkOrder, now: int) -> bool:
+    """Whether a client has come back without all of an order whose ends have both restarted."""
+    record = order.record
+    if not record.both_ends_restarted:
+        return False
+    if order.standing:
+        return has_periods_left(order, now)
+    is_new = request.take_over or request.watching or record.notes.reader != (0, who)
+    if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
+        return False  # Another client may have had the rest.
+    return max(order.cursor.through, request.through, request.send_from) < record.ticket.terms.pairs
 
 
 def _clipped(runs: Runs, start: int, end: int) -> Iterator[Lost]:
