@@ -231,7 +231,7 @@ class QuirkyPlayer(Player):
             self._sooner_or_later(partial(self._save, order, block.end))
         else:
             super()._keep(order, block)
-            if order.terms.periods and order.name in self._notebook.cursors:
+            if order.name in self._notebook.cursors and order.terms.periods:
                 self._notebook.cursors[order.name] = order.cursor
 
     def _save(self, order: Order, through: int) -> None:

@@ -11,6 +11,7 @@ from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
+from entlink.link.stages import Trust, trust_in
 from entlink.model.limits import COUNT_PATIENCE_NS
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Fenced
@@ -96,8 +97,10 @@ class Fences:
         if grant is None or grant.stamp in self._uncounted:
             return None
         if order.fenced is None or order.fenced.stamp != grant.stamp:
-            # It came in a catch-up, so this end never armed it.
-            order.note_fenced(grant.stamp, grant.position, is_final=True)
+            if trust_in(order.record) is Trust.RESTORED:  # A lost disk of this end may have had it.
+                order.note_fenced(grant.stamp, grant.end, is_final=False, in_doubt=True)
+            else:  # It came in a catch-up, so this end never armed it.
+                order.note_fenced(grant.stamp, grant.position, is_final=True)
         return order.fenced
 
     def has_just_closed(self, order: LinkOrder, *, is_open: bool) -> bool:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from entlink.link.history import rules
 from entlink.link.history.book import Book, submitted
 from entlink.link.history.entries import Entry, Lacks, SavedOutcomes
-from entlink.link.history.left import LeftOrders, from_backups, is_worth_keeping
+from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
@@ -140,8 +140,7 @@ class CatchUp:
         whole = deque(
             OrderOpened(order.record)
             for name, order in orders.items()
-            if (name not in self.left.names or is_worth_keeping(order.record))
-            and (name not in sent or sent[name][0] is not order)
+            if name not in sent or sent[name][0] is not order
         )
         known = _part_of(whole)
         if whole:
@@ -208,14 +207,15 @@ class CatchUp:
         assert self._theirs is not None
         name, theirs = record.ticket.name, self._theirs
         went_on = self._they_are_left or self._they_are_behind
+        may_be_lost_here = _may_have_more(theirs, self._mine)
         if self._book.is_damaged(name):  # It had finished.
             is_over, went_on = self._they_are_left or not record.ended, False
         else:
-            was_never_safe = self._they_are_behind and not is_worth_keeping(record)
+            was_never_safe = self._they_are_behind and not (record.committed or may_be_lost_here)
             is_over = was_never_safe or record.opened <= self._expired_through()
         if is_over:
             self._corrections.append(Forgotten(name))
-        elif went_on or _may_have_more(theirs, self._mine):
+        elif went_on or may_be_lost_here:
             self._save(known := from_backups(record))
             self._corrections.append(known)
         else:

@@ -1,7 +1,7 @@
 """The open orders of an old disk whose past the link has left, as both ends have since restarted.
 
-The running peer's copy of each is right. If it has none, the order has expired or was never safe,
-unless it has had pairs: then both ends had lost it, and this disk brings it back as a backup would.
+The running peer's copy of each is right. If the peer has none, both ends may have lost the order,
+so this disk brings it back as a backup would, unless it has expired there.
 """
 
 from collections.abc import Callable
@@ -16,11 +16,6 @@ from entlink.wire.records import BOTH_SIDES, Forgotten, OrderOpened, Record
 
 def from_backups(record: Record) -> OrderOpened:
     return OrderOpened(distrusted(record, Trust.RESTORED))
-
-
-def is_worth_keeping(record: Record) -> bool:
-    """A running end could not say what it had handed over of a grant."""
-    return record.committed > 0 and record.grant is None
 
 
 class LeftOrders:
@@ -55,6 +50,5 @@ class LeftOrders:
         """The peer has sent all that it has. It will say which of those that stay have expired."""
         for name, order in list(self._book.open.items()):
             if name in self.names:
-                is_kept = is_worth_keeping(order.record)
-                self._save(from_backups(order.record) if is_kept else Forgotten(name))
+                self._save(from_backups(order.record))
         self.names.clear()
