@@ -221,6 +221,25 @@ def test_a_lifeline_from_elsewhere_proves_nothing_but_one_from_before_a_reboot_d
     assert [lifeline.is_alive(f"{place}.{name}") for place in places] == [*[None] * 4, False]
 
 
+@pytest.mark.parametrize(
+    ("first", "clone"),
+    [(("1", "x"), ("2", "x")), (("1", "x"), ("1", "y")), (("", "x"), ("", "y"))],
+)
+def test_a_clone_of_a_running_machine_proves_no_client_dead(monkeypatch, first, clone):
+    """Each is a machine ID and a host name. Both have one boot ID, and this process runs on."""
+
+    def become(machine_id, host):
+        texts = {"machine-id": machine_id, "boot_id": "one boot"}
+        monkeypatch.setattr(lifeline.Path, "read_text", lambda path: texts[path.name])
+        monkeypatch.setattr(lifeline.socket, "gethostname", lambda: host)
+
+    become(*first)
+    (holder := lifeline.Lifeline()).cut()  # The clone has no such socket either.
+    assert lifeline.is_alive(holder.text) is False
+    become(*clone)
+    assert lifeline.is_alive(holder.text) is None
+
+
 def test_a_refusal_does_not_bar_a_resumption(script):
     script.place(LONG)
     script.say(wire.Refused(OWN, Quote(0.0, Reason.LINK_DOWN)))

@@ -5,7 +5,6 @@ Its *lifeline* is that name, with the machine, boot and network namespace in whi
 Only Linux has such names.
 """
 
-import functools
 import os
 import re
 import secrets
@@ -41,22 +40,30 @@ class Lifeline:
 
 
 def is_alive(lifeline: str) -> bool | None:
-    """None if that cannot be told from here."""
+    """Whether the client with this lifeline runs. The answer is None if that cannot be told here.
+
+    A free name proves a death only on the very machine that had it. Clones of a running machine
+    share its boot ID and its namespaces' numbers, but none of their later sockets.
+    """
     if (match := _FORM.fullmatch(lifeline)) is None:
         return None
     machine, boot, namespace, name = match.groups()
     try:
-        this_machine, this_boot, this_namespace = _place()
-        if boot != this_boot:
-            return False if machine and machine == this_machine else None
-        if namespace != this_namespace:
-            return None
-        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
-            probe.connect(_address(name))
-    except ConnectionRefusedError:
-        return False
+        if _is_bound(name):
+            return True
+        here = _place()
     except OSError:
         return None
+    has_rebooted = bool(machine) and machine == here[0] and boot != here[1]
+    return False if has_rebooted or (machine, boot, namespace) == here else None
+
+
+def _is_bound(name: str) -> bool:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+        try:
+            probe.connect(_address(name))
+        except ConnectionRefusedError:
+            return False
     return True
 
 
@@ -71,13 +78,13 @@ def _place() -> tuple[str, str, str]:
     return *_machine_and_boot(), str(Path("/proc/thread-self/ns/net").stat().st_ino)
 
 
-@functools.cache
 def _machine_and_boot() -> tuple[str, str]:
-    machine, boot = "", _digest(Path("/proc/sys/kernel/random/boot_id").read_text())
+    """These are read afresh each time, as a clone gets its own name while its processes run."""
+    boot_id, host = Path("/proc/sys/kernel/random/boot_id").read_text(), socket.gethostname()
     with suppress(OSError):
         if machine_id := Path("/etc/machine-id").read_text().strip():
-            machine = _digest(f"{machine_id} {socket.gethostname()}")
-    return machine, boot
+            return _digest(f"{machine_id} {host}"), _digest(boot_id)
+    return "", _digest(f"{boot_id} {host}")  # A host name alone proves no reboot.
 
 
 def _digest(text: str) -> str:
