@@ -16,8 +16,9 @@ import zlib
 from contextlib import suppress
 from pathlib import Path
 
-import entlink
 import msgspec
+
+import entlink
 from entlink import now_ns
 
 logging.getLogger("entlink.client").setLevel(logging.ERROR)

@@ -23,13 +23,12 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
-import entlink
-from entlink import now_ns
-from entlink.runtime.faults import Fault
-
 import check
 import common
+import entlink
 from common import Call, Net, need, run, until
+from entlink import now_ns
+from entlink.runtime.faults import Fault
 from record import DOWN, SILENT_HOLDER_S, read
 
 NODES, LINKS = "abc", ("a:b", "a:c", "b:c")

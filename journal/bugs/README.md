@@ -1,0 +1,598 @@
+# Bugs, by mechanism
+
+Each file says how one bug showed, its cause, its fix and its test. The groups are model-labelled. The files use the names that
+the source had at the time. [Known issues](../../docs/known-issues.md) lists the bugs that are still open.
+
+## Admission and shares
+
+Which orders get in, their chances, their places after a restart, and who gets how much of a link.
+
+- [An absent key program locked the link](absent-key-app-locks-link.md)
+- [After a new epoch, a newcomer failed behind an order whose reader was gone](absent-order-blocks-newcomer-after-epoch.md)
+- [An absent queued key order locked the link](absent-queued-key-order-locks-link.md)
+- [An application that ordered in bursts was forgotten](app-that-orders-in-bursts-is-forgotten.md)
+- [Two applications kept each other refused as `cold`](applications-keep-each-other-cold.md)
+- [Bookings took the time that a running application was using](bookings-take-what-others-use.md)
+- [Cancelled orders starved a key order](cancelled-toll-starves-key-order.md)
+- [Chances left out the attempts that test pairs take](chances-leave-out-test-pairs.md)
+- [A dim link blamed the application](dim-link-blames-application.md)
+- [One application's easy orders excused a flood's harm to another](easy-orders-excuse-a-flood.md)
+- [After a new epoch, an order that had lost its place took another's qubits](epoch-forgets-lapsed-order.md)
+- [After a new epoch, a later hold took an admitted order's qubits](epoch-forgets-the-queue.md)
+- [After a new epoch, an order that had passed a long one went behind it](epoch-puts-small-order-last.md)
+- [A failing standing order kept its node busy](failing-standing-order-spins.md)
+- [Finished key orders kept their places](finished-key-orders-keep-places.md)
+- [Four flows took every place in the queue](four-flows-take-every-queue-place.md)
+- [A hold passed an order that was not yet being served](hold-passes-order-that-has-not-started.md)
+- [A hopeless standing order got no counter-offer](hopeless-standing-order-gets-no-offer.md)
+- [A measured order was refused beside two small ones](k10-measured-order-refused-beside-two.md)
+- [A short measured order's chance was wrong on a slow disk, both ways](k12-chances-too-low-on-slow-disk.md)
+- [The reserve was of no use beside a standing order](k13-reserve-unusable-beside-standing-order.md)
+- [The first orders of each slow spell failed](k21-first-orders-after-slowdown.md)
+- [A late reader made another application's orders fail](k21-late-reader-fails-others.md)
+- [A modest application lost half of its orders beside a flood](k9-modest-app-beside-flood.md)
+- [A key order locked out every long hold](key-order-locks-out-every-hold.md)
+- [A key order stood still behind a stored order](key-order-stands-behind-stored-order.md)
+- [Key orders were overbooked beside held qubits](key-orders-overbooked-beside-holds.md)
+- [A restart gave a hold the qubits of a standing order](lapsed-hold-takes-standing-share.md)
+- [An acknowledgement before a new epoch cost an order its place](late-ack-costs-order-its-place.md)
+- [A late key order starved a punctual one](late-key-order-starves-punctual-one.md)
+- [A standing order that was read late stopped a key order](late-reader-keeps-only-qubit.md)
+- [A later hold slipped between the grants of a long order](later-hold-slips-between-grants.md)
+- [A later hold starved a rationed order](later-hold-starves-rationed-order.md)
+- [Later holders took a standing order's share](later-holders-take-standing-share.md)
+- [A later key order starved an earlier one](later-key-order-starves-earlier.md)
+- [A later standing order starved a key order](later-standing-order-starves-key-order.md)
+- [A restarted lead took a waiting set to have lost its place](lead-restart-lapses-waiting-set.md)
+- [A long fibre overstated the chance](long-fibre-overstates-chance.md)
+- [A standing order with a very long hold got no counter-offer](long-hold-of-standing-order-gets-no-offer.md)
+- [Key orders stood still after a long pause of the lead](long-pause-stalls-key-orders.md)
+- [A slow set blocked the link](long-set-blocks-link.md)
+- [Pairs that were called lost starved other orders](lost-claims-starve.md)
+- [Open: among a crowd, a modest application gets its 85% only with some seeds](modest-application-near-its-bar.md)
+- [Small orders that went before its turns broke a standing order's share](newcomers-break-standing-share.md)
+- [A counter-offer was longer than an order may be](offer-past-7-days.md)
+- [Chances were wrong for pairs that wait for their own qubits](one-by-one-chances-behind-own-qubits.md)
+- [One order hoarded the whole memory](one-order-hoards-whole-memory.md)
+- [One pair more than the memory has took every qubit](one-pair-more-hoards-whole-memory.md)
+- [Released qubits still counted as held](partly-released-set-blocks-link.md)
+- [An order that was passed took the warm memory](passed-order-takes-warm-memory.md)
+- [Holders that passed a measured order made it fail](passing-holders-starve-measured-order.md)
+- [Orders that passed another paid a key order nothing](passing-orders-pay-no-toll.md)
+- [Patient orders left too little for those that had to pass them](patient-orders-cannot-be-passed.md)
+- [Nodes' priority kept to a network's first size](priority-ignores-applied-size.md)
+- [A refused quote made a link `overloaded`](quote-makes-link-overloaded.md)
+- [A quote remembered an old flood](quote-remembers-old-flood.md)
+- [A raised reserve starved a rationed order](raised-reserve-starves-rationed-order.md)
+- [A raised reserve starved a standing order](raised-reserve-starves-standing-order.md)
+- [A rationed order crawled beside a hold](rationed-order-crawls-beside-hold.md)
+- [An order beyond the new calibration stayed `running`](recalibrated-order-never-fails.md)
+- [A standing order took the whole of a smaller memory](recalibrated-standing-takes-reserve.md)
+- [A standing order outlived the fidelity that it needed](recalibration-keeps-dead-standing-order.md)
+- [A client that kept reconnecting starved a key order](reconnects-starve-key-order.md)
+- [A refusal beside an absent key order said cold](refusal-beside-absent-key-order-says-cold.md)
+- [One refused order emptied an overloaded link](refused-order-idles-overloaded-link.md)
+- [One refused order shut out a light holder](refused-order-shuts-out-holder.md)
+- [A restart forgot who had the queue's places](restart-forgets-queue-places.md)
+- [A restart on a dim link took most of a booking](restart-on-dim-link-shrinks-booking.md)
+- [A restart of the lead gave an order back the place that it had lost](restart-returns-a-lost-place.md)
+- [A restarted lead planned a standing order for its late reader](restarted-lead-plans-for-late-reader.md)
+- [A retry time ignored a standing order](retry-time-ignores-standing-order.md)
+- [A flow that retried got no counter-offer](retrying-flow-gets-no-offer.md)
+- [A holder that had been away starved a later key order](returning-holder-starves-key-order.md)
+- [Short holds starved a key order](short-holds-starve-key-order.md)
+- [Slow hand-overs ended a modest application's protection](slow-hand-overs-end-all-room.md)
+- [One slow receiver filled a link's places](slow-reader-fills-link.md)
+- [Small measured orders kept a hold from its grant](small-measured-orders-hold-back-stored.md)
+- [With a small reserve, one later order starved a key order](small-reserve-starves-key-order.md)
+- [Small stored orders kept a measured one paused](small-stored-orders-pause-measured.md)
+- [A passing spell stayed in a restored order's plan](spell-stays-in-restored-plan.md)
+- [A stalled reader blocked the link](stalled-reader-blocks-link.md)
+- [A standing order that was always read late soon stopped resting](stalled-reader-stops-resting.md)
+- [A standing order was admitted beside a hoard](standing-order-admitted-beside-hoard.md)
+- [A stored order's chance left out a trip](stored-chance-omits-a-trip.md)
+- [The audit held applications to be late that were waiting for each other](thawed-applications-held-late.md)
+- [On a full machine a modest application lost a tenth to a half of its orders](thinned-flood-crowds-out.md)
+- [A tiny weight crashed the lead](tiny-weight-crashes-lead.md)
+- [Short orders failed behind a turn that waited for qubits](turn-waits-for-held-qubits.md)
+- [Two holders took every qubit](two-holders-take-every-qubit.md)
+- [Waits grew with the deadline](wait-grows-with-deadline.md)
+- [A waiting set starved a key order](waiting-set-starves-key-order.md)
+- [A standing order missed every period after another order](warm-memory-holds-up-turns.md)
+- [One huge order crashed a node under wfq](wfq-huge-order.md)
+- [Two hopeless orders made the next refusal crash the lead](zero-confidence-crashes-lead.md)
+- [Orders with no confidence starved a key order](zero-confidence-starves-key-order.md)
+
+## Holders and readers
+
+An order passes between clients: repeats, resumes, closes and second receivers.
+
+- [Abandoned `entlink order` commands locked their application out](abandoned-order-commands-lock-application-out.md)
+- [A repeat that was given up failed a healthy order](abandoned-repeat-kills-order.md)
+- [An orphaned key went to a client that takes 8 pairs](adoption-ignores-receiver-limits.md)
+- [A cancelled order with no holder ran to its deadline](cancelled-order-without-holder-runs.md)
+- [A cancelled `resume` left an order with no reader](cancelled-resume-strands-order.md)
+- [A `resume` waited behind that of a client which had hung up](claim-waits-behind-gone-client.md)
+- [Late pairs were bounded for each client, and locked their application out](clients-share-late-pair-limit.md)
+- [`await_voids` and `close` overran their time](close-and-await-voids-overrun.md)
+- [A client hung up before its node had its last acknowledgements](close-does-not-wait-for-last-ack.md)
+- [Closing left the receiver with pairs that were never void](close-leaves-no-void.md)
+- [Open: late pairs of clients that have closed lock their application out](closed-clients-late-pairs-lock-out.md)
+- [A closed client said `failed`, and the order was fulfilled](closed-then-fulfilled.md)
+- [A holder that was only cut off was given up](cut-off-holder-unconfirmed.md)
+- [Open: after two restores, a holder that has detached is not asked for its verdict](detached-holder-is-not-asked.md)
+- [Two receivers were offered a detached order in turn](detached-order-is-offered-again.md)
+- [A detached order was still served](detached-order-still-served.md)
+- [An earlier client took its successor's place after a restart](earlier-client-displaces-successor.md)
+- [Standing orders that had run out filled their receiver](ended-standing-orders-fill-receiver.md)
+- [The same terms were refused as `id_in_use`](false-id-in-use.md)
+- [A finished key could not be resumed](finished-key-cannot-be-resumed.md)
+- [A lead that lacked an order admitted its repeat](gap-repeats-order.md)
+- [A second repeat got no pairs](ghost-holder.md)
+- [A `resume` that was cancelled as its answer came kept the order](late-cancelled-resume-strands-order.md)
+- [The library erased pairs that the application never saw](late-pairs-erased.md)
+- [Pairs that came after a loop had ended locked their requester out](late-pairs-lock-requester-out.md)
+- [A receiver that was cut off for long never learnt the outcome](late-receiver-unconfirmed.md)
+- [A live holder ended as `unconfirmed`](live-holder-replaced-unconfirmed.md)
+- [An expired order hid its namesake on another link](namesake-other-link.md)
+- [A holder that ran and said nothing kept its receiver waiting for ever](old-client-detaches-receiver-waits.md)
+- [An order came in after `accept()` had stopped](order-comes-after-accept-stops.md)
+- [A holder that woke past its deadline gave another reason than the nodes](paused-holder-gives-other-reason.md)
+- [A holder that was only paused was taken for lost](paused-holder-taken-for-lost.md)
+- [A paused client that was fetching an ended order's pairs was taken for dead](paused-successor-loses-pairs.md)
+- [A refused repeat barred `resume`](refused-repeat-bars-resume.md)
+- [A repeat after `detach` got no pairs](repeat-after-detach-gets-nothing.md)
+- [A repeat of a stored order never returned](repeat-hangs.md)
+- [A repeat of a failed key order gave none of its unread pairs](repeat-of-ended-order-gives-no-pairs.md)
+- [A repeated stored order had no voids](repeat-of-stored-order-hides-void.md)
+- [A repeat replaced a live holder, which then said `failed`](replaced-holder-says-failed.md)
+- [A restart forgot that a holder had let go](restart-forgets-detach.md)
+- [A holder that detached and resumed a fulfilled order was told `failed`](resume-after-verdict-says-failed.md)
+- [`resume` waited past the order's deadline](resume-blocks-past-deadline.md)
+- [`resume` raised "already has" just after an outcome](resume-races-its-verdict.md)
+- [A resumption skipped lost positions in silence](resume-skips-lost-block.md)
+- [`resume` took the answer to an abandoned repeat for its own](resume-takes-answer-to-abandoned-repeat.md)
+- [Fetching a failed order's pairs hung after a reconnection](resumed-failed-order-hangs.md)
+- [Open: a holder that resumes during a reboot is given a guess as its deadline](resumed-holder-gets-guessed-deadline.md)
+- [A resumed key had no bases](resumed-order-has-no-bases.md)
+- [A holder that had let go and read on was not waited for](returning-holder-is-not-waited-for.md)
+- [An order was fulfilled, and its receiver got nothing](reused-id-fulfilled-unreceived.md)
+- [An ID that was used again merged with its old order](reused-id-merges.md)
+- [A client's repeat of its own fulfilled order failed](same-client-repeat.md)
+- [A saved key could not be resumed after both nodes restarted](saved-key-cannot-resume-after-restart.md)
+- [A second receiver voided a set that the first had](second-receiver-false-voids.md)
+- [A replaced receiver never left its loop](second-receiver-hangs-after-restart.md)
+- [A returning receiver stopped its order for good](second-receiver-wedges-order.md)
+- [A sender could bar a receiver's own orders](sender-bars-receivers-own-orders.md)
+- [One sender filled a receiver's places](sender-fills-receiver.md)
+- [One sender could lock all others out of a receiver](sender-locks-out-receiver.md)
+- [A standing order failed because its receiver left early](standing-fails-if-receiver-is-away.md)
+- [A standing order failed because its receiver hung](standing-fails-if-receiver-is-paused.md)
+- [A resumed standing order had no holder](standing-heir-is-no-holder.md)
+- [A resumption skipped a period](standing-resume-skips-period.md)
+- [An earlier client took an order back while its successor reconnected](successor-displaced-while-away.md)
+- [A `resume` that timed out hid the order from `accept`](timed-out-resume-hides-order.md)
+- [An order that nobody accepted was acknowledged](unaccepted-order-acknowledged.md)
+- [An unaccepted order shut its receiver to all others](unaccepted-order-blocks-receiver.md)
+- [A standing order failed with no reason](unaccepted-standing-order-no-reason.md)
+- [An unanswered repeat called a fulfilled order failed](unanswered-repeat-says-failed.md)
+- [A receiver whose machine had died kept getting orders](vanished-receiver-takes-orders.md)
+
+## Old disks, backups and restores
+
+Orders run on from a disk that may be older than what was confirmed.
+
+- [A restored end of a removed link told its receiver `failed` of a fulfilled order](backup-fails-fulfilled-order-alone.md)
+- [`backup` overwrote any file that it was given](backup-overwrites-any-file.md)
+- [`backup` replaced another network's backup](backup-replaces-other-networks.md)
+- [A node that started during its backup tore it](backup-torn-by-start.md)
+- [Two restored ends told a receiver `failed` of a fulfilled order](backups-fail-fulfilled-order.md)
+- [Two disks that were replaced at different times failed a key order](disks-replaced-in-turn-fail-key-order.md)
+- [Pair IDs went back after a new client and two old disks](doubted-ids-out-of-order.md)
+- [A doubted order ran for ever](doubted-order-never-ends.md)
+- [The first folder backed up the former disk of a node that had moved](first-folder-backs-up-former-disk.md)
+- [Pair IDs went back after three old disks](grant-in-doubt-beside-a-later-disk.md)
+- [A killed backup left its node paused](killed-backup-freezes-node.md)
+- [The later of two backups lost its outcomes](later-backup-loses-outcomes.md)
+- [Old disks told a receiver `failed` of a fulfilled order](old-disks-fail-fulfilled-order.md)
+- [A connected holder forgot its verdict](old-disks-lose-verdict.md)
+- [Two old disks revived a cancelled order, which was fulfilled](old-disks-revive-failed-order.md)
+- [A restore long before made a plain restart fail key orders](old-restore-fails-later-orders.md)
+- [Of two backups at once, one was torn](overlapping-backups-tear.md)
+- [A cancelled order was fulfilled after `restore`](restore-after-empty-run-revives-order.md)
+- [A backup from before both ends restarted lost its outcomes](restore-after-restart-erases-outcomes.md)
+- [`restore` deleted the only copy of unsaved outcomes](restore-deletes-unsaved-outcomes.md)
+- [Open: restoring two running ends in turn forgets a standing order](restore-in-turn-forgets-standing-order.md)
+- [Restoring two running ends dropped the backups' outcomes](restore-of-running-ends-drops-outcomes.md)
+- [A backup turned a failed order into its fulfilled namesake](restore-revives-namesake.md)
+- [`restore` took another network's backup](restore-takes-foreign-backup.md)
+- [From another container, `restore` wiped a running node and `stop` stopped nothing](restore-under-running-node.md)
+- [`restore` wiped a disk that was a mount point](restore-wipes-volume.md)
+- [A restored end dropped its orders before it had their replacements](restored-end-drops-long-order.md)
+- [A backup made its peer drop an order of a new history](restored-end-drops-peers-new-order.md)
+- [After two restores an order said `running` beside a holder that knew its outcome](restored-order-runs-beside-its-holder.md)
+- [Two restores in turn deleted the only copy of a link's history](restores-in-turn-lose-history.md)
+- [A removal made a fulfilled order `failed`, by a proof that was out of date](stale-proof-fails-fulfilled-order.md)
+- [A receiver was handed the same key twice](two-backups-repeat-pairs.md)
+- [Two orders of one name got each other's acknowledgements](two-links-one-name.md)
+- [A very old disk could revive an order that was never safe](very-old-disk-revives-order.md)
+
+## Removed links
+
+A link or a node is removed while it has orders, and may be added again.
+
+- [A stop outlasted its node's removal, in an exported folder](exported-stop-outlasts-removal.md)
+- [Qubits that were called gone during a removal were still held when the link was back](gone-qubits-outlast-removal.md)
+- [A new client fulfilled an order that a removal had failed](heir-fulfils-order-of-removed-link.md)
+- [A huge count of removals ended both nodes](huge-removal-count-ends-nodes.md)
+- [One lost disk let a removed link's failed order be fulfilled](lost-disk-fulfils-order-of-removed-link.md)
+- [One old disk undid a removal](one-old-disk-undoes-removal.md)
+- [A pause expired the outcomes of a link whose peer had left](pause-expires-outcomes-of-removed-peer.md)
+- [A link that was added again lost orders at a restore](readded-link-loses-orders.md)
+- [A link that was removed and added stayed down](readded-link-stays-down.md)
+- [An order that was refused as `no_such_link` later became `unconfirmed`](refused-order-unconfirmed-after-removal.md)
+- [A noisy link that was removed and added again served as if it were healthy](removal-forgets-noise.md)
+- [`explain` and `refusals` denied a removed link's orders](removal-hides-orders-from-operator.md)
+- [A removal left pairs unvoided, and voided good ones](removal-leaves-sets-unvoided.md)
+- [A node that was down at a removal reported its outcomes lost](removal-while-down-loses-outcomes.md)
+- [A removed link's orders were `unknown`](removed-link-hides-outcomes.md)
+- [A new receiver could not find a removed link's unsaved outcomes](removed-link-hides-unsaved-outcomes.md)
+- [A repeat of a fulfilled order was refused for good](removed-link-refuses-repeat-for-good.md)
+- [A removed link to a dead neighbour was `link_down`, if its node had restarted before](removed-link-stays-down.md)
+- [A receiver was told `unconfirmed` while the holder lived on a removed node](removed-node-unconfirms-living-holder.md)
+- [An order that failed with its link came back fulfilled](removed-order-comes-back.md)
+- [A removed link's order went from `running` to `unknown`](removed-peer-drops-running-order.md)
+- [An order that a removed lead never answered kept its ID](removed-peer-keeps-id-in-use.md)
+- [An order says `running` past its deadline after its requester's node is removed (open)](removed-peer-leaves-order-running.md)
+- [After a removal and one restart, a dead application's pairs were never voided](restart-after-removal-voids-nothing.md)
+- [Saved pairs were voided after an end of a removed link was restored](restore-after-removal-voids-saved-pairs.md)
+- [`restore` deleted the only copy of a removed link's orders](restore-deletes-removed-links-orders.md)
+- [`restore` ignored the catch-up of a removed link](restore-ignores-removed-link.md)
+- [An undone removal failed an order as `history_lost`](undone-removal-says-history-lost.md)
+- [After a link's removal, `entlink up` could not start its nodes](up-crashes-after-link-removal.md)
+
+## Outcomes, voids and deadlines
+
+What nodes record and report about how an order ended.
+
+- [An order's acknowledgements waited for another link](acks-parked-on-other-link.md)
+- [The load generator's backlog excused a slow client on a shared CPU](backlog-excuses-slow-client.md)
+- [A confirmed cancel was forgotten](cancel-forgotten.md)
+- [A cancel ended as `deadline`](cancel-with-peer-down.md)
+- [A cancelled stored order with no holder ran to its deadline](cancelled-stored-order-runs-on.md)
+- [Sets that a requester had used were voided](crash-voids-sets-that-were-used.md)
+- [A deadline destroyed a backlog that was still coming](deadline-discards-backlog.md)
+- [A deadline is lost when every clock restarts (open)](deadline-lost-with-every-clock.md)
+- [A denied client said `failed`, and the order was fulfilled](denied-then-fulfilled.md)
+- [A new driver gave an order its whole deadline again](driver-change-extends-deadline.md)
+- [An expired key order crashed its node at every start](expired-key-order-crash-loop.md)
+- [Expired pairs were void at one end and good at the other](expired-pairs-are-void-but-not-lost.md)
+- [A lying requester made its receiver hear `fulfilled`](false-fulfilled-after-restart.md)
+- [False reasons were believed after a restart](false-reason-after-restart.md)
+- [A date past 2116 killed a link for good](far-wall-clock-kills-link.md)
+- [A receiver never heard of a failure that the other end had forgotten](forgotten-failure-not-told.md)
+- [Outcomes that had been heard crowded out one that had not](heard-outcomes-evict-unheard-one.md)
+- [On an idle link, a failed order's last acknowledgement waited for seconds](idle-link-withholds-last-ack.md)
+- [A kill a second after a client closed voided the pairs that it had saved](kill-forgets-last-ack.md)
+- [One late set delayed every later report of a miss](late-set-delays-missed-periods.md)
+- [A client heard late voids only for its last 256 failures](late-voids-forgotten.md)
+- [One backlog evicted every unheard outcome](one-backlog-evicts-unheard-outcome.md)
+- [The receiver's cancel ended as `handover_missed`](others-cancel-ends-as-missed-hand-over.md)
+- [A holder's `client.cancel` ended as `handover_missed`](own-cancel.md)
+- [A pause used up the time for unsaved outcomes](pause-expires-outcomes.md)
+- [A follower that restarted beside a paused station had its deadlines too early](paused-station-shortens-deadlines.md)
+- [A refused request was admitted when it was retried](refusal-forgotten.md)
+- [A crashed requester's set was never void](requester-crash-no-void.md)
+- [A restarted node gave a failure's reason before the holder could](restarted-node-gives-another-reason.md)
+- [A second restart in a peer's outage lost a closed client's cancel and acknowledgement](second-restart-drops-last-words.md)
+- [A standing order ran past the stated window](standing-past-window.md)
+- [No period was reported while the station was down](standing-silent-without-station.md)
+- [One failure had two reasons](two-reasons.md)
+- [The retention time left pairs at one end only](unsaved-pairs-never-voided.md)
+- [`fulfilled` was told, and then forgotten](verdict-forgotten.md)
+- [Verdicts for a dead link held up one for a live link](verdicts-blocked.md)
+
+## Grants and held qubits
+
+Handing stored pairs over, and the qubits that applications hold.
+
+- [A busy client's `close` left a long hold taken](busy-client-closes-without-releasing.md)
+- [Closing a client took its qubits from other clients](close-resets-held-qubits.md)
+- [`correct` returned true for qubits that were gone](correct-true-for-gone-qubits.md)
+- [A restarted device did a rotation twice](device-restart-repeats-rotation.md)
+- [The lead went on counting qubits whose release was lost with a session](freed-lost-with-a-session.md)
+- [Pairs were in doubt after a restart of the receiver's node](in-doubt-after-node-restart.md)
+- [Pairs were in doubt after a mere reconnection](in-doubt-after-reconnect.md)
+- [A late `Keep` cost halves that had been delivered](late-keep-resets-delivered-half.md)
+- [Qubits counted as taken after the link's clock went back](new-clock-keeps-qubits-taken.md)
+- [Another application could make an operation `busy`](operate-busy.md)
+- [Another application could make a rotation be done twice](operate-done-twice.md)
+- [An error in a large operation dropped its earlier results](operate-drops-earlier-results.md)
+- [A restarted node's peer kept the orphaned halves](orphaned-halves-stay-held.md)
+- [The lead forgot held qubits](overtaken-herald-hides-held-qubits.md)
+- [An empty memory was taken to be held](overtaking-release-leaves-phantom-hold.md)
+- [A new calibration failed waiting stored orders](recalibration-fails-stored-orders-in-doubt.md)
+- [A new calibration took delivered qubits away](recalibration-takes-held-qubits.md)
+- [`restart` dropped a standing order's set at the other end](restart-drops-far-standing-set.md)
+- [A restart dropped the last set of a standing order](restart-drops-last-standing-set.md)
+- [`restart` destroyed qubits that the other end held](restart-drops-qubits-at-other-end.md)
+- [A standing order's sets kept coming long after an end had died](sets-outlast-dead-lead.md)
+- [A silent station put pairs in doubt that it still knew of](silent-station-puts-pairs-in-doubt.md)
+- [A station forgot grants that were still open](station-forgets-open-grants.md)
+- [A killed station cost a half that was then delivered](station-kill-resets-delivered-half.md)
+- [A timed measurement lost to the end of its hold](timed-measurement-loses-to-reclaim.md)
+- [One kill of a station lost every later stored pair](unanswered-keep-loses-every-pair.md)
+
+## The client library and its commands
+
+Threads, signals, reconnecting, the examples and the qlink adapter.
+
+- [An `accept` on a broken connection never brought back a detached order](accept-while-offline-strands-order.md)
+- [Cancelling all tasks cut an `AsyncClient` off for good](async-close-at-shutdown-cancels-nothing.md)
+- [A client was dropped for a backlog that it was reading](backlog-drops-prompt-client.md)
+- [A refusal that could not be decoded kept a client reconnecting](bad-offer-loops-client.md)
+- [Bits were measured in X and reported as Z](bits-in-other-bases.md)
+- [A client lost its credential file after `chdir`](chdir-loses-rotated-credential.md)
+- [A client kept thousands of holds that had run out](client-keeps-expired-holds.md)
+- [`close()` in a signal's handler waited for ever for `on_event`](close-in-handler-waits-for-on-event.md)
+- [`close()` in a signal's handler could deadlock](close-in-signal-handler-deadlocks.md)
+- [Closing over TLS took two seconds](close-over-tls-takes-two-seconds.md)
+- [A forked child kept a closed client alive](closed-client-lives-on-in-fork.md)
+- [The commands kept the latest void to themselves](commands-withhold-last-void.md)
+- [`entlink receive --orders 1` exited 0 though it was denied](denied-receive-exits-0.md)
+- [Two examples ended if their node was down for a measurement](examples-die-with-their-node.md)
+- [An example hung when it was run again after Ctrl-C](examples-hang-after-ctrl-c.md)
+- [`sys.exit()` in `on_event` hung the program](exit-in-on-event-hangs.md)
+- [An acknowledgement of 1024.0 threw a client out again and again](float-acknowledgement-loops-client.md)
+- [A forked child hung on its parent's order](forked-child-hangs-on-parents-order.md)
+- [The least deadline of the stated formula was rejected](least-deadline-rejected.md)
+- [A lost run took unknown fields](lost-run-unknown-field.md)
+- [2,000 blocking clients in one process did not all reconnect](many-blocking-clients.md)
+- [A client with many unanswered orders was thrown out again and again](many-orders-loop-on-busy.md)
+- [A worker thread's client never reconnected](never-redials-after-main-returns.md)
+- [A deadline of `numpy.int32(10_000)` ran out after 1.4 s](numpy-deadline-wraps.md)
+- [An order with `use_within_ms` threw a receiver of 0.1.0 off its node](old-receiver-breaks-on-use-within.md)
+- [`on_event` could deadlock a blocking client](on-event-deadlocks.md)
+- [Waiting orders made `entlink receive` miss stored pairs](open-orders-slow-receive-command.md)
+- [`entlink order --id` could not take over without proof](order-command-cannot-resume-after-upgrade.md)
+- [`entlink order` left an order running for nobody](order-command-strands-order.md)
+- [The first of two overlapping `accept` calls timed out](overlapping-accepts-unreachable.md)
+- [An error in a qlink caller's loop left its request running](qlink-error-strands-request.md)
+- [The adapter expired pairs before it gave them](qlink-expire-before-pairs.md)
+- [A void after the outcome gave no `EXPIRE`](qlink-late-void-no-expire.md)
+- [The qlink adapter raised for some times, and named the wrong origin](qlink-max-time-and-origin.md)
+- [The adapter let in requests for any purpose](qlink-purpose-not-enforced.md)
+- [The adapter crashed on positions that another client had had](qlink-receiver-crashes-on-gap.md)
+- [Probabilities of 0 and 1 gave each basis half](qlink-second-probability-ignored.md)
+- [`entlink receive` ignored Ctrl-C while its output was blocked](receive-ignores-ctrl-c.md)
+- [`receive` raised an error that was no `EntlinkError`](receive-timeout-error.md)
+- [A new connection was sent every waiting `accept` at once](reconnect-repeats-every-accept.md)
+- [`sys.exit()` cancelled a key order](sigterm-exit-cancels-key-order.md)
+- [One late handshake made a client reconnect for ever](stale-tls-connection-loops-client.md)
+- [The command left one-sided sets of a standing order unmarked](standing-command-hides-one-sided-sets.md)
+- [The commands dropped pairs from unbuffered output](unbuffered-output-drops-pairs.md)
+- [Calls of `accept` went on waiting after a close](waiting-accepts-outlast-close.md)
+
+## Fidelity and test pairs
+
+A link is noisier or dimmer than its calibration says.
+
+- [A busy link stayed noisy long after it was mended](busy-link-stays-noisy.md)
+- [A grant outlasted its link's vouching while the lead was cut off or dead](cut-off-lead-serves-noisy-sets.md)
+- [A dark link went on showing its rate](dark-link-keeps-its-rate.md)
+- [Holds that kept a small memory full made a healthy link noisy](full-memory-makes-link-noisy.md)
+- [A link whose qubits were held did not notice noise](held-qubits-hide-noise.md)
+- [An idle tunable link noticed a fall in its rate late](idle-tunable-link-hides-dimming.md)
+- [A station and a lead that restarted together hid noise](joint-restarts-hide-noise.md)
+- [Measured pairs were stated with the fidelity of a later time](measured-pairs-get-later-fidelity.md)
+- [A change of the fidelity loss cut a herald in two](new-loss-cuts-herald.md)
+- [A noisy link gave away the time of the orders that waited for it](noisy-link-books-its-time-twice.md)
+- [A noisy link called a fidelity unreachable that its calibration reaches](noisy-link-says-fidelity-unreachable.md)
+- [A noisy link delivered pairs that it knew to be poor](noisy-recalibrated-delivers-poor-pairs.md)
+- [A hopeless order on a noisy tunable link crashed its node](noisy-tunable-crash-loop.md)
+- [A noisy link threw a client of 0.1.0 off its node](old-client-breaks-on-noisy-link.md)
+- [A link calibrated at 0.8 noticed a fall late](poorer-link-noticed-late.md)
+- [A sound link stayed noisy for too long after its station's reboot](reboot-leaves-link-noisy.md)
+- [A corrected calibration did not clear the loss](recalibrated-link-stays-noisy.md)
+- [Restarts during a recovery left a link noisy for good](restarts-leave-link-noisy.md)
+- [A second fall of a busy link was noticed late](second-fall-noticed-late.md)
+- [Key orders of one pair failed on a slow link](small-key-orders-fail-on-slow-link.md)
+- [A station that kept restarting never noticed noise](station-restarts-hide-noise.md)
+- [A warm memory kept an untested link noisy](warm-memory-delays-first-tests.md)
+- [A long-lived warm memory hid a fall in the rate](warm-memory-hides-dim-link.md)
+
+## Disks and catching up
+
+A disk is full or damaged, or an end copies what it lacks.
+
+- [Acknowledged outcomes stayed on the disk](acked-outcomes-stay.md)
+- [An archive that a start could not read was forgotten](archive-unread-at-start.md)
+- [A broken catch-up skipped half of the archive](broken-catch-up-skips.md)
+- [A link that was catching up dropped what a closing client had said](catch-up-drops-last-words.md)
+- [A large backlog kept a link from catching up](catch-up-too-large.md)
+- [One link's damaged file kept its whole station down](damaged-nature-file-stops-station.md)
+- [A node's own logs kept its disk full](failed-checkpoint-keeps-space.md)
+- [A disk that was full of expired orders stayed full](full-disk-never-frees.md)
+- [A full disk was reported as a link that is down](full-disk-wrong-reason.md)
+- [A half caught-up end had its peer erase a running order](half-caught-up-drops-order.md)
+- [A half caught-up lead could fail an order for ever](half-caught-up-lead-loops.md)
+- [An idle node never noticed damage to its log](idle-log-rots.md)
+- [An idle node kept its archives](idle-node-keeps-archives.md)
+- [An idle node kept a damaged log](idle-node-keeps-damaged-log.md)
+- [An ID was refused as `link_down` for ever](link-down-for-ever.md)
+- [One failed read made a look-up say `unknown`](one-read-error-unknown.md)
+- [A failed read at a start emptied the disk](read-error-at-start-drops-outcomes.md)
+- [One failed read left a hole in a peer's archive](read-error-in-catch-up-skips.md)
+- [A disk that had been slow was refused long after it recovered](recovered-disk-still-refused.md)
+- [An `unconfirmed` order stayed open after a late acknowledgement](reopened-order-not-filed.md)
+- [A reader that kept acknowledging held up a catch-up](slow-reader-blocks-catch-up.md)
+- [Orders for which the archive had no room never expired](unarchived-orders-never-expire.md)
+- [A full pipe on standard error stopped a node](unread-log-stops-node.md)
+- [One unreadable archive file stopped a node](unreadable-archive-stops-node.md)
+- [Open: two ends that start with unreadable archives never finish catching up](unreadable-archives-never-catch-up.md)
+
+## Overload
+
+A node is short of CPU, or one client costs it too much.
+
+- [An application's patterns stalled a node at each new sender](accept-patterns-stall.md)
+- [A hub that falls behind calls its links down, and fulfils almost nothing](busy-lead-says-link-down.md)
+- [A follower's order had no answer until its deadline](follower-order-unanswered.md)
+- [A quote at the follower reset the link](follower-quote-resets-link.md)
+- [A healthy link refused every order as `link_down`](follower-stale-link-down.md)
+- [One read of `get_orders` stalled a node for seconds](get-orders-stall.md)
+- [A stream number above 2^63 stopped the station](huge-stream-number-stops-station.md)
+- [Idle connections and unread orders stalled a node](idle-connections-stall-node.md)
+- [One application's bases stalled a station's other links](many-bases-stall-station.md)
+- [The qlink adapter was thrown out for welcoming many purposes](many-purposes-trip-too-fast.md)
+- [Quotes grew a node without limit](quote-flood-memory.md)
+- [A crowd's redials made outcomes late](redialling-crowd-makes-outcomes-late.md)
+- [Refusals for one link broke the connection for all](refusals-break-connection.md)
+- [Refusals for one link slowed the others](refusals-slow-other-links.md)
+- [A slow disk was blamed on the CPU](slow-disk-blamed-on-cpu.md)
+- [`status` and the log said nothing of a slow disk](slow-disk-is-not-named.md)
+- [A slow disk was reported as a link that is down](slow-disk-wrong-reason.md)
+- [One refused quote took the lead a tenth of a second](slow-quote.md)
+- [One reader's backlog stalled its node](slow-reader-stalls-node.md)
+- [A starved node took a few punctual timers for the end of its spell](spell-of-stalls-ends-early.md)
+- [Many standing orders stalled the lead](standing-orders-stall.md)
+- [A node that was starved of CPU blamed its peer and its disk, and overstated its chances](starved-node-blames-others.md)
+- [Strangers' TLS handshakes stalled a node](tls-handshakes-stall.md)
+- [A node that had been paused threw out a client as too fast](too-fast-after-pause.md)
+- [Waiting requests could take 250 MB a connection](waiting-requests-memory.md)
+- [Requests that waited for one link stalled the node](waiting-requests-stall.md)
+
+## Networks, secrets and moves
+
+Setting up, editing, reloading, draining and moving.
+
+- [A removed application's orders ran on if it was soon added again](app-added-again-keeps-its-orders.md)
+- [The dashboard ignored a credential that was added](credentials-not-followed.md)
+- [A restart spoilt a neighbour's qubit, as its drain never asked while an order was open](drain-forgets-neighbour-behind-open-order.md)
+- [`drain` called a node drained that had restarted](drain-lies-after-crash.md)
+- [`restart` never got past its drain, and left it on](drain-never-ends.md)
+- [A drained follower took a stored order](drained-node-takes-orders.md)
+- [`export` overwrote another network's first folder](export-overwrites-another-network.md)
+- [A failed reload closed links for good](failed-reload-closes-links.md)
+- [A `restart` that gave up ended another command's kept drain](failed-restart-ends-kept-drain.md)
+- [Fewer qubits crashed a node with a standing order](fewer-qubits-crash-loop.md)
+- [`status` on the follower's host missed its lead's drain](follower-misses-leads-drain.md)
+- [A node's former host answered for it](former-host-answers-for-moved-node.md)
+- [A retention of 1e300 s passed `init` and killed every node](huge-retention.md)
+- [An interrupted removal could not be finished](interrupted-edit-is-not-finished.md)
+- [A node whose address was edited was lost to its clients](moved-node-unreachable.md)
+- [A network could get a second `id`, which its disks refuse](network-gets-second-id.md)
+- [`reload` hung while an `apply` waited for its answer](open-question-blocks-reload.md)
+- [A link served while its parts had different calibrations](parts-disagree-on-calibration.md)
+- [`reload` failed if a link's old station answered a few seconds late](reload-fails-after-slow-station.md)
+- [`reload` failed when a link moved to a new station](reload-fails-when-link-changes-station.md)
+- [`reload` succeeded while a node kept a revoked token](reload-keeps-revoked-token.md)
+- [Any reload marked sound links `noisy`](reload-marks-noisy.md)
+- [After a reload, a node stated a retention time that it did not keep](reload-misstates-retention.md)
+- [A removed application's orders kept their part of a link](removed-application-keeps-its-share.md)
+- [A key that appeared twice in `network.json` hid an entry](repeated-key-hides-entry.md)
+- [A station kept the sessions of a retired secret](retire-keeps-station-sessions.md)
+- [A network of 0.1.0 with the policy `share` could not start](retired-policy-stops-network.md)
+- [A rotation brought a revoked token back](revoked-token-returns.md)
+- [A rotation of the links' secrets failed stored orders](rotation-fails-stored-orders.md)
+- [A rotation missed a link that had changed its station](rotation-skips-moved-link.md)
+- [A second drain trusted the answer that ended the first](second-drain-trusts-old-answer.md)
+- [A short pause of the neighbour ended a drain's wait](short-pause-ends-drain.md)
+- [A `restart` that was terminated left its node drained](terminated-restart-keeps-drain.md)
+- [Two `init` at once mixed their secrets](two-inits-mix-secrets.md)
+- [`drain --undo` from another folder lasted only until a restart](undo-elsewhere-keeps-drain.md)
+- [`systemctl reload` of one part would succeed though the part kept its old secrets](units-reload-by-signal.md)
+
+## Processes and the machine
+
+Starting and stopping, signals, name servers and limits of the system.
+
+- [Commands crashed on a client-only install](client-only-commands-crash.md)
+- [Deleted logs went unnoticed](deleted-logs-unnoticed.md)
+- [One failed fork ended every part](failed-fork-ends-network.md)
+- [An inherited SIGCHLD setting ended every part](ignored-sigchld-ends-network.md)
+- [Open: a node's memory rises in the soak](k14-node-memory-rises.md)
+- [`start` refused a node whose disk's folder was gone](lost-disk-folder-blocks-start.md)
+- [A name that did not resolve kept its neighbours from starting](lost-name-stops-neighbours.md)
+- [Root's commands broke a service that runs as another user](root-command-breaks-service.md)
+- [A signal during a slow sync ended the node](signal-during-slow-sync-ends-node.md)
+- [A slow name server locked a client out](slow-name-server-locks-client-out.md)
+- [A slow name server froze every part at a reload](slow-name-server-stalls-nodes.md)
+- [On an older kernel, each part's start tried every file descriptor](start-tries-every-descriptor.md)
+- [`stop` could miss a node that was just starting](stop-misses-starting-node.md)
+- [A thread that started while its part was pinned stayed so](threads-stay-pinned.md)
+- [A wheel built with Python 3.13 did not run on 3.11](wheel-from-3.13-fails-on-3.11.md)
+
+## What an operator is told
+
+Status, metrics, logs, the dashboard and `explain`.
+
+- [A damaged credential made `status` call a node dead](bad-credential-says-down.md)
+- [One order was counted as both refused and failed](counted-twice.md)
+- [The dashboard answered without its token](dashboard-no-token.md)
+- [A drained link was shown as serving](drained-link-shown-serving.md)
+- [Draining hid a dead station](draining-hides-dead-station.md)
+- [A link went "down" after the pause had ended](events-wrong-after-pause.md)
+- [`explain` called an order that timed out refused](explain-calls-time-out-a-refusal.md)
+- [`explain` denied an order whose nodes were down](explain-denies-order-of-silent-ends.md)
+- [`explain` said that a refused order was never placed](explain-denies-refusal.md)
+- [`explain` forgot the orders of a removed link](explain-forgets-removed-link.md)
+- [`explain` said that a refusal was not worth a retry](explain-never-retry.md)
+- [`explain` said that a standing order got every pair](explain-says-every-pair.md)
+- [`explain` took two time-outs](explain-two-timeouts.md)
+- [A node's former host called it down for good](former-host-says-moved-node-is-down.md)
+- [`status` on the lead's host missed its follower's drain](host-status-misses-far-drain.md)
+- [A killed station was never named](killed-station-invisible.md)
+- [A station's restart raised no event if its lead restarted too](lead-restart-hides-station-restart.md)
+- [A new calibration emptied a link's counters](link-restart-forgets-counters.md)
+- [A node did not log the clients that it dropped](log-omits-clients.md)
+- [The open metrics showed that a link had orders](open-metrics-show-orders.md)
+- [Open link pages hid a paused node](open-pages-hide-paused-node.md)
+- [Measured pairs were counted each time that they were sent](pairs-counted-twice.md)
+- [A paused node's orders were listed as refused for CPU](pause-shown-as-cpu.md)
+- [A link that was added again showed its whole past as one round](readded-link-shows-false-goodput.md)
+- ["No refusals" was said for a silent node](refusals-none.md)
+- [`refusals` missed a removal's failures if the receiver's end reloaded first](removal-failure-not-counted.md)
+- [The dashboard missed a restart between two polls](restart-missed.md)
+- [A second `reload` succeeded while a new node could not start](second-reload-hides-dead-part.md)
+- [The page showed no spare pair in a warm memory](spares-never-shown.md)
+- [A paused node's last rates were shown as new](stale-rates.md)
+- [A running standing order had made "192 of its 4 pairs"](standing-line.md)
+- [A link that a node had not loaded gave no event](unloaded-link-no-event.md)
+- [A node's histogram of waits fell when a link was removed](wait-histogram-falls.md)
+- [Waits of over 5 s were shown as 5 s](waits-capped-at-5s.md)
+- [A flood of warnings could drop an error from the log](warnings-hide-errors.md)
+- [A report had 5,000 pairs and 0 heralds a second](zero-heralds.md)
+
+## Hardware drivers
+
+The driver interface and its conformance checks.
+
+- [`driver check` failed a sound driver on a busy machine](driver-check-fails-on-busy-machine.md)
+- [`driver check` failed sound hardware with a short memory](driver-check-fails-short-memories.md)
+- [`driver check` passed a station that counts no attempts](driver-check-passes-blind-rate.md)
+- [`driver check` passed ten faulty drivers](driver-check-passes-faulty-drivers.md)
+- [`driver check` passed drivers that give wrong bits](driver-check-passes-wrong-bits.md)
+- [A driver's missing fields went unnoticed on Python 3.14](driver-fields-unchecked-on-3.14.md)
+- [A driver's worker kept its station from restarting](driver-worker-blocks-restart.md)
+
+## Scenarios, reports and the audit
+
+Reading scenario files, replaying them, planning, and checking the records.
+
+- [The audit excused what the contract does not](audit-excused-unfair-shares.md)
+- [A report had five times the physical capacity fulfilled](capacity-above-one.md)
+- [A test of damaged files sometimes damaged nothing](damage-test-raced-the-archive.md)
+- [An unquoted `2,000` was read as 2](number-spills-into-notes.md)
+- [Nodes `101` and `023` were refused as one number](numbered-nodes-taken-for-number.md)
+- [A ditto mark hid the rows below it](open-quote-drops-rows.md)
+- [Decimal commas in percentages did not count](percent-commas-misread.md)
+- [plan counted long stored orders as failures](plan-fails-long-stored-orders.md)
+- [plan hid a scenario's overload](plan-hides-overload-of-scenario.md)
+- [A report called impossible orders possible](possible-counts-impossible.md)
+- [A report's plots and text counted different orders](report-contradicts-itself.md)
+- [A report said nothing of loss, delay or a dim link](report-omits-faults.md)
+- [The search waited for ever for a killed worker](search-waits-for-killed-worker.md)
+- [Rows that were sorted above the header were dropped](sorted-csv-loses-links.md)
+- [`1,500` was read as 1 where its row had no note](spilt-number-fills-empty-note.md)
+- [A kill tore the example driver's file](torn-example-table.md)
