@@ -69,7 +69,7 @@ def watched(layout, monkeypatch, seconds, *, paused=(0, 0), peers=PEERS, meanwhi
         await asyncio.wait([running])
         return watcher.snapshot
 
-    monkeypatch.setattr(watch, "Probe", Probe)
+    monkeypatch.setattr(watch, "NodeProbe", Probe)
     monkeypatch.setattr(watch, "time", SimpleNamespace(time=now_s, monotonic=now_s))
     return run(watch_a_while())
 
