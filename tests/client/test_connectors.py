@@ -80,6 +80,9 @@ def test_a_void_is_printed_while_no_block_comes(capfd):
             taken, self.untaken = self.untaken, ()
             return taken
 
+        def is_in_doubt(self, run):
+            return False
+
     with pytest.raises(KeyboardInterrupt):
         Printer(as_json=True).follow(None, Order())
 

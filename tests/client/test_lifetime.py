@@ -112,7 +112,7 @@ def test_nor_for_a_lock_that_its_caller_keeps_from_on_event(node):
                 pass
 
     with node.client(on_event=on_event) as client, lock:
-        assert in_background(client.close)() is None
+        assert in_background(client.close)() == []
 
 
 def test_the_on_event_of_two_clients_can_each_use_the_other(node):

@@ -85,11 +85,25 @@ def test_a_cancel_without_a_node_does_not_fail_it_before_the_deadline(script, te
     assert script.outcomes() == ["failed: cancelled"]
 
 
-@RESUMABLE
-def test_a_client_that_is_denied_leaves_it_running(script, terms):
-    order = script.acknowledged(terms)
+@pytest.mark.parametrize("terms", [LONG, STANDING, KEEP], ids=["measured", "standing", "stored"])
+def test_a_holder_that_is_denied_says_unconfirmed_and_gives_no_verdict(script, terms):
+    script.acknowledged(terms)
     script.say(wire.Error("denied", "wrong token"))
-    assert script.outcomes() == [] and order.detached
+    script.wait(100 * SECOND)
+    assert script.outcomes() == ["unconfirmed: node_unreachable"]
+    assert script.sent() == script.session.unrecorded(script.now) == []
+
+
+def test_a_holder_that_is_denied_still_gives_the_pairs_that_it_has(script, reading):
+    reader = reading(script.place(LONG))
+    script.say(
+        wire.Acknowledged(OWN, 0.99, opened=7),
+        measured(OWN, 0, 4),
+        wire.Error("denied", "wrong token"),
+    )
+    assert len(next_block(reader)) == 4 and next_block(reader) is None
+    (report,) = script.session.unrecorded(script.now)
+    assert (report.ack.through, report.verdict, report.cancel) == (4, None, None)
 
 
 def test_a_request_that_may_repeat_an_id_has_no_outcome_without_an_answer(script):

@@ -120,8 +120,11 @@ class Printer:
             if self._failure:
                 raise self._failure
             for run in order.take_void(forget=True):
-                text = f"{order.name}: the other end lost {run.first_pair} to {run.last_pair}"
-                self.say("void", text, order=order.name, **msgspec.structs.asdict(run))
+                in_doubt = order.is_in_doubt(run)
+                verb = "may have lost" if in_doubt else "lost"
+                text = f"{order.name}: the other end {verb} {run.first_pair} to {run.last_pair}"
+                fields = msgspec.structs.asdict(run)
+                self.say("void", text, order=order.name, in_doubt=in_doubt, **fields)
 
     def _pair(self, pair: StoredPair | MeasuredPair) -> str:
         if self._as_json:

@@ -13,6 +13,7 @@ from entlink.client.errors import InvalidRequest
 from entlink.client.events import Event, Outcome
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.timer import sleep_s
+from entlink.client.unrecorded import Unrecorded
 from entlink.model.time import NEVER
 from entlink.system.clock import now_ns
 
@@ -85,6 +86,7 @@ class AsyncClient(BaseClient):
     quote = _method(questions.quote)
     look_up = _method(questions.look_up)
     await_voids = _method(voids.await_voids)
+    hand_in = _method(voids.hand_in)
     open_orders = _method(questions.open_orders)
     cancel = _method(questions.cancel)
     links = _method(questions.links)
@@ -115,8 +117,11 @@ class AsyncClient(BaseClient):
             raise
         return self
 
-    async def close(self, *, detach: bool = False) -> None:
-        """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
+    async def close(self, *, detach: bool = False) -> list[Unrecorded]:
+        """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones.
+
+        Returns what the node has not recorded, for a later client's `hand_in`.
+        """
         if self._session:
             try:
                 while self._never_detached:
@@ -126,6 +131,7 @@ class AsyncClient(BaseClient):
                 await self._connection.close(detach=detach)
             finally:
                 self._wake_all()
+        return self._unrecorded()
 
     async def __aenter__(self) -> Self:
         return await self.connect()

@@ -28,6 +28,7 @@ from entlink.client.session import logger
 from entlink.client.stream import Cursor
 from entlink.client.threads import ClientThread, assign_thread
 from entlink.client.timer import sleep_s
+from entlink.client.unrecorded import Unrecorded
 from entlink.model.time import MS, NEVER
 from entlink.system.clock import now_ns
 
@@ -108,6 +109,7 @@ class Client(BaseClient):
     quote = _method(questions.quote)
     look_up = _method(questions.look_up)
     await_voids = _method(voids.await_voids)
+    hand_in = _method(voids.hand_in)
     open_orders = _method(questions.open_orders)
     cancel = _method(questions.cancel)
     links = _method(questions.links)
@@ -148,8 +150,11 @@ class Client(BaseClient):
         atexit.register(self._close_at_exit)  # or the last verdicts would die with the thread
         return self
 
-    def close(self, *, detach: bool = False) -> None:
-        """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones."""
+    def close(self, *, detach: bool = False) -> list[Unrecorded]:
+        """Cancel the orders that this client holds, and hang up. `detach` spares resumable ones.
+
+        Returns what the node has not recorded, for a later client's `hand_in`.
+        """
         if self._thread:
             if self._detaches is None:
                 self._detaches = detach
@@ -158,6 +163,8 @@ class Client(BaseClient):
             has_lock = self._lock._is_owned()  # type: ignore[attr-defined]
             if not has_lock and not self._thread.is_current and self._await_end(self._thread):
                 atexit.unregister(self._close_at_exit)
+        with self._lock:
+            return self._unrecorded()
 
     def __enter__(self) -> Self:
         return self.connect()

@@ -55,7 +55,7 @@ class OrderBook:
 
     def repeat_all(self, disconnected_at: int, now: int) -> None:
         """Tell a new connection where the orders stand. Most of them wait in a backlog."""
-        ended = list(self.unfulfilled(active_since=disconnected_at - self.follow_ns))
+        ended = list(self.unsettled(active_since=disconnected_at - self.follow_ns))
         for order in ended:
             order.ask_what_followed()
         self.endings.restart(ended)
@@ -77,13 +77,12 @@ class OrderBook:
             order.repeat(now)
             order.send_verdict(now)
 
-    def unfulfilled(self, active_since: int) -> Iterator[LiveOrder]:
+    def unsettled(self, active_since: int) -> Iterator[LiveOrder]:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""
         for order in (*self.voidable.values(), *self.finished.values()):
             is_recent = order.more_may_follow or order.active_at > active_since
-            if is_recent and (
-                order.may_be_voided or not (order.outcome and order.outcome.fulfilled)
-            ):
+            is_fulfilled = order.outcome and order.outcome.fulfilled
+            if is_recent and (order.may_be_voided or order.has_acknowledged or not is_fulfilled):
                 yield order
 
     def add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:

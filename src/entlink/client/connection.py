@@ -128,7 +128,7 @@ class Connection:
 
     async def close(self, *, detach: bool = False) -> None:
         """Close the session, and wait briefly to have its verdicts and last words recorded."""
-        session = self.session
+        session, is_first = self.session, not self._is_shut
         with self._lock:
             session.close(now_ns(), detach=detach)
         give_up_s = self._loop.time() + LINGER_S
@@ -147,6 +147,10 @@ class Connection:
             self._has_dialled.set()
         await asyncio.wait([self._dialler])
         self._timer.set(NEVER)
+        with self._lock:
+            if is_first and (count := len(session.unrecorded(now_ns()))):
+                node = session.credential.node
+                logger.warning("node %s may lack this client's last word on %d orders", node, count)
 
     @property
     def needs_flush(self) -> bool:

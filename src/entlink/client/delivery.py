@@ -10,7 +10,7 @@ from entlink.client.errors import InvalidRequest
 from entlink.client.order import Order
 from entlink.client.outbox import Outbox
 from entlink.model.limits import SHORT_HOLD_NS
-from entlink.model.orders import Terms
+from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
 from entlink.model.time import MS, NEVER
@@ -127,13 +127,17 @@ class Delivery(Order, eq=False, kw_only=True):
             self._send_ack(acknowledged, now)
             self._note_missed_pair(now)
 
-    def _add_voids(self, runs: Runs, now: int) -> None:
+    def _add_voids(self, runs: Runs, in_doubt: Runs, now: int) -> None:
         if not self.is_resumable and self.outcome and self.outcome.fulfilled:
             return  # The other end had every pair. Only a later client there can have missed any.
-        for positions, run in self.voids.add(runs):
-            self._out.events.append(events.PairsVoided(now, self, positions, run))
+        for positions, run in self.voids.add(runs, in_doubt):
+            self._tell_void(positions, run, now)
         if self.void:
             self._note_missed_pair(now)
+
+    def _tell_void(self, positions: range, run: Lost, now: int) -> None:
+        in_doubt = bool(self.voids.in_doubt((run,)))
+        self._out.events.append(events.PairsVoided(now, self, positions, run, in_doubt))
 
     def _note_missed_pair(self, now: int) -> None:
         """One end has lost a pair. `LiveOrder` decides what that means for the outcome."""

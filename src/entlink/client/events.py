@@ -89,11 +89,13 @@ class PairsReported(OrderEvent, frozen=True):
 
 
 class PairsVoided(OrderEvent, frozen=True):
-    """The other application did not get the pairs at these positions. Each is told once."""
+    """Discard the pairs at these positions, which the other application lacks. Each comes once."""
 
     positions: range
     run: Lost
     """The whole run of void pairs that they belong to."""
+    in_doubt: bool = False
+    """The other application may have some of the run after all, but its node never heard so."""
 
 
 class PeriodsMissed(OrderEvent, frozen=True):

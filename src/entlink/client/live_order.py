@@ -66,7 +66,9 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     def has_acknowledged(self) -> bool:
         """Whether the order has pairs that would be voided if the nodes never heard so."""
         is_ours = self.opened and self.stage is not RESUMING and self.declined is None
-        return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
+        # A holder says `fulfilled` on being given its measured pairs, and saves them only later.
+        saves_late = self.is_requester and not self._keeps
+        return bool(is_ours and self.stream.acknowledged and (self.may_be_voided or saves_late))
 
     # The ways to begin
 
@@ -93,7 +95,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self.resumed, self.opened = True, cursor.opened
         self._if_gone, self._reports_gap = if_gone, report_gap
         self.stream.skip_to(cursor.through, cursor.lost, cursor.settled, cursor.last_seen)
-        self.voids.add(cursor.void)
+        self.voids.add(cursor.void, cursor.void_in_doubt)
         self.stream.last_seen = cursor.last_seen
         if self.is_requester and self._clock and cursor.clock == self._clock:
             self._known_deadline = cursor.deadline
@@ -104,7 +106,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         """The node declined the request, as an earlier client's order of that ID has ended so."""
         self.resumed, self.chance = True, status.chance
         self.stream.skip_to(status.acknowledged[0], status.lost, status.settled, None)
-        self.voids.add(status.void)
+        self.voids.add(status.void, status.void_in_doubt)
         match status.state:
             case "fulfilled" | "failed" | "unconfirmed":
                 self.outcome = Outcome(status.state, status.reason, now)
@@ -163,20 +165,22 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         void_saved = self.voids.saved if self.is_resumable else None
         return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
 
-    def send_verdict(self, now: int) -> None:
+    def verdict(self, now: int) -> wire.Verdict:
         outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
         assert outcome.state != "unconfirmed"
         state, reason = outcome.state, outcome.reason
-        can_wait = state == "fulfilled" and self._release_by > now
         submitted = self._request.submitted if self._request else None
         verdict = wire.Verdict(self.name, self.peer, state, reason, False, submitted, now=now)
         verdict.opened = self.opened
+        return verdict
+
+    def send_verdict(self, now: int) -> None:
+        verdict = self.verdict(now)
+        can_wait = verdict.outcome == "fulfilled" and self._release_by > now
         self._out.send(verdict, self._release_by if can_wait else 0)
 
-    def send_cancel(self, now: int) -> wire.Cancel:
-        cancel = wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now)
-        self._out.send(cancel)
-        return cancel
+    def send_cancel(self, now: int) -> None:
+        self._out.send(wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now))
 
     # What the application does
 
@@ -212,6 +216,16 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         else:
             self._may_be_anothers |= self.is_resumable and self.stage is PLACING
             self.end("failed", reason, now)
+
+    def lose_authority(self, now: int) -> None:
+        """The node has denied this client, which therefore cannot learn or record an outcome.
+
+        A client with a newer credential may yet fulfil the order, so this one says no `failed`.
+        """
+        self.expire(now)
+        if self.stage is RUNNING and self.role is not READER:
+            self.role = READER
+            self.end("unconfirmed", Reason.NODE_UNREACHABLE, now)
 
     def detach(self, now: int) -> None:
         if not self.is_over:
@@ -318,7 +332,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self._hear_of_cancel(message.cancelled)
         self.stream.settle(message.settled)
         self._expect_more(message.more, now)
-        self._add_voids(message.lost, now)
+        self._add_voids(message.lost, message.in_doubt, now)
         if message.expired:
             self._report_losses(now, barred=True)
         if message.crowded and self.is_over:
@@ -355,7 +369,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         if self.outcome:
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
                 self.send_verdict(now)  # Both nodes came back with old disks.
-            self._add_voids(status.void, now)
+            self._add_voids(status.void, status.void_in_doubt, now)
         elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)
             self._out.events.append(events.OrderKnown(now, self, status))
@@ -372,7 +386,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         elif status.holding or status.reading:
             self._follow(status.acknowledged[not self.is_requester], status, now)
         self._displaced = status.attended and not status.holding
-        self._add_voids(status.void, now)
+        self._add_voids(status.void, status.void_in_doubt, now)
         if self.holding and not status.holding and self.is_resumable and status.state != "failed":
             self.role, self._displaced = READER, True  # The verdict is the other client's to give.
             self.end("fulfilled" if status.state == "fulfilled" else "unconfirmed", None, now)
@@ -396,9 +410,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
                 self.fail_at = max(deadline, now + VERDICT_GRACE_NS)
         self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
         for run in self.void:  # These came with the cursor.
-            self._out.events.append(
-                events.PairsVoided(now, self, range(run.position, run.end), run)
-            )
+            self._tell_void(range(run.position, run.end), run, now)
 
     # The outcome
 

@@ -33,7 +33,7 @@ OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
 
 
 class Outcome(Struct, frozen=True, gc=False):
-    """How an order ended. Its holder never gets `unconfirmed`, unless it is taken over."""
+    """How an order ended. Its holder gets `unconfirmed` only if it is replaced or denied."""
 
     state: OutcomeState
     reason: Reason | None
@@ -95,8 +95,8 @@ class Order(Struct, eq=False):
         stream, timing = self.stream, (self._known_deadline, self._clock)
         place = self.name, self.peer, stream.reported, stream.lost
         past = stream.last_seen, stream.settled, self.voids.untaken
-        fields = (*place, *timing, *past)
-        return Cursor(*fields, opened=self.opened)
+        fields, in_doubt = (*place, *timing, *past), self.voids.in_doubt(self.voids.untaken)
+        return Cursor(*fields, opened=self.opened, void_in_doubt=in_doubt)
 
     @property
     def is_over(self) -> bool:

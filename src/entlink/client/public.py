@@ -20,6 +20,7 @@ from entlink.client.errors import (
 )
 from entlink.client.events import Outcome
 from entlink.client.stream import Cursor
+from entlink.client.unrecorded import Unrecorded
 from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Bell, Calibration, X, Y, Z
 from entlink.system.clock import now_ns
@@ -31,5 +32,5 @@ __all__ = [
     "EntlinkError", "HeldElsewhere", "InvalidRequest", "Lost", "MeasuredBlock", "MeasuredPair",
     "Measurement", "Neighbour", "NoOrder", "NodeBusy", "NodeUnreachable", "Outcome",
     "ProtocolError", "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock",
-    "StoredPair", "Terms", "Unanswered", "X", "Y", "Z", "now_ns",
+    "StoredPair", "Terms", "Unanswered", "Unrecorded", "X", "Y", "Z", "now_ns",
 ]  # fmt: skip

@@ -146,8 +146,12 @@ class BaseOrder(Generic[B]):
 
     @property
     def void(self) -> tuple[Lost, ...]:
-        """The pairs that the other application has so far reported lost."""
+        """The pairs to discard so far, because the other application lacks them or may."""
         return self._order.void
+
+    def is_in_doubt(self, run: Lost) -> bool:
+        """Whether the other application may have some pairs of this void run after all."""
+        return bool(self._order.voids.in_doubt((run,)))
 
     @property
     def cursor(self) -> Cursor:

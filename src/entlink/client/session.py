@@ -23,6 +23,7 @@ from entlink.client.questions import Question as Question
 from entlink.client.questions import Questions
 from entlink.client.stages import HEIR
 from entlink.client.stream import Cursor
+from entlink.client.unrecorded import Reports, Unrecorded
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
@@ -68,7 +69,9 @@ class Session:
         """Those that `next_event` has yet to give. A host may pop them itself."""
         self._reader = LineReader()
         self._orders = OrderBook(self._out, self.owner, clock)
-        self._leavings = Leavings(self._out, self._orders)
+        self._leavings = Leavings(self._out)
+        self._reports = Reports(self._out, self._orders, self.owner, client_id)
+        self._has_given_up = False
         self._questions = Questions(self._out)
         self._lifeline: Lifeline | None = None
         self._last_order = 0
@@ -87,13 +90,14 @@ class Session:
         )
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
+        self._reports.repeat(now)
         self._leavings.repeat(now)
         orders.repeat_all(self._disconnected_at, now)
         self._questions.repeat(now)
         out.release(list(out.unsent_releases), now)
         out.unsent_releases.clear()
         self._questions.repeat_accept(now)
-        self._leavings.sync_if_due(now)
+        self._reports.sync_if_due(now)
 
     def connection_lost(self, now: int) -> None:
         if self._out.welcomed:
@@ -112,8 +116,8 @@ class Session:
         orders = self._orders
         if orders.requests.by_peer or orders.verdicts.by_peer or orders.endings.by_peer:
             orders.work_off_backlogs(now)
-        if self._leavings.needs_sync:
-            self._leavings.sync_if_due(now)
+        if self._reports.needs_sync:
+            self._reports.sync_if_due(now)
         if self.closed:
             self._finish_closing(now)
 
@@ -165,7 +169,7 @@ class Session:
 
     @property
     def _is_lingering(self) -> bool:
-        return bool(self._orders.open) or not self._leavings.are_safe
+        return bool(self._orders.open) or not (self._reports.are_synced or self._has_given_up)
 
     # The application's side
 
@@ -260,7 +264,11 @@ class Session:
 
     def acknowledge(self, order: Order, through: int, now: int) -> None:
         """The measured pairs before `through` are saved, and the node may erase them."""
-        live(order).acknowledge(through, now)
+        order, before = live(order), order.stream.acknowledged
+        order.acknowledge(through, now)
+        if (self.closed or order.detached) and order.stream.acknowledged > before:
+            self._reports.keep(order, now, with_ack=True)
+            self._reports.sync_if_due(now)
 
     def release(self, pair_ids: Iterable[str], now: int) -> None:
         """Free delivered qubits. Never name a lost pair: the node reclaims those."""
@@ -285,8 +293,8 @@ class Session:
             raise InvalidRequest(
                 "only a measured or standing order can be resumed by another client"
             )
-        self._leavings.let_go(live(order), now, is_unseen=is_unseen)
-        self._leavings.sync_if_due(now)
+        self._let_go(live(order), now, is_unseen=is_unseen)
+        self._reports.sync_if_due(now)
 
     def ask(self, kind: type[Question], now: int, **fields: Any) -> int:
         """Send a question, again after any reconnection. An `Answered` event repeats its `ref`."""
@@ -305,7 +313,19 @@ class Session:
         self._shut(Reason.CANCELLED, now, detach=detach)
         if not detach:
             self.release(self._out.still_held(now), now)
-        self._leavings.sync_if_due(now)
+        self._reports.close(now)
+
+    def unrecorded(self, now: int) -> list[Unrecorded]:
+        """What this client has said, and does not know its node's disk to have."""
+        return self._reports.unrecorded(now, is_closed=self.closed)
+
+    def hand_in(self, reports: Iterable[Unrecorded], now: int) -> None:
+        """Tell the node what an earlier client left `unrecorded`, until its disk has that."""
+        self.ensure_open()
+        self._reports.hand_in(reports, now)
+
+    def still_unrecorded(self, reports: Iterable[Unrecorded]) -> list[Unrecorded]:
+        return [report for report in reports if report in self._reports]
 
     def ensure_open(self) -> None:
         if self.closed:
@@ -356,15 +376,16 @@ class Session:
         if order:  # The nodes have forgotten it, and its name is now another order's.
             order.end("unconfirmed", Reason.HISTORY_LOST, now)
             self._orders.review(order)
-        self._leavings.take_back(name)
+        self._leavings.discard(name)
         order = self._orders.add(name, incoming.peer, False, is_standing)
         order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
 
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
         assert answer.ref is not None
-        self._leavings.answered(answer.ref)
-        if isinstance(answer, wire.Status) and answer.state == "failed":
+        if isinstance(answer, wire.Ok):
+            self._reports.synced(answer)
+        elif isinstance(answer, wire.Status) and answer.state == "failed":
             name, peer, terms = answer.order, answer.peer, answer.terms
             if terms and peer == origin_of(name):
                 self._orders.failures.add(name, peer, terms, answer.reason, now, answer.opened)
@@ -392,13 +413,26 @@ class Session:
     def _open(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        self._leavings.take_back(name)
+        self._leavings.discard(name)
         return self._orders.add(name, peer, is_requester, is_standing)
+
+    def _let_go(self, order: LiveOrder, now: int, *, is_unseen: bool = False) -> None:
+        """A receiver whose `resume` had no answer has not had the order, and may be offered it."""
+        is_unseen |= order.resuming
+        if self.knows(order) and not order.detached:
+            self._reports.keep(order, now, with_ack=not is_unseen)
+            self._leavings.add(order, is_unseen and not order.is_requester, now)
+        order.detach(now)
+        self._orders.remove(order)
 
     def _reject(self, error: EntlinkError, now: int) -> None:
         self.rejection = error
         self.connection_lost(now)
+        for order in list(self._orders.open.values()):
+            order.lose_authority(now)
+            self._orders.review(order)
         self._shut(Reason.NODE_UNREACHABLE, now, detach=True)
+        self._reports.close(now)
         self.closed_at = now
         self._finish_closing(now)
         self.events.append(events.Rejected(now, error))
@@ -407,28 +441,24 @@ class Session:
         """Another client could fulfil a resumable order, so only the nodes can fail that."""
         self.closed, self.closed_at = True, min(self.closed_at, now + CLOSING_NS)
         self._questions.forget_all()
-        orders, leavings = self._orders, self._leavings
-        for order in list(orders.open.values()):
+        for order in list(self._orders.open.values()):
             order.expire(now)
             is_left = not order.holding or (detach and order.is_resumable and not order.cancelling)
             if is_left and not order.is_over:
-                if order.cancelling or (order.role is HEIR and not detach):
-                    leavings.keep_saying(order.send_cancel(now))
+                if order.role is HEIR and not detach:
+                    order.cancel(now)
                 order.abandon_stored_pairs(now)
-                leavings.let_go(order, now)
+                self._let_go(order, now)
             else:
                 order.give_up(reason, now)
-                orders.review(order)
-        ended = orders.unfulfilled(active_since=now - orders.follow_ns)
-        repeated = *orders.open.values(), *orders.unrecorded.values(), *ended  # by `resume`
-        leavings.needs_sync |= any(order.has_acknowledged for order in repeated)
+                self._orders.review(order)
         self._out.hurry()
         self._finish_closing(now)
 
     def _finish_closing(self, now: int) -> None:
         if now >= self.closed_at:
             for order in list(self._orders.open.values()):
-                self._leavings.let_go(order, now)
-            self._leavings.give_up()
+                self._let_go(order, now)
+            self._has_given_up = True
         if self._lifeline and not self._orders.open:
             self._lifeline.cut()

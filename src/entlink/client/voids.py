@@ -7,7 +7,7 @@ order's cursor until the application takes it, and either way is saved with the 
 from msgspec import Struct
 
 from entlink.model.orders import Lost
-from entlink.model.runs import Runs, reaching, uncovered, union
+from entlink.model.runs import NO_SPAN, Runs, Span, hull, overlapping, reaching, uncovered, union
 
 
 class Voids(Struct, eq=False, gc=False):
@@ -15,10 +15,16 @@ class Voids(Struct, eq=False, gc=False):
     untaken: Runs = ()
     saved: int = 0
     """The application has saved every void before this position."""
+    _doubt: Span = NO_SPAN  # A run that has any of these positions is in doubt.
     _unsaved: dict[int, int] = {}  # what `saved` becomes, and the block end that does it
 
-    def add(self, runs: Runs) -> list[tuple[range, Lost]]:
+    def in_doubt(self, runs: Runs) -> Runs:
+        return overlapping(runs, self._doubt)
+
+    def add(self, runs: Runs, in_doubt: Runs) -> list[tuple[range, Lost]]:
         """Returns the positions that are news, each with its whole run."""
+        if in_doubt:
+            self._doubt = hull(self._doubt, *((run.position, run.end) for run in in_doubt))
         before = self.known
         changed = [run for run in runs if any(uncovered(run, before))]
         if not changed:

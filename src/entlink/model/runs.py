@@ -6,6 +6,9 @@ from collections.abc import Iterable, Iterator
 from entlink.model.orders import Lost
 
 Runs = tuple[Lost, ...]
+Span = tuple[int, int]
+"""The positions from the first number to before the second."""
+NO_SPAN = 0, 0
 
 SETTLE_AT = 128
 """Once one application's list is this long, the nodes count its oldest runs and forget them."""
@@ -59,3 +62,14 @@ def count_between(runs: Runs, start: int, end: int) -> int:
 
 def covers(runs: Iterable[Lost], position: int) -> bool:
     return any(run.position <= position < run.end for run in runs)
+
+
+def hull(*spans: Span) -> Span:
+    """The least span that has every position of these."""
+    starts = [start for start, end in spans if start < end]
+    return (min(starts), max(end for start, end in spans if start < end)) if starts else NO_SPAN
+
+
+def overlapping(runs: Iterable[Lost], span: Span) -> Runs:
+    start, end = span
+    return tuple(run for run in runs if run.position < end and start < run.end)

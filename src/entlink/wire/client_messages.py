@@ -182,6 +182,10 @@ class Verdict(_Request, omit_defaults=True):
     """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
     opened: Count = 0
     """As in `resume`."""
+    client: OrderId | None = None
+    """A client that has closed, if this one only hands in its verdict."""
+    said_at: Count = 0
+    """With `client`: the `now` of that client's own `verdict`."""
 
 
 class Cancel(_Question, omit_defaults=True):
@@ -194,6 +198,8 @@ class Cancel(_Question, omit_defaults=True):
     """As in `resume`."""
     peer: Name | None = None
     """As in `look_up`."""
+    opened: Count = 0
+    """If given, no other order of this name is cancelled."""
 
 
 class LookUp(_Question, omit_defaults=True):
@@ -275,6 +281,8 @@ class Ping(_Event):
 
 class Ok(_Event):
     ref: int
+    behind: tuple[str, ...] = ()
+    """After `sync`: the peers whose links are catching up. The disk may lack what concerns them."""
 
 
 class Error(_Event):
@@ -381,7 +389,7 @@ class LostPairs(_Pairs):
 
 
 class Void(_Event):
-    """Everything that the other application has reported lost, and that is not yet settled."""
+    """Every pair that the other application lacks or may lack, and that is not yet settled."""
 
     order: str
     lost: tuple[Lost, ...]
@@ -395,10 +403,15 @@ class Void(_Event):
     """The retention time is up. Pairs that have yet to be handed over are lost."""
     crowded: bool = False
     """The application is short of room. If it has stopped reading the order, the rest is lost."""
+    in_doubt: tuple[Lost, ...] = ()
+    """Those runs of `lost` of which the other application may have some pairs after all."""
 
 
 class Complete(_Event):
-    """To the holder: the receiver has every pair. With its own in hand and in time, fulfilled."""
+    """The holder may say `fulfilled`, once it has every pair before `through` in time.
+
+    The receiver has them too, unless it is a standing order, which has merely run to its end.
+    """
 
     order: str
     through: int
@@ -470,6 +483,8 @@ class Status(_Event):
     """Its holder has let go."""
     opened: int = 0
     """As in `acknowledged`."""
+    void_in_doubt: tuple[Lost, ...] = ()
+    """As `in_doubt` in `void`."""
 
 
 class Orders(_Event):

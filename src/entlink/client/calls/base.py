@@ -11,6 +11,7 @@ from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.order import Order
 from entlink.client.session import Session
+from entlink.client.unrecorded import Unrecorded
 from entlink.system.clock import now_ns
 
 DEFAULT_TIMEOUT_S = 5.0
@@ -61,6 +62,9 @@ class BaseClient(ABC):
         else:
             ids = [pair.id for pair in self._own_pairs(pairs) if not pair.lost]
         self._act(lambda: self.session.release(ids, now_ns()))
+
+    def _unrecorded(self) -> list[Unrecorded]:
+        return self._session.unrecorded(now_ns()) if self._session else []
 
     def _own_pairs(self, pairs: Pairs) -> list[StoredPair]:
         """Both ends share a pair's ID, so the other end's handle would spend this end's qubit."""
