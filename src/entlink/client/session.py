@@ -267,7 +267,8 @@ class Session:
         order, before = live(order), order.stream.acknowledged
         order.acknowledge(through, now)
         if (self.closed or order.detached) and order.stream.acknowledged > before:
-            self._reports.keep(order, now, with_ack=True)
+            self._reports.keep(order, now, with_ack=order.detached)
+            self._reports.needs_sync = True
             self._reports.sync_if_due(now)
 
     def release(self, pair_ids: Iterable[str], now: int) -> None:
