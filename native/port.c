@@ -25,6 +25,7 @@ typedef struct {
 typedef struct {
     struct mmsghdr messages[BATCH];
     struct iovec vectors[BATCH];
+    Address senders[BATCH];
     _Alignas(struct cmsghdr) char controls[BATCH][CMSG_SPACE(sizeof(struct timeval))];
     char data[BATCH][MAX_DATAGRAM_BYTES];
 } Batch;
@@ -39,6 +40,8 @@ static int read_batch(Port *self, Batch *batch) {
     for (int i = 0; i < BATCH; i++) {
         batch->vectors[i] = (struct iovec){batch->data[i], MAX_DATAGRAM_BYTES};
         batch->messages[i].msg_hdr = (struct msghdr){
+            .msg_name = &batch->senders[i],
+            .msg_namelen = sizeof batch->senders[i],
             .msg_iov = &batch->vectors[i],
             .msg_iovlen = 1,
             .msg_control = batch->controls[i],
@@ -77,6 +80,13 @@ static PyObject *with_time(const Batch *batch, int i, Ns time) {
     return pair;
 }
 
+/* Sends bytes back to where a datagram came from. An answer that cannot be sent is lost. */
+static void answer_sender(Port *self, const Batch *batch, int i, PyObject *answer) {
+    const struct msghdr *message = &batch->messages[i].msg_hdr;
+    sendto(self->fd, PyBytes_AsString(answer), (size_t)PyBytes_Size(answer), MSG_DONTWAIT,
+           (const struct sockaddr *)message->msg_name, message->msg_namelen);
+}
+
 static PyObject *drain(Port *self, PyObject *Py_UNUSED(events)) {
     Batch batch;
     for (int total = 0, count = BATCH; count == BATCH && total < MAX_DATAGRAMS_PER_TURN;) {
@@ -85,9 +95,10 @@ static PyObject *drain(Port *self, PyObject *Py_UNUSED(events)) {
         for (int i = 0; i < count; i++) {
             if (is_copy(&batch, i)) continue;
             PyObject *args = with_time(&batch, i, now_ns());
-            bool ok = args && succeeded(PyObject_Call(self->receive, args, NULL));
+            PyObject *answer = args ? PyObject_Call(self->receive, args, NULL) : NULL;
             Py_XDECREF(args);
-            if (!ok) return NULL;
+            if (answer && PyBytes_CheckExact(answer)) answer_sender(self, &batch, i, answer);
+            if (!succeeded(answer)) return NULL;
         }
     }
     return none();

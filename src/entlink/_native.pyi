@@ -151,9 +151,12 @@ class Poller:
 class BatchPort:
     """It drops a copy that it reads right after its original."""
 
-    def __init__(self, fd: int, receive: Callable[[bytes, int], None], /) -> None: ...
+    def __init__(self, fd: int, receive: Callable[[bytes, int], bytes | None], /) -> None: ...
     def _drain(self, events: int, /) -> None:
-        """Pass a turn's worth of datagrams to `receive`, each with the time."""
+        """Pass a turn's worth of datagrams to `receive`, each with the time.
+
+        Any bytes that it returns are sent to where that datagram came from.
+        """
 
     def _read_stamped(self) -> list[tuple[bytes, int]]:
         """A few datagrams, each with the wall time of its arrival. Empty if the socket is."""

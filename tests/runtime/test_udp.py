@@ -29,6 +29,19 @@ def test_only_a_copy_that_directly_follows_its_original_is_dropped():
     assert received == [b"", b"one", b"two", b"one"]
 
 
+def test_an_answer_goes_to_where_its_datagram_came_from():
+    address = LOOPBACK, next(free_ports(LOOPBACK))
+    senders = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]
+    with contextlib.closing(Loop()) as loop:
+        UdpPort(loop, address, lambda data, _now: None if data == b"0" else b"to " + data)
+        for number, sender in enumerate(senders):
+            sender.sendto(b"%d" % number, address)
+        loop.wait(now_ns() + 30 * SECOND)
+    assert [sender.recv(100) for sender in senders[1:]] == [b"to 1", b"to 2"]
+    with pytest.raises(BlockingIOError):
+        senders[0].recv(100, socket.MSG_DONTWAIT)
+
+
 def test_a_stamped_port_knows_when_each_datagram_came_however_late_it_reads():
     address, arrivals, sendings = (LOOPBACK, next(free_ports(LOOPBACK))), [], []
     with contextlib.closing(Loop()) as loop, socket.socket(type=socket.SOCK_DGRAM) as sender:

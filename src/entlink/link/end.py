@@ -1,5 +1,6 @@
 """One end of a link: a handler for each thing that can happen to it."""
 
+import logging
 from collections.abc import Callable, Iterable
 from typing import Any, Protocol
 
@@ -20,12 +21,14 @@ from entlink.link.history import deadlines
 from entlink.link.history.book import Book
 from entlink.link.history.disks import Disks
 from entlink.link.history.replica import SERVING, Replica
+from entlink.link.history.succession import Succession
 from entlink.link.host import Applications, Host
 from entlink.link.old_disks import OldDisks
 from entlink.link.order import LinkOrder
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
+from entlink.model.incarnations import why_it_waits
 from entlink.model.names import link_name, measuring_nonce
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration
@@ -39,6 +42,7 @@ from entlink.wire.datagram import Datagram, Route
 
 Handler = Callable[[Any, int], object]
 
+_log = logging.getLogger("entlink.link")
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
 _EARLY_NS = 5 * MS
 """The lead need not hear of qubits that are freed within this of their hold's end."""
@@ -98,13 +102,15 @@ class End:
             dials=self.leads,
             decoder=_FROM_PEER,
             random_bytes=random_bytes,
+            parties=config.parties.with_peer,
         )
         self.hardware = Hardware(self.link, node, config, host.load.stalls, random_bytes)
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
         self.alarms = Alarms()
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
-        self.replica = Replica(self.book, self.peer, host.log)
+        self.succession = Succession(self.book, config)
+        self.replica = Replica(self.book, self.peer, host.log, self.succession)
         self.disks = Disks(host.log, self.peer)
         self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
@@ -180,12 +186,19 @@ class End:
     # What the node calls
 
     def configure(self, config: LinkEnd, now: int) -> None:
-        """Its orders, holds and fences stay, whatever has changed."""
-        old, self.config = self.config.calibration, config
-        self.peer.readdress(config.peer_address, config.peer_secrets)
+        """Its orders and fences stay, whatever has changed. Its holds stay with their device."""
+        old, parties = self.config, config.parties
+        self.config = self.succession.config = config
+        self.peer.readdress(config.peer_address, config.peer_secrets, parties.with_peer)
+        if self.replica.awaits_operator and self.succession.may_serve(has_whole_history=False):
+            self.peer.reset()
         self.hardware.configure(config)
-        if config.calibration != old:
-            self.role.new_calibration(old)
+        if parties.device.number != old.parties.device.number and not config.is_removed:
+            self.operations.fail_all(now)
+            self.qubits.lose_all(now)
+        if config.calibration != old.calibration:
+            self.role.new_calibration(old.calibration)
+        if config.calibration != old.calibration or parties != old.parties:
             self.follow_sessions(now)
 
     def receive(self, channel: Channel, datagram: bytes, now: int) -> None:
@@ -248,7 +261,8 @@ class End:
         if self.disks.stop_orders(now):  # which also keep a link from catching up
             return Reason.DISK_TROUBLE
         if not self.replica.caught_up:
-            return Reason.CATCHING_UP if self.peer.session else Reason.LINK_DOWN
+            is_under_way = self.peer.session and not self.replica.awaits_operator
+            return Reason.CATCHING_UP if is_under_way else Reason.LINK_DOWN
         stalls = self.host.load.stalls
         if self.replica.state is not SERVING or self.peer.is_silent(now - stalls.trip_ns):
             return Reason.LINK_DOWN
@@ -436,6 +450,8 @@ class End:
             self.qubits.orphan_all(now)
             self.role.peer_restarted()
         catch_up.receive(message)
+        if catch_up.awaits_operator:
+            _log.error("%s waits, as %s", self.link, why_it_waits(self.link))
         if isinstance(message, peer.ArchiveBacklog) and catch_up.awaits_sync and replica.has_merged:
             self.readout.forgo_unshared(catch_up.their_revisions)
         if isinstance(message, peer.Summary) and not replica.has_merged:

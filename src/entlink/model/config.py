@@ -4,6 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from entlink.model.incarnations import UNMOVED, LinkParties, Parties
 from entlink.model.names import link_name
 from entlink.model.physics import Calibration
 
@@ -39,6 +40,7 @@ class LinkEnd(Struct, frozen=True):
     """Simulated on the node's own machine, a device has a command as soon as it has been sent."""
     removals: int = 0
     """How often the link has been removed. No order outlives a change of this."""
+    parties: LinkParties = LinkParties()
 
     @classmethod
     def removed(
@@ -90,10 +92,17 @@ class StationConfig(Struct, frozen=True):
     calibration: Calibration
     addresses: tuple[Address, Address]
     secrets: tuple[tuple[bytes, ...], tuple[bytes, ...]]
+    parties: tuple[Parties, Parties] = UNMOVED, UNMOVED
+    has_moved: bool = False
+    """Whether the link has had this station on another host."""
 
     @property
     def link(self) -> str:
         return link_name(*self.ends)
+
+    @property
+    def incarnation(self) -> int:
+        return self.parties[0].own.number
 
 
 class DeviceConfig(Struct, frozen=True):
@@ -105,6 +114,7 @@ class DeviceConfig(Struct, frozen=True):
     address: Address
     """The node's."""
     secrets: tuple[bytes, ...]
+    parties: Parties = UNMOVED
 
     @property
     def link(self) -> str:

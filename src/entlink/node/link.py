@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
 from entlink.link.follower import Follower
 from entlink.link.hardware.qubits import Hold
@@ -50,6 +52,8 @@ class ServedLink:
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
         self.last_words = OwedReports(end, self.readers, clients)
+        self.replaced_heard_at: int | None = None
+        """When a replaced peer, station or device last greeted this end."""
         self._lags = clients.lags
         self._parking = parking
         self.objection = self.receiving.objection
@@ -131,6 +135,11 @@ class ServedLink:
             void_through(self.end, order, is_last_chance=False)
 
     # What its node asks
+
+    def note_old_disk(self) -> None:
+        """The node has started from a backup, or from a disk that it had left on this host."""
+        self.removal.note_restored()
+        self.end.replica.save(replace(self.end.book.lacks, is_restored=True), urgent=True)
 
     def restate(self, order: LinkOrder, deadline: int, client_clock: ClientClock, now: int) -> None:
         """The holder has said when its deadline is, which the lead may be waiting to hear."""

@@ -78,6 +78,9 @@ class NodeLinks:
         for name in sorted({*log.ledger.links} - {*self._by_name}):
             self._add_removed(name)
         self.configure(config, now)
+        for link in self:
+            if link.end.succession.is_disk_left_behind:
+                link.note_old_disk()
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():
@@ -106,5 +109,6 @@ class NodeLinks:
     def _add(self, config: LinkEnd) -> ServedLink:
         link = ServedLink(self._host, config, self._clients, self.parking)
         self._by_name[link.end.link] = link
-        self.by_channel.update({channel.id: (link, channel) for channel in link.end.channels})
+        for channel in link.end.channels:
+            self.by_channel[channel.id], channel.tells_replaced = (link, channel), True
         return link

@@ -26,6 +26,7 @@ from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
+from entlink.wire.header import FromReplaced
 
 _NEXT_TURN_NS = 20 * US
 _encode_lines = msgspec.json.Encoder().encode_lines
@@ -77,20 +78,25 @@ class Node:
     def may_block_on_sync(self) -> bool:
         return self._log.is_quick and not self.is_handing_over
 
-    def datagram_received(self, data: bytes, now: int) -> None:
+    def datagram_received(self, data: bytes, now: int) -> bytes | None:
+        """Returns any answer for its sender. `Replaced` means that this node must stop."""
         if self._heralded:
             self._note_herald(self._heralded, now)
         if found := self._links.by_channel.get(data[CHANNEL_ID]):
             link, channel = found
             if now < link.end.deaf_until and channel is link.end.peer:
-                return
+                return None
             self._links.stirred[link] = None
             try:
                 link.end.receive(channel, data, now)
             except DiskError as error:
                 self._fall_out_of_step(link, error, now)
+            except FromReplaced as refusal:
+                link.replaced_heard_at = now
+                return refusal.notice
             if link.end.unnoted:
                 self._heralded = link
+        return None
 
     def client_connected(self, connection: int, now: int) -> None:
         self._clients.open(connection, now)
@@ -194,10 +200,7 @@ class Node:
     def note_restored(self, noted: Callable[[], None]) -> None:
         """It has started from a backup. `noted` is called once its disk says so of each link."""
         for link in self._links:
-            link.removal.note_restored()
-            book = link.end.book
-            book.apply(lacks := msgspec.structs.replace(book.lacks, is_restored=True))
-            self._log.append(book.link, lacks, urgent=True)
+            link.note_old_disk()
         self._log.once_synced(next(iter(self._log.links), ""), noted)
 
     def stop(self) -> None:
@@ -280,6 +283,8 @@ class Node:
         retention_ns = int(self._clients.config.retention_s * SECOND)
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
         for link in self._links:
+            if link.end.peer.greet_if_unheard(now):
+                self._links.stirred[link] = None
             try:
                 if link.keep_house(retention_ns, now) or link.end.book.lacking:
                     self._links.stirred[link] = None

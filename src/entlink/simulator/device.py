@@ -48,6 +48,7 @@ class Device:
             dials=False,
             decoder=_DECODER,
             random_bytes=random_bytes,
+            parties=config.parties[end],
         )
         self.channel.name_own_calibration(config.calibration.name)
 

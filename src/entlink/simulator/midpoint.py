@@ -52,6 +52,8 @@ class Midpoint:
         past = store.load()
         if past and past.saved_at >= NEVER:  # Its clock was started from a wrong date.
             past = None
+        if past and past.incarnation != config.incarnation:  # The link has been elsewhere since.
+            past = None
         self._clock = LinkClock.start(
             host, now, past.clock if past else None, past.saved_at + MAX_UNSAVED_NS if past else 0
         )
@@ -59,6 +61,7 @@ class Midpoint:
         self._truth = TruthWriter(config, self._clock, write_truth)
         if past is None:
             self._state = NatureSnapshot(self._clock, self._now, 1, True, {}, ({}, {}))
+            self._state.incarnation = config.incarnation
         else:
             self._state = replace(
                 past, clock=self._clock, saved_at=self._now, starts=past.starts + 1, running=True
@@ -69,10 +72,13 @@ class Midpoint:
             machine_failed = past.running and past.clock.boot_id != host.boot_id
             self._truth.down(past.saved_at, self._now, truth_lost=machine_failed)
         start = FirstStart(config.calibration.fidelity, self._clock.name, self._now)
-        first = self._state.first_start = start.unless(self._state.first_start)
+        first = start.unless(self._state.first_start, has_moved=config.has_moved)
+        self._state.first_start = first
         store.save(self._state)
 
         stream = f"{seed}/{config.link}/{self._state.starts}"
+        if config.incarnation:
+            stream += f"/{config.incarnation}"
         memory = self._state.pairs, self._state.timers
         kind = Nature if config.calibration.best_fidelity is None else TunableNature
         self._nature = kind(
@@ -172,7 +178,7 @@ class Midpoint:
         self._config = config
         for end, device in enumerate(self._devices):
             for channel in (device.channel, self._station.channels[end]):
-                channel.readdress(config.addresses[end], config.secrets[end])
+                channel.readdress(config.addresses[end], config.secrets[end], config.parties[end])
 
     def close(self, now: int) -> None:
         self._truth.closed(self._catch_up(self._clock.read(now)))

@@ -55,6 +55,7 @@ class NatureSnapshot(Struct, array_like=True):
     operations: tuple[Operations, Operations]
     timers: Timers = msgspec.field(default_factory=lambda: ({}, {}))
     first_start: FirstStart | None = None
+    incarnation: int = 0
 
 
 _ENCODER = msgspec.msgpack.Encoder()

@@ -84,9 +84,10 @@ class Station:
                 dials=False,
                 decoder=_DECODER,
                 random_bytes=random_bytes,
+                parties=parties,
             )
-            for node, address, secrets in zip(
-                config.ends, config.addresses, config.secrets, strict=True
+            for node, address, secrets, parties in zip(
+                config.ends, config.addresses, config.secrets, config.parties, strict=True
             )
         )
         for channel in self.channels:

@@ -5,6 +5,7 @@ from typing import Self
 from msgspec import Struct
 
 from entlink.model.physics import Calibration
+from entlink.model.time import NEVER
 
 
 class FirstStart(Struct, frozen=True, array_like=True):
@@ -14,7 +15,10 @@ class FirstStart(Struct, frozen=True, array_like=True):
     clock: int
     at: int
 
-    def unless(self, earlier: Self | None) -> Self:
+    def unless(self, earlier: Self | None, *, has_moved: bool = False) -> Self:
+        """A station that has moved first started on its former host, at an unknown time."""
+        if has_moved and earlier is None:
+            return type(self)(self.fidelity, self.clock, -NEVER)
         return earlier if earlier and earlier.fidelity == self.fidelity else self
 
     def seen_from(self, start: Self, calibration: Calibration) -> int:

@@ -11,11 +11,20 @@ from cryptography.exceptions import InvalidTag
 
 from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, SealedStream
 from entlink.model.config import Address
-from entlink.model.time import MS, NEVER
+from entlink.model.incarnations import UNMOVED, Parties
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Agreement, Dialer, Listener
-from entlink.wire.header import CHANNEL_ID, Mismatch, OtherVersion, channel_id, channel_prefix
+from entlink.wire.header import (
+    CHANNEL_ID,
+    FromReplaced,
+    Mismatch,
+    OtherVersion,
+    OwnFilesOld,
+    channel_id,
+    channel_prefix,
+)
 from entlink.wire.keys import SessionKeys
 
 __all__ = [
@@ -29,6 +38,9 @@ __all__ = [
     "peer_channel_name",
     "station_channel_name",
 ]
+
+_LONG_SILENCE_NS = 2 * SECOND
+_MISSED_KEEPALIVES = 3
 
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger("entlink.wire")
@@ -63,7 +75,8 @@ class Channel(SealedStream):
     Within a session, messages arrive in order and exactly once. A session ends only when an end
     restarts or resets, never through silence; what was then undelivered is dropped.
 
-    `now` must be read after the input was received, and before the output is sent.
+    `now` must be read after the input was received, and before the output is sent. `receive` raises
+    `Replaced` if the other end knows of this one's successor.
     """
 
     clock: RemoteClock | None
@@ -80,6 +93,7 @@ class Channel(SealedStream):
         random_bytes: Callable[[int], bytes],
         clock: RemoteClock | None = None,
         keepalive_ns: int = KEEPALIVE_NS,
+        parties: Parties = UNMOVED,
     ) -> None:
         self._prefix = channel_prefix(name)
         super().__init__(self._prefix, _encode, decoder.decode, clock)
@@ -89,6 +103,8 @@ class Channel(SealedStream):
         self._dials = dials
         self._keepalive_ns = keepalive_ns
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
+        self._handshake.parties = parties
+        self._announce_to: dict[Route, None] = {}
         self._keys: SessionKeys | None = None
         self._sessions_begun = 0
         self._complaints: set[type] = set()
@@ -100,6 +116,10 @@ class Channel(SealedStream):
         """What the other end called its clock when the session began."""
         self.calibration_name = 0
         """And its calibration, if it is hardware."""
+        self.mismatch: type[Mismatch] | None = None
+        """What keeps the other end from a session, if it is heard and has not been replaced."""
+        self.tells_replaced = False
+        """Whether `receive` raises `FromReplaced`, for an owner that can answer a sender."""
 
     @property
     def secrets(self) -> tuple[bytes, ...]:
@@ -121,8 +141,30 @@ class Channel(SealedStream):
         elif self._keys or not is_only_added_to:
             self.reset()
 
-    def readdress(self, address: Address, secrets: tuple[bytes, ...]) -> None:
+    def readdress(
+        self, address: Address, secrets: tuple[bytes, ...], parties: Parties = UNMOVED
+    ) -> None:
+        """A session ends with either incarnation. The one that is replaced gets a last greeting."""
+        former, self._handshake.parties = self._handshake.parties, parties
+        if [each.number for each in former] != [each.number for each in parties]:
+            if self.secrets:
+                self._announce_to[self.route] = None
+            self.mismatch = None
+            self.reset()
         self.route, self.secrets = self.route._replace(address=address), secrets
+
+    def greet_if_unheard(self, now: int) -> bool:
+        """Ask an end that has long been silent whether it has left the session, or has moved on.
+
+        It would ignore anything but a greeting. Returns whether there is one to send.
+        """
+        is_unheard = self.is_silent(now - _LONG_SILENCE_NS) or (
+            now - self.heard_at > _MISSED_KEEPALIVES * self._keepalive_ns
+        )
+        if is_due := is_unheard and self._handshake.wake_at == NEVER:
+            self._announce_to[self.route] = None
+            self._greet_at = self.wake_at = 0
+        return is_due
 
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
@@ -139,9 +181,12 @@ class Channel(SealedStream):
         self._greet_at = self.wake_at = 0
 
     def _greet(self, now: int, out: list[Datagram]) -> None:
+        routes, self._announce_to = self._announce_to, {}
         if not self.secrets:
             self._greet_at = NEVER
             return
+        for route in routes:
+            out.append((route, self._handshake.announcement(now)))
         out += [(self.route, greeting) for greeting in self._handshake.transmit(now)]
         self._greet_at = self._handshake.wake_at
 
@@ -149,6 +194,7 @@ class Channel(SealedStream):
         was_greeting = self._handshake.wake_at != NEVER
         agreement = self._handshake.receive(datagram, now)
         self._greet_at = self.wake_at = 0
+        self.mismatch = None
         keys, confirmed = self._keys, self._handshake.confirmed
         if agreement:
             self._enter(agreement, now)
@@ -166,14 +212,23 @@ class Channel(SealedStream):
             self.reset()
         elif isinstance(error, InvalidTag | Mismatch):
             self.rejected += 1
-            # A session outlives its other end, so another version is news even in one.
-            is_sure = isinstance(error, OtherVersion)
-            is_news = is_sure or (isinstance(error, Mismatch) and not self.session)
-            if is_news and type(error) not in self._complaints:
-                self._complaints.add(type(error))
-                level = logging.ERROR if is_sure else logging.INFO
-                _log.log(level, "%s: cannot begin a session, as %s", self.name, error)
+            if isinstance(error, Mismatch):
+                self._refuse(error)
         else:
+            raise error
+
+    def _refuse(self, error: Mismatch) -> None:
+        """A session outlives its other end, so another version or a move is news even in one."""
+        kind = type(error)
+        if self.session and kind not in (OtherVersion, OwnFilesOld, FromReplaced):
+            return
+        if kind not in (Mismatch, FromReplaced):
+            self.mismatch = kind
+        if kind not in self._complaints:
+            self._complaints.add(kind)
+            level = logging.ERROR if kind is OtherVersion else logging.INFO
+            _log.log(level, "%s: cannot begin a session, as %s", self.name, error)
+        if isinstance(error, FromReplaced) and self.tells_replaced:
             raise error
 
     def _overflowed(self) -> None:

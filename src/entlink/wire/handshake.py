@@ -16,6 +16,10 @@ session sends offers that answer nothing, which make the dialer knock.
 A dialer whose first secret changes knocks again. An offer of the same session under that secret
 shows that the listener has it, and so the session can move to it.
 
+A greeting names the incarnations of both ends, and counts only if the receiver has the same two.
+An end that is called by a later number than its own has been replaced. That stays true, so a replay
+of such a greeting is harmless too.
+
 Every wire version signs its greetings alike, so that one can tell another from a forgery.
 """
 
@@ -24,15 +28,21 @@ import struct
 from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
+from zlib import crc32
 
 from entlink._native import MAX_RETRY_NS
+from entlink.model.incarnations import UNMOVED, Parties, Replaced
 from entlink.model.time import MS, NEVER
 from entlink.wire.header import (
     GREETING_NUMBER,
     HEADER,
     VERSION,
+    FromReplaced,
     Mismatch,
+    OtherFilesOld,
     OtherVersion,
+    OwnFilesOld,
+    UnprovenVersion,
     channel_prefix,
 )
 
@@ -45,7 +55,7 @@ _SESSION_ID_BYTES = 2 * _CHALLENGE_BYTES + _PROOF_BYTES
 _NO_CHALLENGE = bytes(_CHALLENGE_BYTES)
 _NO_SESSION = b""
 _MAX_UNANSWERED_KNOCKS = 8
-_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQQ")
+_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQQIII")
 
 _FROM_DIALER = b"dialer"
 _FROM_LISTENER = b"listener"
@@ -60,6 +70,10 @@ class Greeting(NamedTuple):
     echo_receipt: int
     clock_name: int
     calibration_name: int
+    sender_incarnation: int
+    receiver_incarnation: int
+    receiver_name: int
+    """A checksum of it. A link can pass to another station, whose incarnations count apart."""
 
 
 class Agreement(NamedTuple):
@@ -83,6 +97,7 @@ class Handshake:
         self.confirmed: bytes | None = None
         """For a dialer: the secret under which the listener last confirmed the session."""
         self.clock_name = self.calibration_name = 0
+        self.parties: Parties = UNMOVED
         self._name = name.encode()
         self._header = HEADER.pack(channel_prefix(name), GREETING_NUMBER)
         self._random_bytes = random_bytes
@@ -109,11 +124,30 @@ class Handshake:
                 if signed[0] != VERSION:
                     raise OtherVersion(signed[0])
                 greeting = Greeting(*_GREETING.unpack_from(signed, HEADER.size))
+                self._check_parties(greeting, secret, now)
                 return self._greeted(greeting, secret, now)
+        if datagram[0] != VERSION:  # An end that is still in its last session sends no greeting.
+            raise UnprovenVersion(datagram[0])
         raise Mismatch("a greeting matches none of the secrets")
+
+    def announcement(self, now: int, secret: bytes | None = None) -> bytes:
+        """A greeting that answers nothing. It disturbs no session that both ends are in."""
+        return self._greeting(secret or self.secrets[0], _NO_CHALLENGE, now, (0, 0))
 
     def transmit(self, now: int) -> list[bytes]:
         raise NotImplementedError
+
+    def _check_parties(self, greeting: Greeting, secret: bytes, now: int) -> None:
+        own, other = self.parties
+        is_for_this_part = greeting.receiver_name == crc32(own.part.encode())
+        if is_for_this_part and greeting.receiver_incarnation > own.number:
+            raise Replaced(own.part, greeting.receiver_incarnation)
+        if greeting.sender_incarnation < other.number:
+            raise FromReplaced(self.announcement(now, secret))
+        if greeting.sender_incarnation > other.number:
+            raise OwnFilesOld
+        if greeting.receiver_incarnation != own.number:
+            raise OtherFilesOld
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
         raise NotImplementedError
@@ -133,7 +167,9 @@ class Handshake:
     def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
         names = self.clock_name, self.calibration_name
         session_id = self._session_id_for(secret, self._session)
-        body = _GREETING.pack(self._challenge, answers, session_id, now, *echo, *names)
+        own, other = self.parties
+        parties = own.number, other.number, crc32(other.part.encode())
+        body = _GREETING.pack(self._challenge, answers, session_id, now, *echo, *names, *parties)
         signed = self._header + body
         return signed + self._mac(secret, self._own_role, signed)
 
@@ -205,7 +241,7 @@ class Listener(Handshake):
         self._knocks.clear()
         if now >= self.wake_at:
             self._back_off(now)
-            return offers or [self._greeting(self.secrets[0], _NO_CHALLENGE, now, (0, 0))]
+            return offers or [self.announcement(now)]
         return offers
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:

@@ -24,13 +24,44 @@ class Mismatch(Exception):
 
 
 class OtherVersion(Mismatch):
-    """An authentic greeting is of another wire version."""
+    """A datagram is of another wire version."""
 
     def __init__(self, version: int) -> None:
         super().__init__(
             f"the other end speaks wire version {version} and this one {VERSION}: "
             "a link's two nodes and its station must all run the same release"
         )
+
+
+class UnprovenVersion(OtherVersion):
+    """It is not a greeting that this end can authenticate, so it may only be garbled."""
+
+
+class OtherFiles(Mismatch):
+    """An authentic greeting names other incarnations than this end's network file does."""
+
+
+class OwnFilesOld(OtherFiles):
+    def __init__(self) -> None:
+        super().__init__(
+            "the other end has moved, and this end's files do not say so: export them, and reload"
+        )
+
+
+class OtherFilesOld(OtherFiles):
+    def __init__(self) -> None:
+        super().__init__(
+            "the other end's files do not say that this end has moved: export them, and reload"
+        )
+
+
+class FromReplaced(OtherFiles):
+    """The sender has a successor, and has not been told."""
+
+    def __init__(self, notice: bytes) -> None:
+        super().__init__("the other end has been replaced, and is told to stop")
+        self.notice = notice
+        """A greeting for the sender's own address, as the channel leads to its successor."""
 
 
 def channel_prefix(name: str) -> bytes:

@@ -20,6 +20,8 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """How long ago both ends last restarted together, if this one knows."""
     is_restored: bool = False
     """Its disk is a backup, or has never served the link."""
+    may_serve: bool = True
+    """It knows that these two incarnations are the link's heirs. One end's word is enough."""
 
 
 class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):

@@ -41,6 +41,7 @@ class Hardware:
             clock=self.clock,
             # The follower only keeps its clock from drifting, which would shorten its deadlines.
             keepalive_ns=KEEPALIVE_NS * (1 if node < end.peer else 2),
+            parties=end.parties.with_station,
         )
         self.device = Channel(
             device_channel_name(link, node),
@@ -51,6 +52,7 @@ class Hardware:
             random_bytes=random_bytes,
             clock=self.clock,
             keepalive_ns=NEVER,
+            parties=end.parties.with_device,
         )
         self._is_local = end.device_is_local
         self._calibration_name = end.calibration.name
@@ -68,8 +70,8 @@ class Hardware:
         return _LOCAL_GRACE_NS if self._is_local else MS + self.device.usual_rtt_ns
 
     def configure(self, end: LinkEnd) -> None:
-        self.station.readdress(end.station_address, end.station_secrets)
-        self.device.readdress(end.device_address, end.device_secrets)
+        self.station.readdress(end.station_address, end.station_secrets, end.parties.with_station)
+        self.device.readdress(end.device_address, end.device_secrets, end.parties.with_device)
         self._is_local = end.device_is_local
         if end.calibration.name != self._calibration_name:
             self._calibration_name = end.calibration.name

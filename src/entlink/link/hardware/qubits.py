@@ -138,6 +138,12 @@ class Qubits:
             if not hold.sent_to:
                 hold.limit = min(hold.limit, now)
 
+    def lose_all(self, now: int) -> None:
+        """The device has moved, and its successor has none of these qubits."""
+        self.stop_handing_over(now)
+        for hold in dict.fromkeys(self.by_pair.values()):
+            self._forget_all(hold, now)
+
     def orphan_all(self, now: int) -> None:
         for hold in self.by_pair.values():
             hold.is_orphaned, self._alarms[self.reclaim, hold] = True, now

@@ -11,7 +11,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from entlink.link.history import deadlines, rules
-from entlink.link.history.entries import Entry, Lacks, SavedOutcomes, Untold
+from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, Untold
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
@@ -67,6 +67,7 @@ class Book:
         self.lacking, self.unread_links = ledger.lacking, ledger.unread_links
         self.lacks = Lacks()
         self.removed = Removed()
+        self.paired = Paired()
         self.untold = UntoldOrders(node)
         self._node = node
         self._ledger = ledger
@@ -163,6 +164,8 @@ class Book:
                 self.lacks = entry
             case Removed():
                 self.removed = entry
+            case Paired():
+                self.paired = entry
             case Found(number):
                 if self.found is None or number >= self.found.number:
                     self.found = entry
@@ -194,6 +197,8 @@ class Book:
             yield self.lacks
         if self.removed != Removed():
             yield self.removed
+        if self.paired != Paired():
+            yield self.paired
         yield from map(Untold, self.untold)
         for order in self.open.values():
             yield OrderOpened(order.record)

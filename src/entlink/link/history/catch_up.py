@@ -4,6 +4,9 @@
     Backlog   the archive entries that you lack, by position, then all my open orders
     Merged    my disk has all of yours, and these of them are finished
 
+After a move, the summaries may show that neither end is sure to have the link's whole history. The
+catch-up then goes no further, until the operator vouches for these ends.
+
 Each end runs the same steps, and answers even while it is catching up itself. The session can end
 after any message, so each must leave a disk that claims no more than it has.
 """
@@ -16,7 +19,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.history.book import Book, submitted
-from entlink.link.history.entries import Entry, Lacks, SavedOutcomes
+from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
@@ -43,17 +46,22 @@ class CatchUp:
         *,
         restarted: bool,
         since_cold_ns: int = NEVER,
+        paired: Paired = Paired(),  # noqa: B008 (it is frozen)
+        may_serve: bool = True,
     ) -> None:
+        """The last two are as `Succession` has them."""
         self.sent_all = False
         """From here on, facts go to the peer as they happen."""
         self.cold = restarted
         """Whether both ends have restarted, so that both disks may be old."""
+        self.awaits_operator = False
         self.their_revisions: dict[str, int] = {}
         """Of the orders that the peer had open."""
         self.left = LeftOrders(book, save)
         self._book = book
         self._channel = channel
         self._save = save
+        self._paired = paired
         self._theirs: Summary | None = None
         self._they_are_behind = False
         self._they_are_left = False
@@ -70,7 +78,7 @@ class CatchUp:
             after, unread[book.link] = 0, min(unread[book.link], marks.filed_through)
         is_restored = book.lacks.is_restored or not marks.epoch
         marks = replace(marks, filed_through=after)
-        self._mine = Summary(marks, restarted, since_cold_ns, is_restored)
+        self._mine = Summary(marks, restarted, since_cold_ns, is_restored, may_serve)
         channel.send(self._mine)
 
     @property
@@ -79,6 +87,8 @@ class CatchUp:
 
     def receive(self, message: Summary | ArchiveBacklog | Merged) -> None:
         match message:
+            case Summary() if not (message.may_serve or self._mine.may_serve):
+                self.awaits_operator = True
             case Summary():
                 self._begin(message)
             case ArchiveBacklog(filed, known, more, gap_after):
@@ -247,6 +257,8 @@ class CatchUp:
         self._note(Lacks(gap_after))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
+        if self._book.paired != self._paired:
+            self._save(self._paired)
         self._book.mended(self._mine.marks.filed_through)
         unread, link = self._book.unread_links, self._book.link
         if self._sent_from >= unread.get(link, NEVER) and gap_after == NEVER:

@@ -29,11 +29,18 @@ class Lacks(Struct, frozen=True, array_like=True, tag=22):
     """The disk is a backup, and has yet to be merged with the peer's."""
 
 
+class Paired(Struct, frozen=True, array_like=True, tag=24):
+    """The incarnations of the two ends when this one last got the link's whole history."""
+
+    own: int = 0
+    peer: int = 0
+
+
 class Untold(Struct, frozen=True, array_like=True, tag=30):
     """A filed order, whose client at this end may not have heard how it ended."""
 
     record: Record
 
 
-Entry = Fact | Forgotten | Marks | SavedOutcomes | Lacks | Removed | Untold
+Entry = Fact | Forgotten | Marks | SavedOutcomes | Lacks | Paired | Removed | Untold
 """The log stores each entry with the name of its link."""

@@ -18,6 +18,7 @@ from entlink.link.history.book import Book
 from entlink.link.history.catch_up import CatchUp
 from entlink.link.history.entries import Entry
 from entlink.link.history.log import SharedLog
+from entlink.link.history.succession import Succession
 from entlink.link.order import LinkOrder
 from entlink.link.stages import Stage, stage_of
 from entlink.model.time import NEVER
@@ -78,7 +79,9 @@ class _Facts:
 
 
 class Replica:
-    def __init__(self, book: Book, channel: Channel, log: SharedLog) -> None:
+    def __init__(
+        self, book: Book, channel: Channel, log: SharedLog, succession: Succession
+    ) -> None:
         self.book = book
         self.state = DOWN
         self.safe_stamp = 0
@@ -98,6 +101,7 @@ class Replica:
         self._syncing_verdicts: Counter[str] = Counter()  # this session's, by order
         self._channel = channel
         self._log = log
+        self._succession = succession
         self._own, self._received = _Facts(), _Facts()
         self._syncing_merge: CatchUp | None = None
         self._forgone: set[str] = set()  # in earlier sessions
@@ -106,6 +110,11 @@ class Replica:
     def forgone(self) -> set[str]:
         """As in `LeftOrders`, since this process started."""
         return self._forgone | self.catch_up.left.forgone if self.catch_up else self._forgone
+
+    @property
+    def awaits_operator(self) -> bool:
+        """Whether the ends have met after a move, and neither is sure to have the whole history."""
+        return self.catch_up is not None and self.catch_up.awaits_operator
 
     def is_safe(self, order: LinkOrder) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
@@ -144,6 +153,8 @@ class Replica:
                 self._merge,
                 restarted=not self.has_merged,
                 since_cold_ns=min(now - self.cold_at, NEVER),
+                paired=self._succession.paired,
+                may_serve=self._succession.may_serve(has_whole_history=self.has_merged),
             )
 
     def go_alone(self) -> None:

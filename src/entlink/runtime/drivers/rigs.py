@@ -104,7 +104,8 @@ class DrivenStation(_Driven):
     def __init__(self, config: StationConfig, driver: StationDriver, site: Site) -> None:
         super().__init__(config.link, driver)
         start = FirstStart(config.calibration.fidelity, driver.clock_name, self._read_clock())
-        first = _keep(start, site.folder / f"{config.link}.first-start")
+        file = site.folder / f"{config.link}.first-start"
+        first = _keep(start, file, has_moved=config.has_moved)
         self._station = Station(
             config, driver, os.urandom, first.seen_from(start, config.calibration)
         )
@@ -112,7 +113,7 @@ class DrivenStation(_Driven):
 
     def reconfigure(self, config: StationConfig) -> None:
         for end, channel in enumerate(self._station.channels):
-            channel.readdress(config.addresses[end], config.secrets[end])
+            channel.readdress(config.addresses[end], config.secrets[end], config.parties[end])
 
     def _receive(self, data: bytes, now: int) -> None:
         if now >= self._station.serve_at:  # A sample must have ended here before its results come.
@@ -125,15 +126,16 @@ class DrivenStation(_Driven):
         return min(self._station.transmit(now, out), self._station.serve_at)
 
 
-def _keep(start: FirstStart, file: Path) -> FirstStart:
+def _keep(start: FirstStart, file: Path, *, has_moved: bool) -> FirstStart:
     """Both ends' disks have the same and more, so a station runs even if it cannot."""
+    earlier = None
     with suppress(OSError, DecodeError):
-        if (first := start.unless(msgpack.decode(file.read_bytes(), type=FirstStart))) != start:
-            return first
-    with suppress(OSError):
-        file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        file.write_bytes(msgpack.encode(start))
-    return start
+        earlier = msgpack.decode(file.read_bytes(), type=FirstStart)
+    if (first := start.unless(earlier, has_moved=has_moved)) != earlier:
+        with suppress(OSError):
+            file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            file.write_bytes(msgpack.encode(first))
+    return first
 
 
 class DrivenDevice(_Driven):
@@ -146,13 +148,14 @@ class DrivenDevice(_Driven):
             dials=False,
             decoder=_COMMANDS,
             random_bytes=os.urandom,
+            parties=config.parties,
         )
         self._channel.name_own_calibration(config.calibration.name)
         super().__init__(config.link, driver)
         self._connect([self._channel])
 
     def reconfigure(self, config: DeviceConfig) -> None:
-        self._channel.readdress(config.address, config.secrets)
+        self._channel.readdress(config.address, config.secrets, config.parties)
 
     def _receive(self, data: bytes, now: int) -> None:
         for command in self._channel.receive(data, now):

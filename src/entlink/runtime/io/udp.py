@@ -21,7 +21,10 @@ _SO_TIMESTAMP = 29
 
 
 class UdpPort(BatchPort):
-    def __init__(self, loop: Loop, address: Address, receive: Callable[[bytes, int], None]) -> None:
+    def __init__(
+        self, loop: Loop, address: Address, receive: Callable[[bytes, int], bytes | None]
+    ) -> None:
+        """`receive` takes a datagram and the time, and may return an answer for its sender."""
         self._socket = socket.socket(family_of(address[0]), socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)

@@ -1,0 +1,33 @@
+"""Whether two incarnations of a link's ends are the heirs of its history, and so may serve it.
+
+If they are not, their predecessors may still be serving the link, or hold orders that these lack.
+"""
+
+from entlink.link.history.book import Book
+from entlink.link.history.entries import Paired
+from entlink.model.config import LinkEnd
+
+
+class Succession:
+    def __init__(self, book: Book, config: LinkEnd) -> None:
+        self._book = book
+        self.config = config
+
+    @property
+    def paired(self) -> Paired:
+        """What this end's disk records once it has the whole history."""
+        return Paired(self.config.parties.own.number, self.config.parties.peer.number)
+
+    def may_serve(self, *, has_whole_history: bool) -> bool:
+        """A session serves if either end says so. A removed link admits no order in any case.
+
+        A process that has had the whole history has left every earlier session, so the former
+        peer can make nothing safe without it.
+        """
+        is_named = self.config.parties.are_founders or self.config.is_removed
+        return has_whole_history or is_named or self._book.paired == self.paired
+
+    @property
+    def is_disk_left_behind(self) -> bool:
+        """Whether the disk is old, as this node has been elsewhere since it served the link."""
+        return bool(self._book.epoch) and self._book.paired.own < self.paired.own - 1

@@ -1,0 +1,64 @@
+"""A part that changes hosts gets a new incarnation, and its neighbours shut the old one out.
+
+docs/protocol.md#moving-a-node has the rules.
+"""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+
+class Incarnation(Struct, frozen=True):
+    """One stay of a node, station or device on a host."""
+
+    number: int = 0
+    """It grows with each move."""
+    part: str = ""
+
+
+class Parties(NamedTuple):
+    """The two ends of a channel, as one of them has them in its network file."""
+
+    own: Incarnation = Incarnation()
+    other: Incarnation = Incarnation()
+
+
+UNMOVED = Parties()
+
+
+class LinkParties(Struct, frozen=True):
+    """The parts of a link, as one of its nodes has them in its network file."""
+
+    own: Incarnation = Incarnation()
+    peer: Incarnation = Incarnation()
+    station: Incarnation = Incarnation()
+    device: Incarnation = Incarnation()
+    are_founders: bool = True
+    """Whether these two ends may serve with whatever history they have, even none."""
+
+    @property
+    def with_peer(self) -> Parties:
+        return Parties(self.own, self.peer)
+
+    @property
+    def with_station(self) -> Parties:
+        return Parties(self.own, self.station)
+
+    @property
+    def with_device(self) -> Parties:
+        return Parties(self.own, self.device)
+
+
+class Replaced(Exception):
+    """This process has a successor, and must stop without another word."""
+
+    def __init__(self, part: str, successor: int) -> None:
+        super().__init__(f"{part} has been replaced by its incarnation {successor}")
+        self.successor = successor
+
+
+def why_it_waits(link: str) -> str:
+    return (
+        "neither end is sure to have its whole history after a move: "
+        f"see that its former hosts stay off, and run `entlink vouch {link}`"
+    )
