@@ -129,7 +129,8 @@ def test_the_receiver_is_told_the_opposite(run):
     ("state", "found"),
     [
         ("fulfilled", set()),
-        ("running", set()),
+        ("running", {"left_running"}),
+        ("catching_up", set()),
         ("unknown", set()),
         ("failed", {"contradiction"}),
         ("unconfirmed", {"needless_unconfirmed"}),
@@ -146,6 +147,46 @@ def test_unconfirmed_follows_the_loss_of_the_requesting_client(run):
     run.swap(run.find(r.Outcome, "a"), r.Killed(SECOND + 51 * MS, "a", "x"))
     run.change(r.Outcome, "b", t=2 * SECOND, state="unconfirmed")
     assert run.found() == set()
+
+
+@pytest.mark.parametrize(
+    ("at_s", "faults", "found"),
+    [
+        (8, (), set()),
+        (9, (("kill", "b"),), {"left_running"}),
+        (9, (("kill_station", "a:b"),), {"left_running"}),
+        (9, (("kill", "b"), ("kill_station", "a:b")), set()),
+    ],
+)
+def test_a_node_that_knows_the_deadline_soon_stops_saying_running(run, at_s, faults, found):
+    name = run.sensing_order()
+    for action, target in faults:
+        run.fault(action, target, 2, 3)
+    run.history.append(r.LookedUp(at_s * SECOND, "b", "x", name, at_s * SECOND, "running"))
+    assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("target", "with_peer", "back_s", "is_lost"),
+    [("b>a", 1, 17, True), ("b>a", 1, 15, False), ("b>a", 0, 17, False), ("a>b", 1, 17, False)],
+)
+def test_a_holder_is_lost_with_a_node_that_leaves_the_network(
+    run, target, with_peer, back_s, is_lost
+):
+    name = run.sensing_order()
+    run.fault("unlink", target, 2, back_s, with_peer)
+    run.history.append(r.LookedUp(20 * SECOND, "b", "x", name, 20 * SECOND, "unconfirmed"))
+    assert run.found() == (set() if is_lost else {"needless_unconfirmed"})
+
+
+def test_history_lost_needs_two_lost_disks(run):
+    run.sensing_order()
+    run.swap(run.find(r.Outcome, "a"), r.Killed(SECOND + 51 * MS, "a", "x"))
+    run.change(r.Outcome, "b", t=3 * SECOND, state="unconfirmed", reason="history_lost")
+    for action, found in (("kill", {"order_forgotten"}), ("wipe", set())):
+        for node in "ab":
+            run.fault(action, node, 1.1, 1.2)
+        assert run.found() == found
 
 
 def test_but_not_before_the_deadline(run):

@@ -39,7 +39,7 @@ def test_a_holder_that_is_paused_for_over_a_minute_is_not_taken_for_lost(cluster
     order = acknowledged(cluster, "a", "b", ONE)
     cluster.inject("pause_app", "a", for_s=1000)
     cluster.run(990)
-    assert look_up(cluster, "b", order.name).state == "running"
+    assert look_up(cluster, "b", order.name).state == "catching_up"
     cluster.run(15)
     assert states(cluster, order) == {"failed"}
     assert recorded(cluster, records.Outcome, "b", order)
@@ -70,7 +70,7 @@ def test_one_that_is_cut_off_is_waited_for_while_its_lifeline_holds(cluster):
     lives = {"first": True}
     sealed_for_a_raw_holder(cluster, "raw", lives).close()
     cluster.run(300)
-    assert look_up(cluster, "b", "a/app/k").state == "running"
+    assert look_up(cluster, "b", "a/app/k").state == "catching_up"
     lives["first"] = False
     cluster.run(3)
     assert look_up(cluster, "b", "a/app/k").state == "unconfirmed"

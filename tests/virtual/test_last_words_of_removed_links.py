@@ -65,13 +65,18 @@ def test_unsaved_pairs_are_void_after_a_removal_and_one_restart(
 
 
 @ENDS
-def test_a_receiver_waits_only_the_retention_time_for_a_node_that_has_left(
-    cluster, requester, receiver
+@pytest.mark.parametrize(
+    ("deadline_s", "retention_s", "wait_s"), [(5, 3600, 15), (40, 3600, 40), (3600, 30, 30)]
+)
+def test_a_receiver_waits_only_so_long_for_a_node_that_has_left(
+    requester, receiver, deadline_s, retention_s, wait_s
 ):
-    order = just_fulfilled(cluster, requester, receiver)
+    cluster = Cluster([link()], seed=1, retention_s=retention_s)
+    order = acknowledged(cluster, requester, receiver, key(20, 1000 * deadline_s))
+    cluster.run_until(lambda: order.outcome)
     remove(cluster, with_peer=1)
-    for outcomes in ([], ["unconfirmed"]):
-        cluster.run(25)
+    for for_s, outcomes in ((wait_s - 1, []), (4, ["unconfirmed"])):
+        cluster.run(for_s)
         assert [o.state for o in recorded(cluster, records.Outcome, receiver, order)] == outcomes
 
 

@@ -134,7 +134,7 @@ def test_an_order_whose_deadline_nobody_knows_still_ends(killed):
         cluster.inject("kill_app", node, for_s=0)
     reboot_everything(cluster, HOUR_MS)
     cluster.run(9)
-    assert look_up(cluster, "b", order).state == "running"
+    assert look_up(cluster, "b", order).state == "catching_up"
     cluster.run(65)
     assert look_up(cluster, "b", order).state == "unconfirmed"
     audited(cluster)
@@ -212,7 +212,7 @@ def test_a_holder_that_is_paused_across_its_nodes_restart_is_not_lost(requester,
     order = seal_and_pause(cluster, requester, receiver, pause_s=55)
     cluster.inject("kill", requester, for_s=0.1)
     cluster.run(54)
-    assert look_up(cluster, receiver, order).state == "running"
+    assert look_up(cluster, receiver, order).state == "catching_up"
     cluster.run(5)
     assert [told.state for told in recorded(cluster, records.Outcome)] == ["failed"] * 2
     audited(cluster)

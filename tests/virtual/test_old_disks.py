@@ -257,7 +257,7 @@ def test_an_order_that_only_its_holder_can_end_outlasts_the_retention_time(reque
     for _ in range(25):  # past the wait for a silent holder too, but it has a day to return
         run_to_end(cluster, cluster.app(receiver).order(requester, STORED))
         cluster.run(4)
-    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "running"
+    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "catching_up"
 
 
 @ENDS

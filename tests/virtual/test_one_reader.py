@@ -170,7 +170,7 @@ def test_a_holder_that_is_known_to_live_is_not_given_up_as_one_that_hung_up(clus
     cluster.run_until(lambda: holder.of_type("complete"))
     holder.close()
     cluster.run(20)
-    assert cluster.operator("b").ask(wire.LookUp, order="a/app/k").state == "running"
+    assert cluster.operator("b").ask(wire.LookUp, order="a/app/k").state == "catching_up"
 
 
 @ENDS

@@ -134,7 +134,7 @@ def test_an_old_disk_does_not_fail_an_order_of_a_link_that_is_gone(requester, re
     remove(cluster)
     restart(cluster, {receiver: old[receiver]})
     cluster.run(29)
-    assert told(cluster, order, receiver) == {("running", None)}  # The other node may yet be back.
+    assert told(cluster, order, receiver) == {("catching_up", None)}  # Its peer may yet be back.
     cluster.run(3)
     assert told(cluster, order, receiver) == {("unconfirmed", None)}
 

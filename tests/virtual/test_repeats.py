@@ -162,7 +162,7 @@ def test_a_take_over_of_a_sealed_order_leaves_it_with_its_holder(ends):
     heir.close()
     ends.cluster.run(10)
     found = ends.cluster.operator(ends.there).ask(wire.LookUp, order=ends.name)
-    assert found.state == "running" and holds(holder) == []
+    assert found.state == "catching_up" and holds(holder) == []
 
 
 @pytest.mark.parametrize(

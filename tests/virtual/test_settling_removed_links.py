@@ -330,8 +330,8 @@ def test_a_pause_does_not_expire_the_outcomes_of_a_link_whose_peer_has_left():
     assert (len(had), outcomes_in(later)) == (10, had)
 
 
-@pytest.mark.xfail(reason="both disks may be old, and no station is left to tell", strict=True)
-def test_an_order_with_no_holder_fails_if_both_ends_were_down_at_the_removal():
+def test_an_order_with_no_holder_is_not_called_running_if_both_ends_were_down_at_the_removal():
+    """Both disks may be old and lack its fulfilment, and no station is left to tell."""
     cluster = Cluster([link()], seed=1)
     sets = Terms("keep", 2, 0.8, 60_000, together=True, hold_ms=5, period_ms=100, periods=500)
     order = acknowledged(cluster, "a", "b", sets)
@@ -340,5 +340,68 @@ def test_an_order_with_no_holder_fails_if_both_ends_were_down_at_the_removal():
     for node in "ab":
         cluster.inject("kill", node, for_s=1)
     remove(cluster)
-    cluster.run(10)
-    assert cluster.operator("a").ask(wire.LookUp, order=order.name).state == "failed"
+    for for_s, state in ((10, "catching_up"), (60, "unconfirmed")):
+        cluster.run(for_s)
+        assert cluster.operator("a").ask(wire.LookUp, order=order.name).state == state
+
+
+def removed_from_a_dead_neighbour(restarts, with_peer=0):
+    cluster = Cluster([link()], seed=1)
+    acknowledged(cluster, "a", "b", key(300_000, 3_000_000))
+    cluster.inject("kill", "b", for_s=FOR_GOOD_S)
+    if restarts:
+        cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(1)
+    remove(cluster, with_peer=with_peer)
+    cluster.run(8)
+    return cluster
+
+
+def answers_of(cluster, id):
+    """To an order whose ID another client may have used, and to a request for the open ones."""
+    order = cluster.app("a").order("b", ONE_PAIR, id=id)
+    run_to_end(cluster, order)
+    listed = cluster.app("a").ask(wire.GetOrders, peer="b")
+    return order.declined.reason, order.declined.retry_after_ms is None, type(listed)
+
+
+@pytest.mark.parametrize(("restarts", "with_peer"), [(False, 0), (True, 1)])
+def test_a_removed_link_to_a_dead_neighbour_answers_for_good(restarts, with_peer):
+    cluster = removed_from_a_dead_neighbour(restarts, with_peer)
+    assert answers_of(cluster, "chosen") == ("no_such_link", True, wire.Orders)
+
+
+def test_an_end_whose_disk_may_be_old_says_to_ask_again_while_its_neighbour_may_return():
+    cluster = removed_from_a_dead_neighbour(restarts=True)
+    assert answers_of(cluster, "chosen") == ("link_down", False, wire.Error)
+
+
+@ENDS
+def test_a_receiver_is_not_told_unconfirmed_however_long_a_node_of_the_network_is_away(
+    requester, receiver
+):
+    cluster = Cluster([link()], seed=1, retention_s=30)
+    order = acknowledged(cluster, requester, receiver, key(20, 5000))
+    cluster.run_until(lambda: order.outcome)
+    cluster.inject("pause", requester, for_s=100)
+    remove(cluster)
+    cluster.run(90)
+    assert cluster.app(receiver).ask(wire.LookUp, order=order.name).state == "catching_up"
+    cluster.run(20)
+    outcomes = recorded(cluster, records.Outcome, receiver, order)
+    assert [told.state for told in outcomes] == ["fulfilled"]
+
+
+@ENDS
+def test_a_restarted_receivers_end_gives_an_outcome_soon_after_the_deadline(requester, receiver):
+    """Its disk may lack a client that finished the order, so it cannot say `failed`."""
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, key(1500, 15_000))
+    cluster.run(1)
+    cluster.inject("kill", requester, for_s=FOR_GOOD_S)
+    cluster.inject("kill", receiver, for_s=0.1)
+    cluster.run(1)
+    remove(cluster, receiver, with_peer=1)
+    cluster.run(20)
+    outcomes = recorded(cluster, records.Outcome, receiver, order)
+    assert [(told.state, told.reason) for told in outcomes] == [("unconfirmed", None)]

@@ -105,9 +105,9 @@ def test_a_doubted_order_that_fails_early_is_not_unconfirmed_before_its_deadline
     restart_both(cluster)
     cluster.app(receiver).ask(wire.Cancel, order=order.name)
     cluster.run(98)
-    assert states(cluster, order) == {"running"}
+    assert states(cluster, order) == {"catching_up"}
     cluster.run(65)
-    assert states(cluster, order) == {"running", "unconfirmed"}
+    assert states(cluster, order) == {"catching_up", "unconfirmed"}
 
 
 @pytest.mark.parametrize(("killed_after_s", "is_complete"), [(0.001, True), (0.0002, False)])

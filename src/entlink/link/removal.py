@@ -18,7 +18,7 @@ from entlink.link.history.entries import Untold
 from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from entlink.wire.records import (
     RECEIVER,
     REQUESTER,
@@ -31,6 +31,8 @@ from entlink.wire.records import (
 
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 """By then every order that was being placed has its answer."""
+PEER_RETURN_NS = 15 * SECOND
+"""A receiver waits so long for a node that has left the network, even past an order's deadline."""
 _REFUSED = RecordedVerdict("failed", Reason.NO_SUCH_LINK, refused=True)
 
 
@@ -93,7 +95,7 @@ class Removal:
         if record.notes.removed and not record.ended:
             end.cancel(order, Reason.NO_SUCH_LINK, now)
         if end.config.is_removed and record.ended:
-            deadlines.note_without_clock(order, now)
+            deadlines.note_removed(order, end.clock, now)
         is_cut_off = end.replica.is_alone and order.side == RECEIVER and order.name in end.book.open
         if is_cut_off and stages.knowledge(order) is stages.FAILURE:
             self._speak_for_holder(order, now)
@@ -112,10 +114,11 @@ class Removal:
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
-        if self._peer_gone_ns >= retention_ns:  # Its first round may have been only a moment.
-            for order in orders:  # The peer could have brought their verdicts for so long.
-                if order.side == RECEIVER and not order.record.verdict:
-                    end.replica.decide(order, stages.UNCONFIRMED)
+        for order in orders:  # Before this round is counted, as the first may have been a moment.
+            is_overdue = self._peer_gone_ns >= PEER_RETURN_NS and now >= deadlines.passed_at(order)
+            is_given_up = is_overdue or self._peer_gone_ns >= retention_ns
+            if is_given_up and order.side == RECEIVER and not order.record.verdict:
+                self._speak_for_holder(order, now)
         self._peer_gone_ns = self._peer_gone_ns + HOUSEKEEPING_NS if end.config.is_peer_gone else 0
         self._decided_at = {
             o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict

@@ -8,8 +8,10 @@ only in place of a holder that cannot, and then only one that the holder cannot 
 
 Which verdict that is depends on the order's `Stage`, and on the `Trust` that its record deserves.
 `_TABLE` has every combination, `verdict_without_holder` reads it, and `report` says what a client
-is then told. Everything here is a pure function. `node/service/verdicts.py` decides how long a
-holder is waited for, and `link/removal.py` does so at an end that has lost its peer for good.
+is then told. An order with no verdict is `running`, unless the node `cannot_tell` even that.
+
+Everything here is a pure function. `node/service/verdicts.py` decides how long a holder is waited
+for, and `link/removal.py` does so at a receiver's end whose peer has left the network.
 """
 
 from enum import Enum, IntEnum, auto
@@ -19,9 +21,12 @@ from msgspec.structs import replace
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.orders import Reason
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.wire.client_messages import State
 from entlink.wire.records import BOTH_SIDES, RECEIVER, REQUESTER, Record, RecordedVerdict
+
+OVERDUE_NS = 5 * SECOND
+"""An order that no fault holds up has its verdict so long after its deadline, holder or not."""
 
 
 class Stage(Enum):
@@ -69,7 +74,6 @@ class Knowledge(Enum):
 
 PROPOSED, ACKNOWLEDGED, SEALED, FAILED, DECIDED, ARCHIVED = Stage
 NONE_YET, MUST_END, HOLDER_ONLY, FAILURE, FAILURE_IF_SHOWN, RECORDED = Knowledge
-UNCONFIRMED = RecordedVerdict("unconfirmed")
 
 # fmt: off
 _TABLE = {
@@ -130,11 +134,15 @@ def verdict_without_holder(
     known = knowledge(order)
     if known is FAILURE:
         return RecordedVerdict("failed", _reason(order, now))
-    if known is FAILURE_IF_SHOWN and has_heir:
-        return RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
     if known is HOLDER_ONLY and has_heir:
         return RecordedVerdict("fulfilled") if _is_fulfilled_in_time(order, now) else None
-    return UNCONFIRMED if known in (HOLDER_ONLY, FAILURE_IF_SHOWN) else None
+    return unconfirmed(order.record) if known in (HOLDER_ONLY, FAILURE_IF_SHOWN) else None
+
+
+def unconfirmed(record: Record) -> RecordedVerdict:
+    """Lost disks are given as the reason only if they are known to be lost."""
+    reason = Reason.HISTORY_LOST if trust_in(record) is Trust.RESTORED else None
+    return RecordedVerdict("unconfirmed", reason)
 
 
 def report(
@@ -149,6 +157,21 @@ def report(
     if record.failure and not is_open:  # It was archived with no verdict, past its deadline.
         return "failed", record.failure
     return "running", None
+
+
+def cannot_tell(order: LinkOrder, known_since: int, now: int) -> bool:
+    """Whether a look-up of an order with no safe verdict says `catching_up`, and not `running`.
+
+    It does a while after the order has stopped with an unknown outcome, or after its deadline has
+    passed or may have. Without the link's clock, a node knows only that the order was placed
+    before `known_since`.
+    """
+    over_at = order.expires
+    if over_at is None:
+        over_at = known_since + order.record.ticket.terms.deadline_ns
+    if knowledge(order) is FAILURE_IF_SHOWN:
+        over_at = min(over_at, order.quiet_since or NEVER)
+    return now >= over_at + OVERDUE_NS
 
 
 def is_complete(order: LinkOrder) -> bool:

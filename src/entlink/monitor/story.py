@@ -16,10 +16,19 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import Status
 
-Outcome = Literal["fulfilled", "failed", "refused", "unconfirmed", "running", "unknown"]
+Outcome = Literal[
+    "fulfilled", "failed", "refused", "unconfirmed", "undecided", "running", "unknown"
+]
 Role = Literal["requester", "receiver", "neighbour"]
 
-_BY_FINALITY: tuple[Outcome, ...] = ("fulfilled", "failed", "unconfirmed", "running", "refused")
+_BY_FINALITY: tuple[Outcome, ...] = (
+    "fulfilled",
+    "failed",
+    "unconfirmed",
+    "undecided",
+    "running",
+    "refused",
+)
 """A verdict reaches the two ends at different times, and a refused ID may be used again."""
 _LATE_REFUSALS = (Reason.NOT_ACCEPTING, Reason.OVER_RECEIVER_LIMIT, Reason.LINK_DOWN)
 """The nodes record these as failures, but the application was never acknowledged."""
@@ -93,7 +102,9 @@ def outcome_of(status: Status) -> Outcome:
         return "failed"  # It came too late to be answered, and its client had given up.
     if status.refusal or (status.state == "failed" and status.reason in _LATE_REFUSALS):
         return "refused"
-    return "unknown" if status.state == "catching_up" else status.state
+    if status.state == "catching_up":
+        return "undecided" if status.terms else "unknown"
+    return status.state
 
 
 def _testimony(node: str, role: Role, answer: Status | NoAnswer) -> Testimony:

@@ -15,6 +15,8 @@ WIDTH = 96
 _VERDICTS = {
     "fulfilled": "Both applications got every pair, in time.",
     "unconfirmed": "Only the requesting client could know the outcome, and it left without saying.",
+    "undecided": "It has stopped, or its deadline seems to have passed, and the nodes cannot tell "
+    "yet how it ended. They are waiting for the requesting client, or for each other.",
     "unknown": "No node that answered knows it. It was never placed, or it ended longer ago than "
     "the network keeps outcomes, or it was refused: a node remembers only each link's latest "
     "refusals, and none from before its restart.",
@@ -119,7 +121,7 @@ def _account(end: Testimony) -> str:
     who, status = f"{end.node} ({end.role})", end.status
     if status is None:
         return f"{who} could not be asked: {end.no_answer}."
-    if status.state == "catching_up":
+    if status.state == "catching_up" and not status.terms:
         return f"{who} cannot say until it has caught up with its neighbours."
     outcome = outcome_of(status)
     if outcome == "unknown":

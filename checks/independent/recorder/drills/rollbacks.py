@@ -17,6 +17,7 @@ DOUBTED = "3.19 after both nodes restart"
 ROUNDS = 25
 RECORDED_S = 13  # without `hurry`
 GONE = {"failed", "unknown"}  # an order that was never acknowledged may be forgotten
+UNDECIDED = {"running", "catching_up"}
 
 
 def repeated_rollbacks(stage: Stage) -> None:
@@ -105,12 +106,12 @@ def verdict_lost_by_library(stage: Stage) -> None:
         time.sleep(RECORDED_S)
         stage.replace_disks(old)
         seen = _states_until(stage, order.name, "failed", give_up)
-        holds = seen.keys() - {"running"} == {"failed"}
+        holds = seen.keys() - UNDECIDED == {"failed"}
         stage.record.observe(RECALLED, holds, f"{order.outcome().state}, and then {list(seen)}")
 
 
 def cancelled_in_doubt(stage: Stage, holder_returns: bool) -> None:
-    """It is `failed` if its holder has been back. If not, it is `running` past its deadline."""
+    """It is `failed` if its holder has been back. If not, it has no outcome by its deadline."""
     holder = Holder(stage, STREAM | {"pairs": 6000, "deadline_ms": 75_000})
     holder.line.wait("measured_pairs")
     stage.replace_disks({}, stage.a, stage.b)
@@ -124,7 +125,7 @@ def cancelled_in_doubt(stage: Stage, holder_returns: bool) -> None:
     if holder_returns:
         state, earliest, latest = "failed", asked, asked + BROKEN
     seen = _states_until(stage, holder.name, state, latest + LATE)
-    holds = seen.keys() - {"running"} == {state} and seen[state] >= earliest - 2 * EARLY
+    holds = seen.keys() - UNDECIDED == {state} and seen[state] >= earliest - 2 * EARLY
     times = {said: round((at - holder.deadline) / SECOND, 2) for said, at in seen.items()}
     stage.record.observe(DOUBTED, holds, f"seconds from the deadline: {times}")
 

@@ -15,7 +15,7 @@ WAITS, DEADLINES = "3.14 the waits, timed", "3.15 a deadline is kept"
 
 
 def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
-    """Both ends say `running` for the stated time, then `unconfirmed`, and then the verdict."""
+    """Both ends give no outcome for the stated time, then `unconfirmed`, and then the verdict."""
     holder = Holder(stage, ONE_PAIR | {"deadline_ms": deadline_ms})
     holder.take_its_pair()
     if how == "hangs up":
@@ -29,25 +29,26 @@ def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
         earliest = now() + SILENT
         stage.start(stage.b)
         latest = now() + SILENT
-    for node, (state, at) in _next_states(stage, holder.name, "running", latest + LATE).items():
+    undecided = "running", "catching_up"
+    for node, (state, at) in _next_states(stage, holder.name, latest + LATE, *undecided).items():
         holds = state == "unconfirmed" and at >= earliest - EARLY
         said = f"{node} said {state} {(at - earliest) / SECOND:+.2f} s from its time"
         stage.record.observe(WAITS, holds, f"the holder {how}: {said}")
     holder.reconnect()
     holder.resume(through=1, deadline=holder.deadline)
     holder.decide("fulfilled")
-    for node, (state, _) in _next_states(stage, holder.name, "unconfirmed", now() + LATE).items():
+    for node, (state, _) in _next_states(stage, holder.name, now() + LATE, "unconfirmed").items():
         stage.record.observe(WAITS, state == "fulfilled", f"after the verdict, {node} said {state}")
 
 
-def _next_states(stage: Stage, name: str, state: str, give_up: int) -> dict[str, tuple[str, int]]:
-    """What each end first says instead of `state`, and when. The operator is not the holder."""
+def _next_states(stage: Stage, name: str, give_up: int, *states: str) -> dict[str, tuple[str, int]]:
+    """What each end first says instead of those, and when. The operator is not the holder."""
     lines = {node: stage.connect(node, "operator") for node in (stage.a, stage.b)}
     changed = {}
     while len(changed) < len(lines):
         for node in lines.keys() - changed.keys():
             said = lines[node].ask("look_up", order=name)["state"]
-            if said != state or now() > give_up:
+            if said not in states or now() > give_up:
                 changed[node] = said, now()
         time.sleep(0.02)
     return changed

@@ -336,9 +336,11 @@ def receive_measure(
 def _caught_up_status(client: BaseClient, order: str) -> Steps[wire.Status]:
     def question() -> Steps[wire.Status]:
         status = yield from look_up(client, order)
-        if status.state == "catching_up":
+        if status.state != "catching_up":
+            return status
+        if status.terms is None:
             raise NodeBusy(f"{status.order} may be on a link that is catching up")
-        return status
+        return replace(status, state="running")  # The node has the order, but not its outcome.
 
     return patiently(client, question)
 

@@ -46,6 +46,7 @@ class Kind(StrEnum):
     UNREPORTED_PERIOD = "unreported_period"
     NOT_TOGETHER = "not_together"
     NEEDLESS_UNCONFIRMED = "needless_unconfirmed"
+    LEFT_RUNNING = "left_running"
     UNACKNOWLEDGED_HANDOVER = "unacknowledged_handover"
     RECEIVER_NOT_TOLD = "receiver_not_told"
     ORDER_FORGOTTEN = "order_forgotten"

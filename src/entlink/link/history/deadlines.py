@@ -37,8 +37,10 @@ def refine(order: LinkOrder, clock: RemoteClock) -> None:
         order.expires = max(order.expires, clock.local_before(order.record.deadline))
 
 
-def note_without_clock(order: LinkOrder, now: int) -> None:
-    """A removed link has none, so an end that has restarted knows only how late it can be."""
+def note_removed(order: LinkOrder, clock: RemoteClock, now: int) -> None:
+    """An end that never read the removed link's clock knows only how late the deadline can be."""
+    if order.expires is None:
+        note(order, clock, now)
     if order.expires is None:
         order.expires, order.uncertainty_ns = now, _latest(order.record.ticket.terms, now) - now
 

@@ -1,5 +1,6 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
+from entlink.link import stages
 from entlink.link.order import LinkOrder
 from entlink.model.names import flow_of, link_name, origin_of
 from entlink.model.orders import Quote
@@ -66,8 +67,15 @@ def open_orders(
             found = link.holders.status(order, now)
             has_unread = not order.stored and order.cursor.through < found.committed
             if found.state == "running" or has_unread:
-                listed.append(found)
+                listed.append(qualified(link, order, found, now))
     return Orders(request.ref, listed)
+
+
+def qualified(link: ServedLink, order: LinkOrder, found: Status, now: int) -> Status:
+    """A client that asks what became of an order is told `running` only while that is known."""
+    if found.state == "running" and stages.cannot_tell(order, link.verdicts.listening_since, now):
+        found.state = "catching_up"
+    return found
 
 
 def _awaits_orders(link: ServedLink) -> bool:
@@ -87,4 +95,4 @@ def _found(
     awaits_verdict = record.failure and not (record.verdict or record.both_ends_restarted)
     if awaits_verdict and link.readers.has_told_the_end(order, connection):  # so it is the holder
         found.state, found.reason = "failed", record.failure
-    return found
+    return qualified(link, order, found, now)

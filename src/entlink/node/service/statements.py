@@ -92,7 +92,7 @@ def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> Rec
             return RecordedVerdict("fulfilled")
         if record.both_ends_restarted and not order.seen_unfulfilled:
             # The holder may lie, or old disks may have lost a client that had the receiver's pairs.
-            return RecordedVerdict("unconfirmed", Reason.HISTORY_LOST)
+            return stages.unconfirmed(record)
     elif stated.reason and _can_have_failed(order, stated.reason, stated.now, now):
         return RecordedVerdict("failed", stated.reason)
     missed = Reason.HANDOVER_MISSED if order.is_spoilt else None

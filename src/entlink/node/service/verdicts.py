@@ -24,7 +24,7 @@ from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Decided, RecordedVerdict
+from entlink.wire.records import RECEIVER, REQUESTER, Decided
 
 MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
 """Its pings take the rest of that time."""
@@ -85,7 +85,7 @@ class Verdicts:
             return
         known = stages.knowledge(order)
         if stages.is_past_knowing(order):
-            self._end.replica.decide(order, RecordedVerdict("unconfirmed", Reason.HISTORY_LOST))
+            self._end.replica.decide(order, stages.unconfirmed(order.record))
         elif known is stages.FAILURE or (is_holder_gone and known is stages.HOLDER_ONLY):
             self._speak(order, now, has_heir=True)
 
@@ -103,8 +103,9 @@ class Verdicts:
             record = order.record
             if record.both_ends_restarted and record.failure:
                 end.old_disks.review_failure(order, now)
-            is_peers = record.notes.removed and record.verdict == stages.UNCONFIRMED
-            if order.side == REQUESTER and (is_peers or not record.verdict):
+            # The other end of a removed link may have said `unconfirmed` without asking the holder.
+            is_unasked = record.notes.removed and stages.stage_of(record) is not stages.DECIDED
+            if order.side == REQUESTER and (is_unasked or not record.verdict):
                 self._ask_holder_again(order, now)
                 self.await_verdict(order, now)
                 if _awaits_verdict(order) and self._is_given_up(order, now - retention_ns, now):

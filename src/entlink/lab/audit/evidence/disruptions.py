@@ -278,6 +278,23 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         return all(self._struck((node, "*"), STOPS_NODE, since) for node in story.link.split(":"))
 
+    def deadline_hidden(self, story: Story) -> bool:
+        """Whether a node may have restarted, and then lacked the clock of the order's deadline."""
+        since = self.clocks.earliest(story.submitted)
+        kinds = faults.silences_station, faults.forgets_count
+        is_cut_off = any(self._on_link(story.link, kind).touch(since, FOREVER) for kind in kinds)
+        is_upset = is_cut_off or self.clock_upset_at(story) < FOREVER
+        return is_upset and self._struck((*story.link.split(":"), "*"), STOPS_NODE, since)
+
+    def requesters_node_left(self, story: Story, until: int, for_ns: int) -> bool:
+        """Whether, by that stamp, the receiver had been without that neighbour for so long."""
+        since, by = self.clocks.earliest(story.submitted), self.clocks.latest(until)
+        return any(
+            faults.removes_peer(fault) and back >= since and min(back, by) - left >= for_ns
+            for fault, (left, back) in self._faults_on(story.link)
+            if fault.target == f"{story.peer}>{story.requester.node}"
+        )
+
     def count_lost(self, story: Story, until: int) -> bool:
         """Whether, by that stamp, faults may have hidden how many stored pairs the order got.
 

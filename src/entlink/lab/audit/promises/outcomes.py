@@ -19,6 +19,10 @@ SILENT_HOLDER_NS = 60 * SECOND
 """How long it waits, from the deadline or its own restart, for one that it did not see go."""
 RESTART_NS = 1 * SECOND
 """The time that a node gets to start and catch up after a fault."""
+PEER_RETURN_NS = 14 * SECOND
+"""How long a receiver's node waits at least for a requester's node that has left the network."""
+OVERDUE_NS = 7 * SECOND
+"""A node that knows an order's deadline does not say `running` so long after it."""
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 
@@ -33,6 +37,7 @@ def check_outcome(story: Story, disruptions: Disruptions, findings: ViolationLog
     _check_fulfilment(story, reports, disruptions, findings)
     _check_remembered(story, reports, disruptions, findings)
     _check_receiver_told(story, disruptions, findings)
+    _check_not_left_running(story, disruptions, findings)
 
 
 def check_unsubmitted(story: Story, disruptions: Disruptions, findings: ViolationLog) -> None:
@@ -121,12 +126,16 @@ def _check_single(
 
 
 def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
-    """A client need not wait once it is told that its order is unknown."""
+    """A client need not wait once its order is unknown, or if it came too late to take it over."""
     is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < 0
-    return is_early and told.reason not in ("history_lost", "forgotten")
+    has_heir = story.requester.resumed_at is not None and disruptions.both_restarted(story)
+    is_unknown = told.reason == "forgotten" or disruptions.history_lost(story)
+    return is_early and not (has_heir or is_unknown)
 
 
 def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:
+    if disruptions.requesters_node_left(story, until, PEER_RETURN_NS):
+        return True
     if disruptions.killed(applications(story)[0], story.submitted, until):
         return True
     freezes = disruptions.freezes(story.requester, story.submitted, until)
@@ -224,8 +233,8 @@ def _check_remembered(
     """An acknowledged order is on both disks, so only the loss of both can erase it."""
     if story.acknowledged_at is None:
         return
-    elapsed, verdict = disruptions.clocks.elapsed, story.verdict
-    forgotten = verdict is not None and verdict.reason == "history_lost"
+    elapsed = disruptions.clocks.elapsed
+    forgotten = any(told.reason == "history_lost" for told in reports)
     endings = [told.at for told in reports if told.state in ("fulfilled", "failed")]
     for lookup in story.lookups:
         forgotten |= (
@@ -235,8 +244,17 @@ def _check_remembered(
             and all(elapsed(lookup.answer.at, at)[0] >= 0 for at in (story.open_until, *endings))
         )
     if forgotten and not disruptions.history_lost(story):
-        detail = "acknowledged, then unknown, though one end kept its disk"
+        detail = "acknowledged, then unknown or `history_lost`, though one end kept its disk"
         findings.violation(Kind.ORDER_FORGOTTEN, detail, story.name)
+
+
+def _check_not_left_running(story: Story, disruptions: Disruptions, findings: ViolationLog) -> None:
+    for lookup in story.lookups:
+        late_ns = disruptions.clocks.elapsed(story.deadline, lookup.asked)[0]
+        is_stale = lookup.answer.state == "running" and late_ns > OVERDUE_NS
+        if is_stale and not disruptions.deadline_hidden(story):
+            detail = f"{lookup.node} said running {late_ns / SECOND:.1f} s after the deadline"
+            findings.violation(Kind.LEFT_RUNNING, detail, story.name)
 
 
 def _check_receiver_told(story: Story, disruptions: Disruptions, findings: ViolationLog) -> None:
