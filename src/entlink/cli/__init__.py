@@ -41,6 +41,8 @@ COMMANDS = {
         "app": "list, add or remove applications",
         "driver": "list hardware drivers, put a link on one, or test one",
         "remove": "remove a node and its links",
+        "move": "put nodes or stations on another host, or empty a host",
+        "vouch": "let a link that waits after a move serve again",
         "rotate": "replace all secrets, in three phases",
         "reload": "make this machine's processes read the files again",
         "drain": "make a node refuse new orders, and wait for its stored ones",

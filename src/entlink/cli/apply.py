@@ -4,18 +4,15 @@ It shows what will change and asks first. Then it edits the files, and reloads t
 """
 
 import argparse
-import sys
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import asdict
 
 from entlink.cli import numbers
-from entlink.cli.errors import CommandError
 from entlink.cli.init import read_calibrations, warn_of_exposed_links
-from entlink.cli.options import add_directory, layout_of
+from entlink.cli.options import add_directory, confirm, layout_of
 from entlink.cli.reload import announce, reload_here
 from entlink.runtime.config import changes
 from entlink.runtime.config.network import Network
@@ -50,13 +47,8 @@ def _approve(args: argparse.Namespace, before: Network, after: Network) -> bool:
     warn_of_exposed_links(after)
     if args.dry_run:
         return False
-    if args.yes or not lines:  # An earlier run may have been interrupted before it had reloaded.
-        return True
-    if not sys.stdin.isatty():
-        raise CommandError("there is no terminal to ask on: add --yes to make these changes")
-    with suppress(EOFError):
-        return input("Make these changes? [y/N] ").strip().lower() in ("y", "yes")
-    return False
+    # With no differences, an earlier run may have been interrupted before it had reloaded.
+    return args.yes or not lines or confirm("Make these changes?")
 
 
 def _differences(before: Network, after: Network) -> Iterator[str]:

@@ -20,5 +20,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     """Prints the host's parts, one a line."""
     exported = export_host(layout_of(args), args.host, args.out)
-    print(*load_network(exported).placed_on(args.host), sep="\n")
+    for part in load_network(exported).parts_on(args.host):
+        print(part)
     return 0

@@ -2,6 +2,8 @@
 
 import argparse
 import os
+import sys
+from contextlib import suppress
 from pathlib import Path
 
 from entlink.cli.errors import CommandError
@@ -26,6 +28,21 @@ def layout_of(args: argparse.Namespace) -> Layout:
             f"{args.dir} holds no network: give --dir, or make one with `entlink up LINKS_CSV`"
         )
     return layout
+
+
+def first_layout_of(args: argparse.Namespace) -> Layout:
+    """Only one folder may number the incarnations, or two hosts could get the same."""
+    if (layout := layout_of(args)).is_exported:
+        raise CommandError(f"{args.dir} was exported: do this in the network's first folder")
+    return layout
+
+
+def confirm(question: str) -> bool:
+    if not sys.stdin.isatty():
+        raise CommandError("there is no terminal to ask on: add --yes to make these changes")
+    with suppress(EOFError):
+        return input(f"{question} [y/N] ").strip().lower() in ("y", "yes")
+    return False
 
 
 def credential_of(args: argparse.Namespace, node: str, app: str) -> Path:

@@ -113,12 +113,13 @@ def report(layout: Layout, node: str, timeout_s: float) -> DeskAnswer | None:
 
 
 @contextmanager
-def operator(args: argparse.Namespace) -> Iterator[Client]:
-    """A node that has been given another address is still at its old one."""
+def operator(args: argparse.Namespace, node: str | None = None) -> Iterator[Client]:
+    """A node that has been given another port is still at its old one."""
+    node = node or args.node
     try:
-        path = credential_of(args, args.node, OPERATOR)
+        path = credential_of(args, node, OPERATOR)
         source: CredentialSource = path
-        if (here := report(Layout(args.dir), args.node, 0)) and here.notes and here.address:
+        if (here := report(Layout(args.dir), node, 0)) and here.notes and here.address:
             source = replace(Credential.load(path), host=here.address.host, port=here.address.port)
         with Client(source) as client:
             yield client
@@ -153,18 +154,27 @@ def drain(client: Client, timeout_s: float, complaint: str) -> int:
 
 @contextmanager
 def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
-    """For a node that is about to stop. If that fails, it admits orders as it did before."""
+    """For a node of this machine that is about to stop."""
     if getattr(args, "now", False) or not locks.is_running(layout, args.node):
         yield
         return
-    with operator(args) as client:
+    with draining(layout, args, args.node):
+        yield
+
+
+@contextmanager
+def draining(layout: Layout, args: argparse.Namespace, node: str) -> Iterator[None]:
+    """Drain a running node on any machine. If what follows fails, it admits orders as before."""
+    is_here = locks.is_running(layout, node)
+    with operator(args, node) as client:
         was_draining = client.inspect().draining
         try:
-            drain(client, args.timeout, f"{args.node} runs on, as it still has")
+            drain(client, args.timeout, f"{node} runs on, as it still has")
             yield
         except BaseException:
-            is_kept = layout.hold(args.node, "drained").exists()  # by another command, meanwhile
-            if not (was_draining or is_kept) and locks.is_running(layout, args.node):
+            is_kept = layout.hold(node, "drained").exists()  # by another command, meanwhile
+            has_ended = is_here and not locks.is_running(layout, node)
+            if not (was_draining or is_kept or has_ended):
                 with suppress(EntlinkError):
                     client.drain(False)
             raise

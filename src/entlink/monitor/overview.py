@@ -6,6 +6,7 @@ from typing import Literal, TypeVar
 
 from msgspec import Struct
 
+from entlink.model.incarnations import why_it_waits
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Reason
 from entlink.model.physics import Measurements
@@ -17,6 +18,7 @@ from entlink.monitor.probe import (
     credential_trouble,
     watched_nodes,
 )
+from entlink.runtime.config.incarnations import why_replaced
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -37,6 +39,13 @@ Number = TypeVar("Number", int, float)
 SERVING = ("idle", "busy", "overloaded")
 """An overloaded link is healthy: it refuses what it could not deliver, and delivers the rest."""
 
+_LATELY_S = 3600
+_PARTS = {"station": "the station", "device": "its device", "peer": "the other end"}
+_DISAGREEMENTS = {
+    "wire_version": "{node} and {part} speak different wire versions: run one release everywhere",
+    "own_files_old": "{part} has moved, and {node} has older files: export them, and reload",
+    "its_files_old": "{node} has moved, and {part} has older files: export them, and reload",
+}
 _WHY = {
     "dark": "the station heralds no photons",
     "noisy": "test pairs are below the calibration, so its bounds are lowered",
@@ -73,14 +82,19 @@ class Overview(Struct, frozen=True):
     """Nodes that were not asked. A link to one is judged by its other end alone."""
     exposed: list[str] = []
     """Links with both ends on one host, whose history the loss of that host would destroy."""
+    replaced_heard: list[str] = []
+    """Links on which a replaced part has lately been told to stop, so its host has old files."""
     version: int = VERSION
 
     def around(self, names: Collection[str]) -> "Overview":
         """Only these nodes and their links, with the health of just those."""
         nodes = [node for node in self.nodes if node.name in names]
         links = [link for link in self.links if any(end in names for end in ends_of(link.name))]
-        exposed = [link for link in self.exposed if any(end in names for end in ends_of(link))]
-        return Overview(_health(nodes, links), nodes, links, [], exposed)
+        exposed, replaced_heard = (
+            [link for link in listed if any(end in names for end in ends_of(link))]
+            for listed in (self.exposed, self.replaced_heard)
+        )
+        return Overview(_health(nodes, links), nodes, links, [], exposed, replaced_heard)
 
 
 async def survey(
@@ -97,8 +111,15 @@ async def survey(
         near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}
         asked = [node for node in asked if node in near or node in nodes]
     readings = await ask_each(layout, asked, NodeProbe.inspect, timeout_s)
+    for node, reading in readings.items():
+        if isinstance(reading, NoAnswer) and (why := _why_replaced_here(layout, network, node)):
+            readings[node] = NoAnswer(why)
     overview = assess(network, readings)
     return overview.around(nodes) if nodes else overview, readings
+
+
+def _why_replaced_here(layout: Layout, network: Network, node: str) -> str | None:
+    return why_replaced(layout, network, node) if layout.successor(node).exists() else None
 
 
 def assess(
@@ -119,7 +140,13 @@ def assess(
     nodes = [_node(name, readings[name], links) for name in sorted(readings)]
     unwatched = sorted(network.nodes.keys() - readings.keys())
     views = list(links.values())
-    return Overview(_health(nodes, views), nodes, views, unwatched, exposed_links(network))
+    replaced_heard = {
+        link_name(*ends)
+        for ends, report in reports.items()
+        if report.replaced_heard_s is not None and report.replaced_heard_s < _LATELY_S
+    }
+    warnings = exposed_links(network), sorted(replaced_heard)
+    return Overview(_health(nodes, views), nodes, views, unwatched, *warnings)
 
 
 def by_reason(counters: Mapping[str, Number], kind: str) -> dict[str, Number]:
@@ -167,6 +194,8 @@ def _link_state(
         if report is None:
             return "down", f"{node} has not loaded this link: reload it"
         states[node] = report.state
+    if why := _why_at_odds({node: report for node, report in ends.items() if report}):
+        return "down", why
     if nodes := [node for node in states if states[node] == "catching_up"]:
         return "catching_up", f"{' and '.join(nodes)} must first learn what it missed"
     if "down" in states.values():
@@ -184,12 +213,22 @@ def _link_state(
     return decisive, _WHY.get(decisive)
 
 
+def _why_at_odds(ends: Mapping[str, LinkReport]) -> str | None:
+    """What keeps parts that hear each other from serving, until an operator acts."""
+    for node, report in ends.items():
+        if report.awaits_operator:
+            return why_it_waits(link_name(node, report.peer))
+        for part, disagreement in report.disagreements.items():
+            words = report.peer if part == "peer" else _PARTS[part]
+            return _DISAGREEMENTS[disagreement].format(node=node, part=words)
+    return None
+
+
 def _why_down(ends: Mapping[str, LinkReport]) -> str:
     for report in ends.values():
         if report.trouble is Reason.DISK_TROUBLE:
             return f"{report.peer}'s disk is full, failing or too slow"
-    parts = {"station": "the station", "device": "its device", "peer": "the other end"}
-    for part, words in parts.items():
+    for part, words in _PARTS.items():
         if nodes := [node for node, report in ends.items() if part in report.unreached]:
             return f"{' and '.join(nodes)} cannot reach {words}"
     return "its parts answer, and do not yet agree: if this lasts, see their logs, or reload"

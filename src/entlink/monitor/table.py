@@ -52,6 +52,11 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
         summary.append(f"Nodes not asked, for want of their credentials: {len(overview.unwatched)}")
     if overview.exposed:
         summary.append(exposure(overview.exposed, everything=everything))
+    if overview.replaced_heard:
+        summary.append(
+            "In the last hour, parts that had been replaced were told to stop on "
+            f"{_some(overview.replaced_heard, everything)}. Export to their former hosts."
+        )
     sections = [
         summary,
         columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
@@ -67,13 +72,15 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
 
 def exposure(links: Sequence[str], *, everything: bool = False) -> str:
     """A warning about the links that have both ends on one host."""
+    named = _some(links, everything)
+    return f"These links have both ends on one host, so losing it loses their orders: {named}."
+
+
+def _some(links: Sequence[str], everything: bool) -> str:
     named = links if everything else links[:MAX_ROWS]
     rest = len(links) - len(named)
     more = f" and {rest:,} more, which `entlink status --all` lists" if rest else ""
-    return (
-        "These links have both ends on one host, so losing it loses their orders: "
-        f"{', '.join(named)}{more}."
-    )
+    return ", ".join(named) + more
 
 
 def setbacks_as_text(groups: Sequence[Group], *, each: bool, everything: bool) -> str:

@@ -9,7 +9,7 @@ from types import MappingProxyType
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
-from entlink.runtime.config import addresses, files, placement
+from entlink.runtime.config import addresses, files, incarnations, placement
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
@@ -74,6 +74,7 @@ def create_network(
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
         files.remove([layout.rotation_file, layout.given_id])  # a former network's
+        incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)
         save_network(layout, network)

@@ -542,6 +542,10 @@ class Setbacks(Struct):
     cause: Cause | None = None
 
 
+Disagreement = Literal["wire_version", "own_files_old", "its_files_old"]
+"""Why two parts that hear each other begin no session. Old files lack a move."""
+
+
 class LinkReport(Struct):
     """Counters run from the node's start, and count the orders placed at this end."""
 
@@ -576,6 +580,16 @@ class LinkReport(Struct):
     far_standing_qubits: int = 0
     trouble: Reason | None = None
     """Why this end would refuse any order now."""
+    disagreements: dict[str, Disagreement] = {}
+    """With `peer`, `station` or `device`."""
+    incarnation: int = 0
+    """This node's, which grows with each of its moves."""
+    has_whole_history: bool = False
+    """If so, the other end can move, and the link serves on."""
+    awaits_operator: bool = False
+    """After a move, neither end is sure to have the whole history. See `entlink vouch`."""
+    replaced_heard_s: float | None = None
+    """How long ago this end last told a replaced peer, station or device to stop."""
 
 
 class Report(_Event):

@@ -10,9 +10,23 @@ from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.node.link import ServedLink
 from entlink.node.service.status import status
-from entlink.wire.client_messages import LinkReport, LinkState, Neighbour, Setback, Setbacks
+from entlink.wire.client_messages import (
+    Disagreement,
+    LinkReport,
+    LinkState,
+    Neighbour,
+    Setback,
+    Setbacks,
+)
+from entlink.wire.header import Mismatch, OtherFilesOld, OtherVersion, OwnFilesOld, UnprovenVersion
 
 _MAX_QUEUE_SHOWN = 200
+_DISAGREEMENTS: dict[type[Mismatch], Disagreement] = {
+    OtherVersion: "wire_version",
+    UnprovenVersion: "wire_version",
+    OwnFilesOld: "own_files_old",
+    OtherFilesOld: "its_files_old",
+}
 
 
 def state(link: ServedLink, now: int) -> LinkState:
@@ -33,7 +47,7 @@ def state(link: ServedLink, now: int) -> LinkState:
 
 def history(link: ServedLink, started_at: int, now: int) -> History:
     end = link.end
-    if not end.peer.session or end.peer.is_silent(now):
+    if not end.peer.session or end.peer.is_silent(now) or end.replica.awaits_operator:
         return "interrupted" if end.book.lacks.opened_after < NEVER else "away"
     if end.replica.state is not SERVING:
         return "catching_up"
@@ -66,7 +80,13 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
         trouble=end.trouble(now) or (Reason.DRAINING if end.lead_drains else None),
+        disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
+        incarnation=end.config.parties.own.number,
+        has_whole_history=end.replica.has_merged and end.book.is_whole,
+        awaits_operator=end.replica.awaits_operator,
     )
+    if link.replaced_heard_at is not None:
+        report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND
     if end.host.draining and stored:
         end.far_holds.expect_more(max(map(hold_ns_of, stored.values())), now)
     elif end.host.draining:

@@ -18,7 +18,7 @@ from typing import Any, NamedTuple
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.runtime import setup
-from entlink.runtime.config import addresses, files, placement, upkeep
+from entlink.runtime.config import addresses, files, incarnations, placement, upkeep
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -86,6 +86,7 @@ def match_links(
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
     with _editing(layout) as (present, left):
+        before.incarnations = network.incarnations = present.incarnations  # after an edit by hand
         if present != before:
             raise NetworkError("another edit has changed the network meanwhile: run this again")
         return _save(layout, network, left)
@@ -111,7 +112,7 @@ def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
             for end in ends_of(link)
             if driver
         }
-        network.links[link] = LinkEntry(station, old.calibration, devices)
+        network.links[link] = LinkEntry(station, old.calibration, devices, old.founders)
         _remove_unused(network, old)
         return _save(layout, network, left)
 
@@ -151,6 +152,52 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
             if had is None and (node, app) not in left.applications:
                 raise NetworkError(f"{node} has no application {app!r}")
         return _save(layout, network, left)
+
+
+def check_moves(network: Network, hosts: Mapping[str, str]) -> None:
+    """Raise unless each part can go to its host. Real hardware stays, and so do its nodes."""
+    wired = {node for link in network.links.values() for node in link.devices}
+    for part, host in hosts.items():
+        hardware = network.hardware.get(part)
+        if addresses.machine(network.parts[part].host) == addresses.machine(host):
+            raise NetworkError(f"{part} is already on {host}")
+        if part in wired or (hardware and hardware.driver != DEFAULT_DRIVER):
+            raise NetworkError(
+                f"{part} works with real hardware: once that has moved, edit its `host` by hand"
+            )
+    after = copy.deepcopy(network)
+    for part, host in hosts.items():
+        after.parts[part].host = host
+    check_network(after)
+
+
+def move_parts(layout: Layout, hosts: Mapping[str, str], have_run: Iterable[str] = ()) -> None:
+    """Put each part on its host. `have_run` adds to those that this folder knows to have run."""
+    with _editing(layout) as (network, left):
+        check_moves(network, hosts)
+        have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network)}
+        earlier = {part: network.parts[part].host for part in hosts.keys() & have_run}
+        for part, host in hosts.items():
+            _move(network, part, host)
+        _save_secrets(layout, network, network)  # a node that needs TLS there gets a certificate
+        incarnations.renumber(layout, network, earlier)
+        _save(layout, network, left)
+        upkeep.follow_addresses(layout, network)
+
+
+def vouch_for(layout: Layout, links: Iterable[str]) -> None:
+    """Name the present ends of these links as their founders, on the operator's word."""
+    with _editing(layout) as (network, left):
+        for link in map(network.link_named, links):
+            network.links[link].founders = network.incarnations_of_ends(link)
+        _save(layout, network, left)
+
+
+def follow_moves(layout: Layout) -> None:
+    """Renumber the exported parts whose hosts were edited by hand, before any process starts."""
+    if layout.whereabouts.exists():
+        with files.locked(layout.directory):
+            incarnations.renumber(layout, load_network(layout), {})
 
 
 def follow_addresses(layout: Layout) -> list[str]:
@@ -205,6 +252,17 @@ def _add_link(
     network.links[name] = LinkEntry(station, calibration)
 
 
+def _move(network: Network, part: str, host: str) -> None:
+    """The part keeps its port, unless another part has it there."""
+    entry, machine = network.parts[part], addresses.machine(host)
+    others = (other for name, other in network.parts.items() if name != part)
+    if any((addresses.machine(at.host), at.port) == (machine, entry.port) for at in others):
+        entry.port = _new_endpoint(network, host).port
+    entry.host = host
+    if part in network.nodes and not addresses.is_loopback(host):
+        network.nodes[part].tls = True
+
+
 def _remove_link(network: Network, link: str) -> None:
     _remove_unused(network, network.links.pop(link))
     network.removals[link] = network.removals.get(link, 0) + 1
@@ -235,15 +293,29 @@ def _add_application(
 def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     check_network(network)
     before = load_network(layout)
-    old = load_keyrings(layout, before)
-    vault = issue_secrets(network, os.urandom, old)
-    both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
-    save_credentials(layout, network, vault)
-    changed = left.changed + save_keyrings(layout, both, old)
+    _note_first_incarnations(network, before)
+    changed = left.changed + _save_secrets(layout, network, before)
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
+
+
+def _note_first_incarnations(network: Network, before: Network) -> None:
+    for name, link in network.links.items():
+        if name not in before.links:
+            link.founders = network.incarnations_of_ends(name)
+        if name not in before.links or before.links[name].station != link.station:
+            link.station_since = network.incarnation(link.station).number
+
+
+def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str]:
+    """Add those that `network` needs, and name the parts that got any."""
+    old = load_keyrings(layout, before)
+    vault = issue_secrets(network, os.urandom, old)
+    both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
+    save_credentials(layout, network, vault)
+    return save_keyrings(layout, both, old)
 
 
 def _given_id(layout: Layout) -> str:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.model.config import (
     Address,
@@ -12,6 +13,7 @@ from entlink.model.config import (
     NodeConfig,
     StationConfig,
 )
+from entlink.model.incarnations import LinkParties, Parties
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint
@@ -102,6 +104,7 @@ def node_config(
             _required(name, keyring.shared, key),
             not entry.devices and station.host == network.nodes[name].host,
             network.removals.get(link, 0),
+            link_parties(network, link, name),
         )
         links.append(end)
     applications = {
@@ -121,9 +124,21 @@ def _removed_links(
         if link in network.links:
             continue
         if peer in network.nodes and (secrets := keyring.shared.get(removed_key(link))):
-            yield LinkEnd.removed(peer, removals, locate(network.nodes[peer]), secrets)
+            end = LinkEnd.removed(peer, removals, locate(network.nodes[peer]), secrets)
+            yield replace(end, parties=link_parties(network, link, name))
         else:
             yield LinkEnd.removed(peer, removals)
+
+
+def link_parties(network: Network, link: str, node: str) -> LinkParties:
+    (peer,) = {*ends_of(link)} - {node}
+    ends = network.incarnation(node), network.incarnation(peer)
+    if (entry := network.links.get(link)) is None:
+        return LinkParties(*ends)
+    station = network.incarnation(entry.station)
+    device = network.incarnation(entry.devices.get(node, entry.station))
+    are_founders = entry.founders == network.incarnations_of_ends(link)
+    return LinkParties(*ends, station, device, are_founders)
 
 
 def station_configs(
@@ -138,7 +153,15 @@ def station_configs(
                 _required(name, keyring.shared, station_key(link, lead)),
                 _required(name, keyring.shared, station_key(link, follower)),
             )
-            configs.append(StationConfig((lead, follower), entry.calibration, addresses, secrets))
+            own = network.incarnation(name)
+            parties = (
+                Parties(own, network.incarnation(lead)),
+                Parties(own, network.incarnation(follower)),
+            )
+            ends, has_moved = (lead, follower), own.number > entry.station_since
+            configs.append(
+                StationConfig(ends, entry.calibration, addresses, secrets, parties, has_moved)
+            )
     return configs
 
 
@@ -152,6 +175,7 @@ def device_configs(
             node,
             locate(network.nodes[node]),
             _required(name, keyring.shared, device_key(link, node)),
+            Parties(network.incarnation(name), network.incarnation(node)),
         )
         for link, entry in network.links.items()
         for node, device in entry.devices.items()

@@ -24,10 +24,26 @@ class Layout:
         """It exists in a folder that was exported for that host."""
         return self.directory / "hosts" / host
 
+    @property
+    def is_exported(self) -> bool:
+        """Otherwise it is the first folder, in which the network is edited."""
+        return (self.directory / "hosts").exists()
+
     def is_for(self, host: str) -> bool:
         """A node that moves to another host leaves files behind, which prove nothing."""
-        mark = self.host_mark(host)
-        return mark.exists() or not mark.parent.exists()
+        return self.host_mark(host).exists() or not self.is_exported
+
+    @property
+    def whereabouts(self) -> Path:
+        """In the first folder: where each part was when it was last exported or moved."""
+        return self.directory / "whereabouts.json"
+
+    def successor(self, part: str) -> Path:
+        """It exists once a process of that part has learnt that it has been replaced."""
+        return self.directory / "replaced" / f"{part}.json"
+
+    def successors(self) -> list[Path]:
+        return sorted(self.directory.glob("replaced/*.json"))
 
     def secrets(self, part: str) -> Path:
         return self.directory / "secrets" / f"{part}.json"
@@ -68,8 +84,9 @@ class Layout:
     def driver_files(self, driver: str) -> Path:
         return self.directory / "drivers" / driver
 
-    def truth(self, station: str) -> Path:
-        return self.directory / "truth" / f"{station}.jsonl"
+    def truth(self, station: str, incarnation: int = 0) -> Path:
+        name = f"{station}.{incarnation}" if incarnation else station
+        return self.directory / "truth" / f"{name}.jsonl"
 
     def truth_files(self) -> list[Path]:
         return sorted((self.directory / "truth").glob("*.jsonl"))
@@ -85,3 +102,6 @@ class Layout:
     def run(self) -> Path:
         """Lock files of the running processes, and their fault schedules."""
         return self.directory / "run"
+
+    def lock(self, name: str) -> Path:
+        return self.run / f"{name}.lock"

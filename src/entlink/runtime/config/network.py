@@ -8,6 +8,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct
 
 from entlink.model.config import DEFAULT_RESERVE
+from entlink.model.incarnations import Incarnation
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.policy import policies
@@ -23,6 +24,8 @@ DEVICE_PREFIX = "device."
 DEFAULT_DRIVER = "simulator"
 UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
+
+Count = Annotated[int, Meta(ge=0, le=1 << 31)]
 
 
 class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -50,6 +53,10 @@ class LinkEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
     calibration: Calibration
     devices: dict[str, str] = {}
     """By node. Without them, the station's driver plays both devices too."""
+    founders: tuple[Count, Count] = (0, 0)
+    """The incarnations of its lead and its follower that may serve with any history, even none."""
+    station_since: Count = 0
+    """The incarnation that its station had when it got this link."""
 
 
 class NetworkSettings(files.Versioned, kw_only=True):
@@ -62,8 +69,17 @@ class NetworkSettings(files.Versioned, kw_only=True):
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
-    removals: dict[str, Annotated[int, Meta(ge=0, le=1 << 31)]] = {}  # noqa: RUF012
+    removals: dict[str, Count] = {}  # noqa: RUF012
     """How often each link has been removed. By this a node that was down, or is restored, knows."""
+    incarnations: dict[str, Count] = {}  # noqa: RUF012
+    """Of each part that has changed hosts. A number outlasts its part, as the name may return."""
+
+    def incarnation(self, part: str) -> Incarnation:
+        return Incarnation(self.incarnations.get(part, 0), part)
+
+    def incarnations_of_ends(self, link: str) -> tuple[int, int]:
+        lead, follower = ends_of(link)
+        return self.incarnation(lead).number, self.incarnation(follower).number
 
     def owner_of_disk(self, node: str) -> str:
         return f"{self.id}/{node}" if self.id else ""
@@ -87,10 +103,13 @@ class Network(NetworkSettings, kw_only=True):
         gone = (link for link in self.removals if link not in self.links)
         return [link for link in gone if all(end in self.nodes for end in ends_of(link))]
 
-    def placed_on(self, host: str | None) -> list[str]:
+    def parts_on(self, host: str | None) -> list[str]:
         """The parts on one host, or with None all of them. Stations come first."""
-        parts = [name for name, endpoint in self.parts.items() if host in (None, endpoint.host)]
-        if not parts:
+        return [name for name, endpoint in self.parts.items() if host in (None, endpoint.host)]
+
+    def placed_on(self, host: str | None) -> list[str]:
+        """The same, but a host with no parts is an error."""
+        if not (parts := self.parts_on(host)):
             hosts = ", ".join(sorted({endpoint.host for endpoint in self.parts.values()}))
             raise NetworkError(f"nothing is placed on {host!r}; the network's hosts are {hosts}")
         return parts

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.runtime.config import files
+from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import Identity, Keyring, load_keyring
 from entlink.runtime.config.layout import Layout
@@ -91,7 +91,11 @@ def _purge_rotation(
 
 
 def follow_addresses(layout: Layout, network: Network) -> list[str]:
-    """Rewrite the certificates and credentials of nodes that have moved, and name those nodes."""
+    """Renumber the parts that have moved, and rewrite their certificates and credentials.
+
+    Returns the nodes whose credentials were rewritten.
+    """
+    incarnations.renumber(layout, network, incarnations.hosts_by_credentials(layout, network))
     vault = Vault({}, {})
     for node, entry in network.nodes.items():
         with suppress(NetworkError):  # It is another machine's, or will complain itself.

@@ -25,7 +25,7 @@ def is_supervisor(name: str) -> bool:
 def claim(layout: Layout, name: str) -> None:
     """Be the only process of this name, for as long as it lives."""
     make_private_directory(layout.run)
-    fd = os.open(layout.run / f"{name}.lock", os.O_RDWR | os.O_CREAT, PRIVATE)
+    fd = os.open(layout.lock(name), os.O_RDWR | os.O_CREAT, PRIVATE)
     try:
         fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except (BlockingIOError, PermissionError):
@@ -49,7 +49,7 @@ def holder(layout: Layout, name: str) -> int | None:
     The holder itself must not ask: closing the file would end its claim.
     """
     try:
-        with open(layout.run / f"{name}.lock", "rb") as file:
+        with open(layout.lock(name), "rb") as file:
             asked = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
             kind, *_, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, asked))
     except FileNotFoundError:

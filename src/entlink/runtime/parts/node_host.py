@@ -93,7 +93,7 @@ class NodeHost:
 
     def reload(self) -> None:
         old = self._settings
-        self._settings = settings = read_node_settings(self._layout, old.name, old.address)
+        self._settings = settings = read_node_settings(self._layout, old.name, old)
         self._listener.tls = settings.tls
         self._configure()
         self._names.look_up(hosts_of_links(settings.network))

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.model.config import NodeConfig
 from entlink.runtime.config.addresses import Endpoint, is_loopback
+from entlink.runtime.config.incarnations import check_is_current
 from entlink.runtime.config.keyring import Keyring, Locate, load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -35,12 +36,13 @@ class NodeSettings(NamedTuple):
         return self.address != Endpoint(entry.host, entry.port)
 
 
-def read_node_settings(layout: Layout, name: str, address: Endpoint | None = None) -> NodeSettings:
-    """`address` is where it listens already."""
+def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = None) -> NodeSettings:
+    """`old` is what the process runs with already."""
     network = load_neighbourhood(layout, name)
     entry = network.node(name)
+    check_is_current(layout, network, name, old.network if old else None)
     keyring = load_keyring(layout, name)
-    address = address or Endpoint(entry.host, entry.port)
+    address = old.address if old else Endpoint(entry.host, entry.port)
     if not entry.tls and not is_loopback(address.host):
         raise NetworkError(f"a node listens beyond loopback, on {address.host}, only with TLS")
     if entry.tls and not keyring.identities:

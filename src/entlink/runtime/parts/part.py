@@ -12,9 +12,10 @@ from typing import Protocol
 
 import msgspec
 
+from entlink.model.incarnations import Replaced
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
-from entlink.runtime.config import files
+from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_hardware
 from entlink.runtime.errors import NetworkError
@@ -94,14 +95,21 @@ class _Part:
     def run(self) -> None:
         try:
             self._serve()
+        except Replaced as replaced:
+            log.warning("stopping, as %s", replaced)
+            self._abandon()
+            incarnations.note_successor(self._layout, self._name, replaced.successor)
         except Exception as error:
             expected = isinstance(error, NetworkError | OSError)
             log.critical("cannot go on: %s", error, exc_info=not expected)
             self._report(PartStatus([], str(error) if expected else repr(error)))
-            if self._host:
-                self._limit_exit()
-                self._host.abandon()
+            self._abandon()
             raise
+
+    def _abandon(self) -> None:
+        if self._host:
+            self._limit_exit()
+            self._host.abandon()
 
     def _limit_exit(self) -> None:
         if is_hardware(self._name):

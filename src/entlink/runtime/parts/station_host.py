@@ -7,8 +7,10 @@ import secrets
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.files import make_private_directory
+from entlink.runtime.config.incarnations import check_is_current
 from entlink.runtime.config.keyring import as_written, hosts_of_links, load_keyring
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.drivers.rigs import Rig
 from entlink.runtime.drivers.setups import Setup, setups_of
@@ -67,7 +69,8 @@ class StationHost:
         """Why each link that is to be tried again has failed."""
         self._retry_at, self._retry_ns = NEVER, RETRY_NS[0]
         self._has_new_trouble = False
-        self._read_files()
+        self._network: Network
+        self._read_files(None)
         entry = self._network.hardware[name]
         self._names = NameBook(loop, entry.host, self._readdress)
         self._address = listening_address(entry)
@@ -76,8 +79,9 @@ class StationHost:
         self.udp: UdpPort = self._port
         self._truth = None
         if options.record_truth:
-            make_private_directory(layout.truth(name).parent)
-            self._truth = TruthFile(layout.truth(name))
+            path = layout.truth(name, self._network.incarnation(name).number)
+            make_private_directory(path.parent)
+            self._truth = TruthFile(path)
         self._names.look_up(hosts_of_links(self._network))
         self._configure()
         if self._unopened and not self._links:  # a new process may do better, with a new driver
@@ -106,7 +110,7 @@ class StationHost:
         return min(self._next_alarm(), port.wake_at, self._faults.changes_at, self._retry_at)
 
     def reload(self) -> None:
-        self._read_files()
+        self._read_files(self._network)
         former = {name: link.setup for name, link in self._links.items()}
         self._setups, self._retry_ns = self._locate(), RETRY_NS[0]
         self._configure()
@@ -202,8 +206,9 @@ class StationHost:
             if link.rig.set_conditions(conditions_of(self._faults, link.name, now), now):
                 self._stirred[link] = None
 
-    def _read_files(self) -> None:
+    def _read_files(self, old: Network | None) -> None:
         network = load_neighbourhood(self._layout, self._name)
+        check_is_current(self._layout, network, self._name, old)
         keyring = load_keyring(self._layout, self._name)
         setups_of(self._layout, network, self._name, keyring, as_written)  # each has its secrets
         self._network, self._keyring = network, keyring

@@ -21,6 +21,7 @@ from entlink.model.machine import Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
+from entlink.runtime.config import changes, incarnations
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_hardware
 from entlink.runtime.config.network_file import load_network
@@ -82,6 +83,7 @@ class Fleet:
         self._loop = loop
         self._layout = layout
         self._host = host
+        changes.follow_moves(layout)
         self._network = load_network(layout)
         self.parts = self._network.placed_on(host)
         self._children: dict[str, _Child] = {}
@@ -120,8 +122,11 @@ class Fleet:
                 self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
                 return
             self._held.discard(part)
+            if why := incarnations.why_replaced(self._layout, self._network, part):
+                self._retire(Death(part, 1, why))
+                return
             self._children[part] = child = self._fork(part)
-        except OSError as error:
+        except (OSError, NetworkError) as error:
             self._bury(Death(part, 1, f"cannot start it: {error}"), ran_ns=0)
             return
         self.errors.pop(part, None)
@@ -162,9 +167,10 @@ class Fleet:
 
         Names all that should now run.
         """
+        changes.follow_moves(self._layout)
         network = load_network(self._layout)
         before = self.parts
-        parts = [name for name, at in network.parts.items() if self._host in (None, at.host)]
+        parts = network.parts_on(self._host)
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
         self._network, self.parts = network, parts
         self._backoff_ns.clear()
@@ -280,8 +286,16 @@ class Fleet:
         if ran_ns < STABLE_NS:
             backoff_ns = min(max(2 * self._backoff_ns.get(part, 0), BACKOFF_NS[0]), BACKOFF_NS[1])
         self._backoff_ns[part], self._restart_at[part] = backoff_ns, linux.now_ns() + backoff_ns
-        if not os.path.exists(self._layout.hold(part, "stopped")):
+        is_replaced = not death.status and os.path.exists(self._layout.successor(part))
+        if not (is_replaced or os.path.exists(self._layout.hold(part, "stopped"))):
             log.warning("%s; restarting it", death)
+
+    def _retire(self, death: Death) -> None:
+        """Only a reload can bring the files that let a replaced part start again."""
+        assert death.error is not None
+        self._failing[death.part], self.errors[death.part] = death, death.error
+        self._restart_at[death.part] = NEVER
+        log.warning("%s", death.error)
 
     def _end(self, parts: Iterable[str], grace_s: float) -> None:
         children = {}

@@ -1,0 +1,140 @@
+"""Put nodes or stations on another host, or move everything off a host that is lost.
+
+entlink move n0007 --to 10.0.0.4
+entlink move --from 10.0.0.2 --to 10.0.0.4
+entlink move --from 10.0.0.2                  spread its parts over the other hosts
+
+Run it in the network's first folder. It drains the nodes that still run, and edits the files. A
+moved node gets its links' history from its neighbours, and they shut its former process out.
+"""
+
+import argparse
+import asyncio
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack
+
+from entlink.cli import numbers, steering
+from entlink.cli.errors import CommandError
+from entlink.cli.init import warn_of_exposed_links
+from entlink.cli.options import add_directory, first_layout_of
+from entlink.cli.reload import reload_here
+from entlink.model.names import ends_of
+from entlink.monitor.probe import DEFAULT_TIMEOUT_S, NodeProbe, Reading, ask_each
+from entlink.runtime.config import changes, incarnations, placement
+from entlink.runtime.config.addresses import machine
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import listed
+from entlink.runtime.linux import raise_open_file_limit
+from entlink.wire.client_messages import Report
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("parts", nargs="*", metavar="PART", help="a node or a station")
+    parser.add_argument("--from", dest="source", metavar="HOST", help="move all of its parts")
+    parser.add_argument(
+        "--to", metavar="HOST", help="default: the other hosts, apart from their neighbours"
+    )
+    add_directory(parser)
+    parser.add_argument("--now", action="store_true", help="do not drain the nodes first")
+    parser.add_argument(
+        "--force", action="store_true", help="move even if some links then wait for `entlink vouch`"
+    )
+    parser.add_argument(
+        "--timeout",
+        type=numbers.not_negative,
+        default=60,
+        metavar="SECONDS",
+        help="for each node's drain (default: 60)",
+    )
+
+
+def run(args: argparse.Namespace) -> int:
+    layout = first_layout_of(args)
+    changes.follow_addresses(layout)
+    network = load_network(layout)
+    hosts = _destinations(network, _chosen_parts(network, args), args.to)
+    changes.check_moves(network, hosts)
+    readings = _ask_around(layout, network, hosts)
+    running = [node for node in hosts if isinstance(readings.get(node), Report)]
+    have_run = incarnations.parts_that_may_have_run(layout, network) | {*running}
+    waiting = dict(_links_that_would_wait(network, hosts.keys() & have_run, readings))
+    if waiting and not args.force:
+        problems = listed([f"{link} would wait, as {why}" for link, why in waiting.items()])
+        raise CommandError(
+            f"nothing was moved. {problems}.\nMove neighbours in turn, while their links serve. "
+            "If their host is lost, add --force."
+        )
+    with ExitStack() as stack:
+        for node in [] if args.now else running:
+            stack.enter_context(steering.draining(layout, args, node))
+        changes.move_parts(layout, hosts, running)
+    for part, host in hosts.items():
+        print(f"{part} moves from {network.parts[part].host} to {host}.")
+    warn_of_exposed_links(load_network(layout))
+    print(
+        "Export the files to every host, the former ones too, and reload or start each. "
+        "Hand out the new credentials of the nodes that move."
+    )
+    if waiting:
+        print(
+            "Some links wait until you see that their former hosts stay off, and run "
+            f"`entlink vouch {' '.join(waiting)}`."
+        )
+    reload_here(layout)
+    return 0
+
+
+def _chosen_parts(network: Network, args: argparse.Namespace) -> list[str]:
+    if bool(args.parts) == bool(args.source):
+        raise CommandError("name either the parts to move, or their host with --from")
+    if args.source:
+        return network.placed_on(args.source)
+    return list(dict.fromkeys(map(network.part_for, args.parts)))
+
+
+def _destinations(network: Network, parts: list[str], to: str | None) -> dict[str, str]:
+    """Without a given host, a station follows the leads of most of its links."""
+    if to:
+        return dict.fromkeys(parts, to)
+    leaving = {machine(network.parts[part].host) for part in parts}
+    fixed = {name: node.host for name, node in network.nodes.items() if name not in parts}
+    others = [host for host in fixed.values() if machine(host) not in leaving]
+    if not others:
+        raise CommandError("the network has no other host with nodes: name one with --to")
+    host_of = fixed | placement.place(network.links, others, fixed)
+    for part in parts:
+        leads = (ends_of(name)[0] for name, link in network.links.items() if link.station == part)
+        votes = Counter(host_of[lead] for lead in leads)
+        host_of.setdefault(part, max(others, key=votes.__getitem__))
+    return {part: host_of[part] for part in parts}
+
+
+def _ask_around(layout: Layout, network: Network, hosts: Mapping[str, str]) -> dict[str, Reading]:
+    """Ask the nodes that move, and their neighbours."""
+    links = [ends for ends in map(ends_of, network.links) if not hosts.keys().isdisjoint(ends)]
+    nodes = sorted({end for ends in links for end in ends})
+    raise_open_file_limit()
+    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect, DEFAULT_TIMEOUT_S))
+
+
+def _links_that_would_wait(
+    network: Network, moving: set[str], readings: Mapping[str, Reading]
+) -> Iterator[tuple[str, str]]:
+    """Each with the reason. A link serves on if the end that stays runs with its whole history."""
+    for link in sorted(network.links):
+        ends = set(ends_of(link))
+        if ends <= moving:
+            yield link, "both of its ends move"
+        elif ends & moving:
+            (moves,), (stays,) = ends & moving, ends - moving
+            reading, incarnation = readings[stays], network.incarnation(stays).number
+            if not isinstance(reading, Report):
+                yield link, f"{stays} does not answer"
+            elif not any(
+                end.peer == moves and end.has_whole_history and end.incarnation == incarnation
+                for end in reading.links
+            ):
+                yield link, f"{stays} has not caught up with {moves} since it started or moved"

@@ -1,0 +1,161 @@
+"""Gives a part a new incarnation whenever it changes hosts, and keeps a replaced one from running.
+
+The first folder numbers the incarnations. It records where each part was when it was last
+exported, so it sees a `host` that has been edited, by `entlink move` or by hand. An exported folder
+only obeys its network file.
+"""
+
+from contextlib import suppress
+
+from msgspec import Struct
+
+from entlink.client.credential import Credential
+from entlink.client.errors import CredentialError
+from entlink.model.incarnations import Replaced
+from entlink.runtime.config import files
+from entlink.runtime.config.addresses import machine
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import OPERATOR, Network
+from entlink.runtime.config.network_file import save_network
+from entlink.runtime.errors import NetworkError
+
+
+class Stay(Struct, frozen=True, forbid_unknown_fields=True):
+    host: str
+    incarnation: int
+
+
+class Whereabouts(files.Versioned):
+    """A folder without this file is from an earlier release, so any of its parts may have run."""
+
+    stays: dict[str, Stay] = {}  # noqa: RUF012 (msgspec copies defaults)
+    """The latest of each part that has been exported or moved."""
+    former_hosts: list[str] = []  # noqa: RUF012
+    """The hosts that parts have left, which may still need the news."""
+
+
+class Successor(files.Versioned):
+    incarnation: int
+
+
+# In the first folder. The caller holds its lock.
+
+
+def begin(layout: Layout) -> None:
+    """No part of a new network has run, so its hosts can be edited freely until one does."""
+    files.write_private({layout.whereabouts: Whereabouts()})
+    files.remove(layout.successors())
+
+
+def renumber(layout: Layout, network: Network, earlier: dict[str, str]) -> list[str]:
+    """Save `network` with a new incarnation for each part that has changed hosts, and name those.
+
+    `earlier` has the hosts of parts that may have run without being exported. A file that was put
+    back never lowers a number. The network file is written first, so a repeat changes nothing more.
+    """
+    if layout.is_exported:
+        return []
+    known, parts = _load(layout, network), network.parts
+    stays = {part: stay for part, stay in known.stays.items() if part in parts}
+    for part, host in earlier.items():
+        is_recorded = part in stays and layout.whereabouts.exists()
+        if not is_recorded and machine(host) != machine(parts[part].host):
+            stays[part] = Stay(host, network.incarnation(part).number)
+    moved = [part for part in stays if machine(stays[part].host) != machine(parts[part].host)]
+    former_hosts = sorted({*known.former_hosts, *(stays[part].host for part in moved)})
+    numbers = dict(network.incarnations)
+    for part, stay in stays.items():
+        if number := max(numbers.get(part, 0), stay.incarnation + (part in moved)):
+            numbers[part] = number
+        stays[part] = Stay(parts[part].host, number)
+    if numbers != network.incarnations:
+        network.incarnations = numbers
+        save_network(layout, network)
+    if moved or stays != known.stays:
+        files.write_private({layout.whereabouts: Whereabouts(stays, former_hosts)})
+    return moved
+
+
+def note_export(layout: Layout, network: Network, parts: list[str]) -> None:
+    """From now on these parts may run where this folder cannot see them."""
+    if not layout.is_exported:
+        known = _load(layout, network)
+        stays = known.stays | _present_stays(network, parts)
+        if stays != known.stays or not layout.whereabouts.exists():
+            files.write_private({layout.whereabouts: Whereabouts(stays, known.former_hosts)})
+
+
+def hosts_by_credentials(layout: Layout, network: Network) -> dict[str, str]:
+    """Where the nodes that may have run were, when their credentials were last written."""
+    hosts = {}
+    for node in network.nodes:
+        if has_run_here(layout, node) or not layout.whereabouts.exists():
+            with suppress(CredentialError):
+                hosts[node] = Credential.load(layout.credential(node, OPERATOR)).host
+    return hosts
+
+
+def has_run_here(layout: Layout, part: str) -> bool:
+    return layout.node_disk(part).exists() or layout.lock(part).exists()
+
+
+def parts_that_may_have_run(layout: Layout, network: Network) -> set[str]:
+    stays = _load(layout, network).stays
+    return {part for part in network.parts if part in stays or has_run_here(layout, part)}
+
+
+def former_hosts(layout: Layout, network: Network) -> list[str]:
+    return _load(layout, network).former_hosts
+
+
+def _load(layout: Layout, network: Network) -> Whereabouts:
+    if layout.whereabouts.exists():
+        return files.read(layout.whereabouts, Whereabouts)
+    return Whereabouts(_present_stays(network, list(network.parts)))
+
+
+def _present_stays(network: Network, parts: list[str]) -> dict[str, Stay]:
+    endpoints = network.parts
+    return {part: Stay(endpoints[part].host, network.incarnation(part).number) for part in parts}
+
+
+# On a part's own machine
+
+
+def check_is_current(layout: Layout, network: Network, part: str, old: Network | None) -> None:
+    """Raise unless a process may serve as `part` with these files.
+
+    `old` is what the process runs with already. A new incarnation needs a new process.
+    """
+    number = network.incarnation(part).number
+    running = (old or network).incarnation(part).number
+    if number > running:
+        raise Replaced(part, number)
+    if number < running:
+        raise NetworkError(f"{layout.network_file} is from before the last move of {part}")
+    if why := why_replaced(layout, network, part):
+        raise NetworkError(why)
+
+
+def why_replaced(layout: Layout, network: Network, part: str) -> str | None:
+    """What keeps a part that has moved away from running from this folder, and what to do."""
+    number, host = network.incarnation(part).number, network.parts[part].host
+    if number and not layout.is_for(host):
+        return f"{part} has moved to {host}, and no longer runs from this folder"
+    if number < _successor(layout, part):
+        return (
+            f"{part} has been replaced on another host, as a neighbour told it: "
+            "export this host's files again, and reload"
+        )
+    return None
+
+
+def note_successor(layout: Layout, part: str, incarnation: int) -> None:
+    """The part then stays stopped across restarts, until its files are as new as that."""
+    if incarnation > _successor(layout, part):
+        files.write_private({layout.successor(part): Successor(incarnation)})
+
+
+def _successor(layout: Layout, part: str) -> int:
+    path = layout.successor(part)
+    return files.read(path, Successor).incarnation if path.exists() else 0
