@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.errors import ClientClosed
+from entlink.client.session import Session
 from entlink.client.stream import Cursor
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, NEVER
@@ -192,3 +193,30 @@ def test_pairs_of_an_order_whose_history_came_back_are_reported_lost_with_its_te
     script.say(wire.Status(INCOMING, "running", terms=terms), lost(INCOMING, 0, 3))
     assert script.outcomes() == ["unconfirmed: history_lost"]
     assert (script.reports(), order.terms) == ([(0, 3, True)], terms)
+
+
+@pytest.mark.parametrize("left_ms", [2, 500, 2900, 5000, -500])
+def test_a_client_that_comes_too_late_to_hold_an_order_has_an_outcome_by_its_deadline(left_ms):
+    """Its node then falls silent. Past the deadline, it first gives the nodes 3 s to answer."""
+    script = Script(connect=False)
+    script.session = Session(script.session.credential, "c1", "clock")
+    script.connect()
+    deadline = script.now + left_ms * MS
+    order = script.session.resume(Cursor(OWN, "b", 6, deadline=deadline, clock="clock"), script.now)
+    script.say(wire.Status(OWN, "running", terms=MEASURE, reading=True, claim=order.claim))
+    wait_ms = left_ms if left_ms > 0 else 3000
+    if wait_ms > 100:
+        script.wait((wait_ms - 100) * MS)
+        assert script.outcomes() == []
+    script.wait(min(wait_ms, 100) * MS - (left_ms > 0))
+    assert script.outcomes() == ["unconfirmed"]
+
+
+def test_such_a_client_that_is_told_no_deadline_waits_no_longer_than_the_whole_order():
+    script = Script()
+    order = script.session.resume(Cursor(OWN, "b", 6), script.now)
+    script.say(wire.Status(OWN, "running", terms=MEASURE, reading=True, claim=order.claim))
+    script.wait(MEASURE.deadline_ns // 2)
+    assert script.outcomes() == []
+    script.wait(MEASURE.deadline_ns // 2)
+    assert script.outcomes() == ["unconfirmed"]

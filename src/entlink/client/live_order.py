@@ -401,13 +401,17 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self._skip_to(status.acknowledged[not self.is_requester], status, now)
         self._reports_gap = True
         if self.is_requester and status.state == "running":
-            remaining_ns = (status.remaining_ms or 0) * MS * (1 - MAX_DRIFT)
+            is_untimed = status.remaining_ms is None and not status.holding
+            remaining_ms = self.terms.deadline_ms if is_untimed else status.remaining_ms or 0
+            remaining_ns = remaining_ms * MS * (1 - MAX_DRIFT)
             deadline = self._known_deadline or self._resumed_at + int(remaining_ns)
             self.role = HEIR
             if status.holding:
                 self._hold_until(deadline, self.terms.verdict_margin_ns)
-            elif self._known_deadline or status.remaining_ms is not None:
-                self.fail_at = max(deadline, now + VERDICT_GRACE_NS)
+            elif deadline > now:
+                self.fail_at = deadline - self.terms.verdict_margin_ns
+            else:  # The heir came after the deadline, and gives the nodes a while to answer.
+                self.fail_at = now + VERDICT_GRACE_NS
         self._out.events.append(events.OrderResumed(now, self, self.stream.reported))
         for run in self.void:  # These came with the cursor.
             self._tell_void(range(run.position, run.end), run, now)
