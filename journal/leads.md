@@ -22,7 +22,6 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - Seen once in 15 runs: after two disks went back without `restore`, a look-up said `unconfirmed`, but a replaced receiver had no outcome by the run's end.
 
 **Standing orders**
-- Seen: one with no holder ends as `unconfirmed: history_lost` if its periods run out while both nodes restart, though no disk was lost.
 - Seen: if the nodes restart while their station is paused, one makes the link refuse newcomers for about 5 s.
 - Seen on the virtual cluster: one that was admitted just after messages turned slow missed 20 to 60% of its periods for a minute.
 

@@ -1,7 +1,7 @@
 # What is left of the bugs about outcomes, and why
 
-Each has an expected failure in tests/virtual/test_open_outcomes.py, but for the last of the first table, which is in
-test_every_clock_lost.py.
+Most have an expected failure in tests/virtual/test_open_outcomes.py. For a cancelled order with no holder, and one whose every clock
+has rebooted, look-ups now give [an answer that is true in both runs](overdue-orders.md).
 
 ## No protocol avoids these
 

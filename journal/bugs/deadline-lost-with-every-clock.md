@@ -1,4 +1,4 @@
-# A deadline is lost when every clock restarts (open)
+# A deadline is lost when every clock restarts
 
 **Found by.** The seed search.
 
@@ -9,9 +9,9 @@ restarted, and nobody took it over.
 lasts 301 s, and the wall clock is right. In another it lasts 1 s, and the wall clock comes back 300 s ahead. Every disk
 and every clock then reads the same. The first order should fail, and the second must be there for a new holder.
 
-**Fix.** None is possible. The nodes keep the order, as failing it early loses work and a late failure misleads no
+**Fix.** No answer but "cannot tell" is true in both, so look-ups [say that](../overdue-orders.md). The nodes keep the order, as failing it early loses work and a late failure misleads no
 running client: one that kept its clock restates the deadline, and ends the order by it.
 
 **Cost.** Such an order keeps its place for its whole `deadline_ms` again, and makes no pairs until it is taken over.
 
-**Test.** tests/virtual/test_every_clock_lost.py has both runs, one as an expected failure.
+**Test.** tests/virtual/test_every_clock_lost.py has both runs.

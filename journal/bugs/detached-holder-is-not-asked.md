@@ -1,4 +1,4 @@
-# Open: after two restores, a holder that has detached is not asked for its verdict
+# After two restores, a holder that had detached was not asked for its verdict
 
 **Found by.** Model-run testing of [an earlier fix](restored-order-runs-beside-its-holder.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The client repeats its `let_go` on each connection, even for an order with an outcome. The node then has no holder to ask.
 
-**Why it stays.** No fix was tried. Nothing false is said.
+**Fix.** A client repeats no `let_go` for an order that it has decided.
 
-**Test.** checks/open_bugs/detached-holder-is-not-asked.py.
+**Test.** The last in tests/virtual/test_overdue_orders.py.

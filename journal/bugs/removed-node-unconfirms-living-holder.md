@@ -25,6 +25,4 @@ after each node that was down while a dead neighbour was removed.
 **Test.** The first two in tests/virtual/test_last_words_of_removed_links.py, and
 `test_a_receiver_waits_only_the_retention_time_for_a_node_that_has_left`.
 
-**Still open.** checks/open_bugs/removed-peer-leaves-order-running.py shows that cost for an order whose receiving client had changed.
-Two changes were weighed, and neither was built. Saying `unconfirmed` at the deadline brings this bug back. Believing a later client
-that lacks pairs could fail a fulfilled order: the record does not say whether that client came before the disk went back.
+**Since then.** The wait [ends soon after the deadline](../overdue-orders.md), and the audit allows that for a node that is gone for 14 s.

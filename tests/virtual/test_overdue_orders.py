@@ -10,7 +10,7 @@ from entlink.model.orders import Terms
 from entlink.monitor.story import piece_together
 from entlink.monitor.wording import tell
 from entlink.wire import client_messages as wire
-from tests.support.disks import ENDS, acknowledged, states
+from tests.support.disks import ENDS, acknowledged, copy_disks, restart, states
 from tests.support.virtual import audited, key, link, recorded, run_to_end
 
 
@@ -93,3 +93,17 @@ def test_only_restored_disks_are_blamed_for_an_unknown_outcome(
     cluster.run(1)
     told = {(o.state, o.reason) for o in recorded(cluster, records.Outcome, order=order)}
     assert told == {("unconfirmed", "history_lost" if is_restored else None)}
+
+
+def test_a_holder_that_has_detached_from_its_ended_order_is_still_asked_after_two_restores(cluster):
+    order, app = acknowledged(cluster, "a", "b", key(200)), cluster.app("a")
+    old = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    app.session.detach(order, app.now())
+    app.nudge()
+    cluster.run(1)
+    for node in cluster.nodes.values():
+        node.is_restored = True
+    restart(cluster, old)
+    cluster.run(5)
+    assert look_up(cluster, "b", order).state == "fulfilled"

@@ -1,0 +1,33 @@
+# What a node says of an order that is overdue
+
+**Problem.** A look-up said `running` whenever both disks lacked a verdict. That was so for as long as a peer was down or a holder
+was paused, for an hour after a node was removed, and until the deadline for an order that had been cancelled after two restarts.
+Each case had been written off because neither `failed` nor `fulfilled` is true in every run that the node cannot tell apart. But
+`running` is not true in them either.
+
+| Option | Result |
+|---|---|
+| `unconfirmed` at the deadline | The promises allow it only for a lost holder, and a receiver has one outcome. A paused holder's receiver would never hear `fulfilled`. Chosen only where the holder's node has left the network. |
+| A new state, `overdue` | It is the clearest word, but clients of 0.3.0 cannot decode it. |
+| `running`, with a new flag | No program breaks, and none that exists is told the truth. |
+| `catching_up`, which already meant "ask again later" | Chosen, for look-ups and lists of open orders. The answer keeps the order's details. |
+
+A node says it 5 s after the deadline, or after its guess at the deadline, or after the order stopped with an unknown outcome. An order
+that no fault holds up has its verdict by then: the wait for a holder that hung up is 3 s, and housekeeping runs every 2 s.
+Answers to `resume` still say `running`, as that tells a holder to repeat its verdict.
+
+**A first version** said `catching_up` as soon as an order stopped with an unknown outcome. The station's count settles most of those at the
+next housekeeping, so a program that polls for a state other than `running` would have met it after many plain double restarts.
+
+**A node that has left.** Its receiver must have an outcome if it never returns, and must not hear `unconfirmed` if it returns with
+its holder. No wait is right for both. The wait was the retention time, and is now the deadline, but at least 15 s, which covers a
+removal that is undone at once. The verdict of a holder that returns later still replaces `unconfirmed` in look-ups.
+
+**`history_lost`.** A node gave that reason whenever a new client came too late for an order that both ends had restarted under.
+The disks only might have been old. It now gives no reason unless both were restored. The audit had excused any early `unconfirmed`
+with that reason. It now wants two lost disks for the reason, at either end.
+
+**Cost.** `resume` by name in a client of 0.3.0 takes `catching_up` for a link that is starting, and raises `NodeBusy` until the order has a
+verdict. A cursor still works.
+
+**Tests.** tests/virtual/test_overdue_orders.py. The audit's `left_running` checks every look-up of the seed search.
