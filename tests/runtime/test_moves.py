@@ -7,7 +7,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from entlink import Client, EntlinkError
+from entlink import Client, EntlinkError, Reason
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
@@ -142,6 +142,28 @@ def test_a_link_whose_ends_both_move_waits_and_never_serves_in_two_places(make_h
     hosts.kill(OLD)
     hosts.start(OLD, with_old_files=True)
     assert hosts.running[OLD].pids().keys().isdisjoint("ab")
+
+
+def test_an_order_that_failed_with_its_host_is_not_fulfilled_when_that_returns(make_hosts):
+    hosts = make_hosts(TRIANGLE, a=OLD, b=OLD, c=OTHER)
+    first, old = hosts.first, hosts.layout(OLD)
+    terms = SMALL | {"pairs": 100_000, "deadline_ms": 300_000, "id": "key"}
+    with client(first, "a", "alice") as alice, client(first, "b", "bob") as bob:
+        bob.accept("*/alice")
+        order = alice.create_measure("b", "bob", **terms)
+        next(order)
+        hosts.kill(OLD)
+        move_host(hosts, "by hand", OLD, NEW)
+        assert command(first, "vouch", "a:b", "--yes") == 0
+        hosts.reload(OTHER)
+        hosts.start(NEW)
+        list(order)
+        assert (order.outcome().state, order.outcome().reason) == ("failed", Reason.HISTORY_LOST)
+
+    hosts.start(OLD, with_old_files=True)
+    eventually(lambda: is_stopped_for_good(old, "a") and is_stopped_for_good(old, "b"))
+    assert not answers(old, "a")
+    await_link(first, "a", "b")
 
 
 def test_a_returned_host_that_nobody_can_tell_is_the_only_one_to_serve(make_hosts, capsys):

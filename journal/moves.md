@@ -1,0 +1,63 @@
+# Moving a node without serving a link twice
+
+**Problem.** To move a node, an operator edited its `host`, and it started elsewhere with an empty disk and the same secrets. Nothing
+told the two processes apart. When a host with both ends of a link came back, that link served in two places, and one order was
+[both failed and fulfilled](bugs/returned-host-fulfils-failed-order.md). [protocol.md](../docs/protocol.md#moving-a-node) has the rules that end this.
+
+## The model
+
+[moves_model.py](moves_model.py) explores every interleaving of one link whose ends move. Any step can be put off for ever, restarts are
+unlimited, and one disk may be emptied or rolled back. It looks for two pairs that both make facts safe, for a safe fact that is lost, and for a safe fact
+that is called unknown. With all rules and three moves it finds no hole in 880,934 states. `python journal/moves_model.py 2` checks 45,498
+states in a few seconds. It then leaves out each rule in turn.
+
+| Without this rule | The shortest hole |
+|---|---|
+| A session needs an exact match of both incarnations. The simpler design lets an end accept the highest that has greeted it. | Both ends move. Each new end pairs with the other's former process, and both pairs serve. |
+| Two empty ends do not start afresh. | Both ends move, and the old pair and the new one both serve. |
+| A survivor that has restarted is not enough. | It boots from an old copy of its disk, and serves with an empty peer. An order is lost that the former peer still has. |
+| One returned disk is not enough. | It lacks what was ordered while its node was away, and its peer has lost its disk. |
+| An end counts as having the history only once it has the archive. | Its peer loses its disk before the archive is copied. |
+| An end asks its peer before it says `unknown`. | A replaced end believes that it is still in its session. |
+| The file's versions form one sequence. | Two versions each replace one end, and each new end pairs with the other's former process. |
+| A host that boots does not trust an old placement on its disk. | It boots with a file from before a move, and pairs with the former process. |
+| A move back revives a disk only if its successor never served. | The revived disk lacks what the successor had. |
+
+The model covers more than is built. It has a coordinator that a booting host asks, an archive that is copied after the link serves, and
+moves back that need no operator. The product copies the whole archive first, and revives no disk, which only removes steps from the model.
+It has no coordinator, so the seventh and eighth rules are [limits](../docs/guarantees.md#when-nodes-move) that the operator keeps. Stations,
+clients and the operator's word are not modelled. The draw `moves` of the seed search runs them in the product.
+
+## Noticing a host that was edited by hand
+
+| Option | Why not |
+|---|---|
+| Keep each part's last host in `network.json`. | Replacing an address throughout the file changes the record too, and the move goes unseen. Release 0.3.0 could not read the file either. |
+| Derive the incarnation from the host's name. | A move back would repeat an incarnation, and no end could tell which of two is the later. |
+| Count every edit as a move. | Editing hosts just after `init` would leave links waiting that have never run. |
+| **A separate record, of the parts that have been exported.** | Chosen. For a node that ran from the first folder, or under an earlier release, its credential shows the former host. |
+
+The record also makes it safe to put an earlier file back in the first folder, as a number never goes down.
+
+## Telling a replaced part
+
+A channel sends to the address in the file, so nothing that a neighbour says reaches a former host.
+
+| Option | Why not |
+|---|---|
+| The neighbour remembers the former address. | It forgets at a restart, and a host can return days later. This is kept only as one last greeting, which stops a live or paused part at once. |
+| The file lists former addresses. | Neighbours would look up the names of dead machines for ever. |
+| A greeting carries its sender's address. | A machine often resolves its own name to loopback, and does not know its address behind NAT. |
+| **Answer the datagram's source.** | Chosen. It takes six lines of C. Only nodes answer. |
+
+A paused node wakes up inside its old session, and so sends no greeting. That was also why [moving back left links down](bugs/moving-back-leaves-links-down.md).
+A node now greets a peer that has long been silent.
+
+The first draft compared bare numbers. But a link can pass to another station, whose incarnations count apart, and a node would then have stopped a sound
+station with all its other links. A greeting therefore has a checksum of the name of the part that it means.
+
+## What is left out
+
+- A planned move drains stored orders, but does not pause measured ones. Their unsaved outcomes are lost and made up, as with any lost disk.
+- A link whose ends both moved, and both moved back, still waits for `vouch`. That loses nothing, as founding keeps what both disks have.
+- The former host keeps the node's secrets until they are rotated.
