@@ -27,6 +27,8 @@ USUAL_WORTH, URGENT_WORTH = 3.5, 14.0
 """For each period, and for each urgent sample: its evidence of the yardstick's loss, on average."""
 LEAST_WORTH = 0.03
 """Of a new pair, for sizing a share. One that is worth less has little fidelity left to lose."""
+NOTICE_PERIODS = 5
+"""A fall of the yardstick's size is to be noticed within so many periods."""
 FREE_FACTOR = 2
 """Of expiring pairs, it asks for that many times the worth."""
 MAX_SHARE = 0.05
@@ -69,6 +71,9 @@ class Sampler:
         self._phase_ns = crc32(link.encode()) * TICK_NS
         self._vouching_ns = calibration.vouching_ns
         self._overdue_ns = int(OVERDUE * self._vouching_ns)
+        if (notice_ns := NOTICE_PERIODS * self._period_ns) < self._vouching_ns:
+            # A fast link's tests lapse too late to keep that time, so it hurries from half of it.
+            self._overdue_ns = notice_ns // 2
         alarm = math.log(max(_YEAR_NS / self._period_ns, 1e5)) + 1.5
         self.meter = FidelityMeter(alarm, calibration.fidelity)
         self.meter.trusted_at = since
