@@ -71,6 +71,23 @@ def test_each_fall_and_recovery_of_a_busy_link_is_noticed_in_time(seed):
         assert seconds_until(cluster, lambda: not loss(cluster), 30) < 30
 
 
+def test_a_fast_busy_link_notices_each_of_many_falls_in_time():
+    """Its tests never lapse that soon, so only their rate keeps the time. Times are scaled."""
+    speed, noticed_s = 15, []
+    for seed in range(20):
+        cluster = Cluster([link(success_prob=speed * 1e-4)], seed=seed)
+        cluster.app("a").order("b", replace(long_key(0.25), pairs=10**7))
+        for _ in range(4):
+            cluster.run(Random(seed).uniform(15, 45) / speed)
+            cluster.inject("noisy", "a:b", NOTICE_S / speed, 0.17)
+            fell_s = cluster.now_s
+            while not loss(cluster) and cluster.now_s < fell_s + 2 * NOTICE_S / speed:
+                cluster.run(2 / speed)
+            noticed_s.append((cluster.now_s - fell_s) * speed)
+            assert seconds_until(cluster, lambda c=cluster: not loss(c), 30) < 30
+    assert max(noticed_s) < NOTICE_S
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_a_busy_link_of_a_poorer_calibration_notices_in_time(seed):
     cluster = metro_link(seed, fidelity=0.8)
@@ -188,10 +205,7 @@ def test_an_untested_link_gets_its_tests_soon_beside_an_order_for_any_fidelity(s
     assert seconds_until(cluster, lambda: not loss(cluster), 10) <= 4
 
 
-SHORT_REBOOT = pytest.mark.xfail(reason="to every clock it is a short one", raises=AssertionError)
-
-
-@pytest.mark.parametrize("success_prob", [1e-4, pytest.param(5e-5, marks=SHORT_REBOOT)])
+@pytest.mark.parametrize("success_prob", [1e-4, 5e-5, 1e-5])
 def test_a_long_stop_is_noticed_though_the_wall_clock_comes_back_as_far_behind(success_prob):
     cluster = Cluster([link(success_prob=success_prob)], seed=1)
     cluster.inject("power_cut_station", "a:b", 1000, -1_000_000)
@@ -274,13 +288,17 @@ def test_a_link_serves_within_a_second_of_a_restart_of_all_its_parts():
         assert not loss(cluster)
 
 
-@pytest.mark.xfail(reason="to every clock it is a long stop", raises=AssertionError)
-def test_a_slow_link_serves_at_once_after_a_reboot_with_its_wall_clock_ahead():
+@pytest.mark.parametrize("wall_clock_ms", [0, 2_000_000, -2_000_000])
+@pytest.mark.parametrize("wiped", ["", "ab"])
+def test_a_slow_link_is_tested_after_a_reboot_whatever_its_wall_clock_says(wall_clock_ms, wiped):
+    """To every clock, a short stop looks like a long one with the wall clock set back."""
     cluster = Cluster([link(success_prob=1e-5)], seed=1)
-    cluster.inject("power_cut_station", "a:b", 0.3, 2_000_000)
-    cluster.inject("kill", "*", 0.3)
-    cluster.run(2)
-    assert not loss(cluster)
+    cluster.inject("power_cut_station", "a:b", 0.3, wall_clock_ms)
+    for node in "ab":
+        cluster.inject("wipe" if node in wiped else "kill", node, 0.3)
+    cluster.run(1)
+    assert loss(cluster) == MAX_LOSS
+    assert seconds_until(cluster, lambda: not loss(cluster), 15) < 15
 
 
 def test_a_new_length_of_fibre_does_not_count_as_a_test():

@@ -168,15 +168,6 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
         slowness = max(_QUICK_PAIRS_PER_S / (self.emitters * self.emitter_rate), 1)
         return int(min(145 * SECOND * slowness, NEVER / 8))
 
-    def tested_at(self, on_earlier_clock: int, now: int) -> int:
-        """A new clock is set from the wall clock, which may be wrong. So tests are due at once.
-
-        A link that has them in about a second waits for them. A slower one would stand still.
-        """
-        if self.emitters * self.emitter_rate >= _QUICK_PAIRS_PER_S:
-            return -NEVER
-        return min(on_earlier_clock, now - int(OVERDUE * self.vouching_ns))
-
     def lowered(self, fidelity_loss: float) -> "Calibration":
         """With new pairs that much worse, at every setting."""
         if not fidelity_loss:

@@ -84,7 +84,7 @@ class Midpoint:
         self._nature = kind(
             config.link, config.calibration, *memory, self._truth, stream, self._now
         )
-        since = first.seen_from(start, config.calibration)
+        since = first.seen_from(start)
         self._station = Station(config, self._nature, random_bytes, since)
         self._devices = tuple(
             Device(config, end, self._nature, operations, random_bytes)

@@ -4,7 +4,6 @@ from typing import Self
 
 from msgspec import Struct
 
-from entlink.model.physics import Calibration
 from entlink.model.time import NEVER
 
 
@@ -21,6 +20,6 @@ class FirstStart(Struct, frozen=True, array_like=True):
             return type(self)(self.fidelity, self.clock, -NEVER)
         return earlier if earlier and earlier.fidelity == self.fidelity else self
 
-    def seen_from(self, start: Self, calibration: Calibration) -> int:
-        """On the clock of that later start."""
-        return self.at if start.clock == self.clock else calibration.tested_at(self.at, start.at)
+    def seen_from(self, start: Self) -> int:
+        """On the clock of that later start. Nothing tells how long a reboot between them took."""
+        return self.at if start.clock == self.clock else -NEVER

@@ -118,7 +118,7 @@ class Findings:
         """Believe it, or remind it of what an earlier run found. Returns whether that is news."""
         end, known = self._end, self._known
         if known.evidence and health.run != self._found_by and not health.is_reminded:
-            end.hardware.station.send(Remind(self._on_this_clock(known, known.evidence, now)))
+            end.hardware.station.send(Remind(self._on_this_clock(known, known.evidence)))
             self._known = replace(known, lit=health.lit, run=health.run)
             self.health = replace(self.health, lit=health.lit, run=health.run)
             return False
@@ -161,15 +161,16 @@ class Findings:
         self.generation += is_news
         return is_news
 
-    def _on_this_clock(self, known: LinkHealth, evidence: Evidence, now: int) -> LinkHealth:
-        """A lead that has kept running has timed the lapse on its own clock."""
+    def _on_this_clock(self, known: LinkHealth, evidence: Evidence) -> LinkHealth:
+        """Only a lead that has kept running knows the tests' age, as it has timed their lapse.
+
+        A new clock is set from a wall clock, which may be wrong by any amount.
+        """
         clock, calibration = self._end.clock, self.calibration
         if self._known_on == clock.name:
             return known
-        if not clock.known:
+        if not clock.known or self._lapses_at == NEVER:
             tested_at = -NEVER
-        elif self._lapses_at == NEVER:
-            tested_at = calibration.tested_at(evidence.tested_at, clock.at_least(now))
         else:
             tested_at = clock.at_least(self._lapses_at) - calibration.vouching_ns
         return replace(known, evidence=Evidence(tested_at, evidence.samples, is_dated=False))

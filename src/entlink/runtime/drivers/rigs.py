@@ -106,9 +106,7 @@ class DrivenStation(_Driven):
         start = FirstStart(config.calibration.fidelity, driver.clock_name, self._read_clock())
         file = site.folder / f"{config.link}.first-start"
         first = _keep(start, file, has_moved=config.has_moved)
-        self._station = Station(
-            config, driver, os.urandom, first.seen_from(start, config.calibration)
-        )
+        self._station = Station(config, driver, os.urandom, first.seen_from(start))
         self._connect(self._station.channels)
 
     def reconfigure(self, config: StationConfig) -> None:

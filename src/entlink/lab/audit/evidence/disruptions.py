@@ -140,10 +140,7 @@ class Disruptions:
                 blind = self._on_link(link, faults.hides_hardware)
                 noticed_by = after_seeing(start, notice_ns, blind)
                 if vouching_ns := faults.vouching_ns(fault, physics):
-                    is_slow = physics.pairs_per_s < faults.YARDSTICK_PAIRS_PER_S
-                    renewals = self._on_link(
-                        link, faults.hides_age if is_slow else faults.makes_new
-                    )
+                    renewals = self._on_link(link, faults.makes_new)
                     since = max([start, *(at for _, at in renewals.within(start, noticed_by))])
                     noticed_by = min(noticed_by, since + vouching_ns)
                 self._noticed[key] = noticed_by
@@ -152,14 +149,18 @@ class Disruptions:
         return self._noticed[key]
 
     def lingering(self, link: str) -> Spells:
-        """When the link had recovered, but may still have been served as if it had not."""
+        """When the link was sound, but may still have been served as noisy."""
         physics = self._truth.links[link].physics
         blind = self._on_link(link, faults.hides_hardware)
-        return Spells(
-            (end, after_seeing(end, lingers_ns, blind))
-            for fault, (_, end) in self._faults_on(link)
-            if (lingers_ns := faults.lingers_ns(fault, physics))
-        )
+        lead_down = Spells(self._spells_of(min(link.split(":")), STOPS_NODE))
+        spells = []
+        for fault, (start, end) in self._faults_on(link):
+            ns = faults.lingers_ns(fault, physics)
+            if not ns and lead_down.touch(start, end + RECOVERY_NS):
+                ns = faults.retesting_ns(fault, physics)
+            if ns:
+                spells.append((end, after_seeing(end, ns, blind)))
+        return Spells(spells)
 
     def rate_factor(self, link: str, start: int, end: int) -> float:
         """At most the least share of its calibrated rate that the link had in this time."""

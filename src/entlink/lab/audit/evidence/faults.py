@@ -30,6 +30,8 @@ _SLOWNESS_NOTICE_NS, _SLOW_STEPS, _SLOWEST_NOTICE_NS = 50 * MS, 4, 2 * SECOND
 _LEAST_FIDELITY_NOTICE_NS = 3 * SECOND // 2
 _RECOVERY_NOTICE = 0.2
 """Of the time for noticing noise: how long the service may take to see that it is over."""
+_RETESTING_PAIRS = 600
+"""A link that does not know how old its tests are has new ones by the time it could make these."""
 
 
 def is_outage(fault: Fault) -> bool:
@@ -109,9 +111,11 @@ def makes_new(fault: Fault) -> bool:
     return fault.action in ("recalibrate", "unlink", "wipe_station")
 
 
-def hides_age(fault: Fault) -> bool:
-    """A slow link goes by its wall clock too, for how long a reboot took."""
-    return makes_new(fault) or fault.action == "power_cut_station"
+def retesting_ns(fault: Fault, link: LinkPhysics) -> int:
+    """How long a slow link may wait for test pairs after this, if its lead has restarted too."""
+    if fault.action != "power_cut_station" or link.pairs_per_s >= YARDSTICK_PAIRS_PER_S:
+        return 0
+    return round(_RETESTING_PAIRS / link.pairs_per_s * SECOND)
 
 
 def lingers_ns(fault: Fault, link: LinkPhysics) -> int:
