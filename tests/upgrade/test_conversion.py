@@ -11,7 +11,7 @@ from tests.fixtures import write_entries
 SAMPLE = Path(write_entries.__file__).with_name("entries-3.msgpack")
 RECORDS = msgpack.decode(SAMPLE.read_bytes())
 
-RETIRED = {"Commit.unused", "Decided.hurry", "Removed.unused"}
+RETIRED = {"Commit.unused", "Decided.hurry", "Notes.forgetful", "Removed.unused"}
 """The released fields that today's types lack. A field that has moved needs a test of its own."""
 RENAMED = {"Record.doubted": "both_ends_restarted", "Notes.forsaken": "voided_through"}
 """Today's name of each released field that has another."""
@@ -52,3 +52,10 @@ def test_every_field_reaches_todays_entry():
 def test_the_script_still_samples_entries():
     entries = [msgpack.decode(r, type=tuple[str, Entry]) for r in write_entries.sample([0])]
     assert len({type(entry) for _, entry in entries}) > 10
+
+
+def test_the_voids_of_pairs_that_were_never_acknowledged_are_in_doubt():
+    record = msgpack.encode(("a:b", released.Noted("a/app/1", released.Notes(forsaken=(0, 9)))))
+    (converted,) = conversion.log_records([record])
+    _, noted = msgpack.decode(converted, type=tuple[str, Entry])
+    assert noted.notes.in_doubt == ((0, 0), (0, 9))

@@ -57,21 +57,8 @@ def test_a_closed_client_s_outlasts_a_kill(requester, receiver, is_cancelled, is
     assert acknowledged(cluster, receiver, name) == 5
 
 
-@pytest.mark.parametrize(
-    "is_read",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                reason="a node is out of reach for all the time that closing takes",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
-)
-def test_pairs_that_a_closed_client_has_saved_are_not_void_after_a_kill(is_read):
+@pytest.mark.parametrize("is_read", [True, False])
+def test_pairs_that_a_closed_client_has_saved_are_at_most_in_doubt_after_a_kill(is_read):
     cluster = Cluster([link()], seed=1, retention_s=30)
     order = failed_unread(cluster, "a", "b", "b", key(400, 3000), 6)
     cluster.run_until(lambda: delivered(cluster, "b", order))
@@ -85,4 +72,5 @@ def test_pairs_that_a_closed_client_has_saved_are_not_void_after_a_kill(is_read)
     cluster.run(200)
     if delivered(cluster, "b", order) != delivered(cluster, "a", order):
         pytest.fail("the ends should have the same pairs")
-    assert voided(cluster, "a", order) == {False}
+    assert voided(cluster, "a", order, surely=True) == {False}
+    assert voided(cluster, "a", order) == {not is_read}

@@ -46,8 +46,10 @@ def die_for_good(cluster, node):
     cluster.inject("kill_app", node, for_s=10_000)
 
 
-def voided(cluster, node, order):
+def voided(cluster, node, order, *, surely=False):
+    """For each pair that the node's application has: whether it is void, or `surely` so."""
     runs = recorded(cluster, records.Void, node, order)
+    runs = [run for run in runs if not (surely and run.in_doubt)]
     pairs = (pair for pair, *_ in delivered(cluster, node, order))
     return {any(run.first_pair <= pair <= run.last_pair for run in runs) for pair in pairs}
 

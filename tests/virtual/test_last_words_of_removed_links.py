@@ -83,7 +83,7 @@ def test_a_receiver_waits_only_so_long_for_a_node_that_has_left(
 @ENDS
 @pytest.mark.parametrize("loser", "ab")
 @pytest.mark.parametrize("is_emptied", [False, True], ids=["old disk", "no disk or client"])
-def test_pairs_that_were_saved_alone_stay_good_if_that_disk_is_lost(
+def test_pairs_that_were_saved_alone_are_at_most_in_doubt_if_that_disk_is_lost(
     cluster, requester, receiver, loser, is_emptied
 ):
     order = acknowledged(cluster, requester, receiver, key(4000))
@@ -98,14 +98,14 @@ def test_pairs_that_were_saved_alone_stay_good_if_that_disk_is_lost(
     restart(cluster, {loser: None if is_emptied else old})
     cluster.run(200)
     assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
-    assert voided(cluster, other(loser), order) == {False}
+    assert voided(cluster, other(loser), order, surely=is_emptied) == {False}
 
 
 @ENDS
 @pytest.mark.parametrize("loser", "ab")
 @pytest.mark.parametrize("disk", ["backup", "earlier backup", "empty"])
 @pytest.mark.parametrize("restarts", [0, 1])
-def test_pairs_that_were_saved_alone_stay_good_though_a_lost_disk_knows_of_the_removal(
+def test_pairs_that_were_saved_alone_are_at_most_in_doubt_though_a_lost_disk_knows_of_it(
     cluster, requester, receiver, loser, disk, restarts
 ):
     order = acknowledged(cluster, requester, receiver, key(4000))
@@ -124,7 +124,7 @@ def test_pairs_that_were_saved_alone_stay_good_though_a_lost_disk_knows_of_the_r
         cluster.inject("kill", loser, for_s=0.1)
     cluster.run(200)
     assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
-    assert voided(cluster, other(loser), order) == {False}
+    assert voided(cluster, other(loser), order, surely=True) == {False}
 
 
 def test_no_round_of_housekeeping_cuts_the_wait_for_a_node_short():

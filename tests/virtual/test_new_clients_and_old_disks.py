@@ -8,13 +8,9 @@ from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.virtual import delivered, link, run_to_end
 
-FORGOTTEN = pytest.mark.xfail(
-    reason="nobody is left who knows that they were handed over", raises=AssertionError, strict=True
-)
 
-
-@pytest.mark.parametrize("replaced", ["", "a", pytest.param("ab", marks=FORGOTTEN)])
-def test_two_old_disks_void_no_stored_pair_of_a_fulfilled_order(replaced):
+@pytest.mark.parametrize("replaced", ["", "a", "ab"])
+def test_two_old_disks_leave_stored_pairs_of_a_fulfilled_order_at_most_in_doubt(replaced):
     cluster = Cluster([link()], seed=1, retention_s=30)
     order = acknowledged(cluster, "a", "b", Terms("keep", 400, 0.8, 4000, hold_ms=20))
     cluster.run_until(lambda: len(delivered(cluster, "a", order)) >= 345)
@@ -28,4 +24,5 @@ def test_two_old_disks_void_no_stored_pair_of_a_fulfilled_order(replaced):
     for _ in range(8):
         cluster.run(10)
         for node in "ab":
-            assert not cluster.operator(node).ask(wire.LookUp, order=order.name).void
+            status = cluster.operator(node).ask(wire.LookUp, order=order.name)
+            assert status.void == (status.void_in_doubt if replaced == "ab" else ())

@@ -89,16 +89,6 @@ def test_a_holder_that_is_cut_off_until_its_deadline_gives_the_reason_that_other
     assert order.outcome.reason == look_up(cluster, "b", order).reason
 
 
-def test_a_client_that_is_cut_off_on_another_machine_keeps_its_pairs_past_the_retention_time():
-    cluster = Cluster([link()], seed=1, retention_s=10)
-    order = acknowledged(cluster, "a", "b", key(400, 3000))
-    cluster.inject("pause_app", "b", for_s=100)
-    cluster.run(5)
-    cluster.inject("disconnect", "b", for_s=0.001)
-    cluster.run(100)
-    assert not order.void
-
-
 @pytest.mark.parametrize("is_cut_off", [False, True])
 def test_a_living_holder_that_is_replaced_has_the_outcome_of_its_heir(cluster, is_cut_off):
     order = acknowledged(cluster, "a", "b", key(400, 3000))
@@ -146,14 +136,3 @@ def test_no_good_pair_is_given_up_however_many_runs_are_unsettled():
         while script.take(order) is not None:
             pass
     assert sum(count for _, count, is_lost in script.reports() if not is_lost) == 200
-
-
-def test_pairs_that_a_dead_application_never_saved_are_void_after_both_nodes_restart():
-    cluster = Cluster([link()], seed=1, retention_s=10)
-    order = acknowledged(cluster, "a", "b", key(400, 3000))
-    cluster.inject("pause_app", "b", for_s=1000)
-    cluster.run(2)
-    cluster.inject("kill_app", "b", for_s=1000)
-    cluster.inject("kill", "*", for_s=0.1)
-    cluster.run(200)
-    assert order.void

@@ -89,8 +89,6 @@ class LinkOrder(Struct, eq=False):
     """At the requester's end: a client that lacked pairs has resumed it from this process."""
     saw_removal: bool = False
     """Whether this process served its link when that was removed."""
-    recalls_removal: bool = False
-    """Whether this end started with a disk that has all that it did since the link's removal."""
     left_at: int = 0
     """When a client of this end last stopped reading it."""
     quiet_since: int | None = None

@@ -39,7 +39,6 @@ _REFUSED = RecordedVerdict("failed", Reason.NO_SUCH_LINK, refused=True)
 class Removal:
     def __init__(self, end: End) -> None:
         self._end = end
-        self._has_started = False
         self._removed_ns: int | None = None
         """For how long it has been removed, while this process ran. Pauses do not count."""
         self._peer_gone_ns = 0
@@ -51,10 +50,6 @@ class Removal:
     def follow(self, now: int) -> None:
         """Call once the disk has been read, and after each change of the configuration."""
         end, book, config = self._end, self._end.book, self._end.config
-        is_first, self._has_started = not self._has_started, True
-        for order in book.open.values() if is_first else ():
-            notes = order.record.notes
-            order.recalls_removal = notes.removed and not notes.forgetful >> order.side & 1
         is_news = config.removals > book.removed.count  # even if the link is back
         is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
@@ -72,20 +67,12 @@ class Removal:
                 end.replica.restart(now)
             end.replica.caught_up = end.replica.has_merged
 
-    def note_restored(self) -> None:
-        """A backup may know of the removal, and still lack what came after it."""
-        for order in list(self._end.book.open.values()):
-            if order.record.notes.removed:
-                self._note_forgetful(order)
-
     def caught_up(self, now: int) -> None:
         """Its cancels reach the lead before any take-over that has been waiting."""
         end = self._end
         if end.config.is_removed:
             self._note_removal()
         for order in [order for order in end.book.open.values() if order.record.notes.removed]:
-            if not (order.saw_removal or order.recalls_removal):
-                self._note_forgetful(order)
             if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
                 end.replica.decide(order, _REFUSED)
             self.review(order, now)
@@ -146,12 +133,6 @@ class Removal:
         end.qubits.stop_handing_over(now)
         for order in orders:
             end.changed(order, now)
-
-    def _note_forgetful(self, order: LinkOrder) -> None:
-        """Or a later process would trust the disk, which by then knows of the removal."""
-        order.recalls_removal = False
-        if not order.record.notes.forgetful >> order.side & 1:
-            self._end.replica.note(order, Notes(forgetful=1 << order.side))
 
     def _was_never_acknowledged(self, order: LinkOrder) -> bool:
         """Only the lead had it, when the link was removed."""

@@ -138,7 +138,6 @@ class ServedLink:
 
     def note_old_disk(self) -> None:
         """The node has started from a backup, or from a disk that it had left on this host."""
-        self.removal.note_restored()
         self.end.replica.save(replace(self.end.book.lacks, is_restored=True), urgent=True)
 
     def restate(self, order: LinkOrder, deadline: int, client_clock: ClientClock, now: int) -> None:

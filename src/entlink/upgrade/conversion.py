@@ -230,8 +230,8 @@ def _notes(notes: old.Notes) -> new.Notes:
         waived=notes.waived,
         successor=notes.successor,
         earlier=notes.earlier,
-        forgetful=notes.forgetful,
         disputed=notes.disputed,
+        in_doubt=((0, notes.forsaken[0]), (0, notes.forsaken[1])),  # Any may have been sent.
     )
 
 

@@ -11,6 +11,7 @@ from msgspec import Struct
 from entlink.model.delays import Delay
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
+from entlink.model.runs import NO_SPAN, Span
 
 REQUESTER, RECEIVER = 0, 1
 BOTH_SIDES = 1 << REQUESTER | 1 << RECEIVER
@@ -129,10 +130,10 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """How often another client than the holder has read on at its end; the last; its lifeline."""
     earlier: tuple[str, ...] = ()
     """The last few receiving clients before that in `reader`, with which they change."""
-    forgetful: int = 0
-    """A bit for each side whose disk may have lost what it had alone since the removal."""
     disputed: tuple[int, int] = (0, 0)
     """As `short`, but on the word of a receiver, whose successor an old disk may lack."""
+    in_doubt: tuple[Span, Span] = (NO_SPAN, NO_SPAN)
+    """By side: where its application may have pairs that count as lost or unacknowledged."""
 
 
 class Record(Struct, array_like=True):

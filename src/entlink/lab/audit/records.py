@@ -204,6 +204,8 @@ class Void(_AboutOrder):
 
     first_pair: str
     last_pair: str
+    in_doubt: bool = False
+    """The other end may have some of them after all."""
 
 
 class Released(_AboutOrder):

@@ -149,6 +149,8 @@ class ApplicationProcess(Process):
         self._record(record)
 
     def _die(self) -> None:
+        if self.session.closed:
+            self.notebook.unrecorded += self.session.unrecorded(self.now())
         self._node.living_clients.discard(self.session.client_id)
         self._record(records.Killed(self.loop.now, self.credential.node, self.credential.app))
         if self._stream:

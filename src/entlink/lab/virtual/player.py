@@ -15,6 +15,7 @@ from entlink.client.blocks import Block, MeasuredBlock
 from entlink.client.order import Order
 from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
+from entlink.client.unrecorded import Unrecorded
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.bench.load.player import Player
@@ -56,6 +57,8 @@ class Habits(Struct, frozen=True):
     """If not, after a kill it takes over even the measured orders that had ended."""
     retries: bool = True
     """Whether it asks by placing them again, which is safe while the link has its history."""
+    hands_in: bool = False
+    """Whether it hands in what its predecessor left unrecorded on closing."""
 
 
 class Placed(NamedTuple):
@@ -77,6 +80,10 @@ class Notebook:
         self.cursors: dict[str, Cursor] = {}
         self.flipped_bits: dict[str, int] = {}
         """By pair: what its half measured in `basis_for` it, after one flip."""
+        self.unrecorded: list[Unrecorded] = []
+        """What its closed clients have left for a later one to hand in."""
+        self.voids: list[tuple[str, range]] = []
+        """The positions that it was told are void, by order."""
 
 
 class QuirkyPlayer(Player):
@@ -102,6 +109,8 @@ class QuirkyPlayer(Player):
     def begin(self) -> None:
         notebook = self._notebook
         notebook.lives += 1
+        if self.habits.hands_in:
+            self._session.hand_in(notebook.unrecorded, self._clock())
         if not self.habits.resumes:
             notebook.cursors.clear()
             notebook.open.clear()
@@ -186,6 +195,8 @@ class QuirkyPlayer(Player):
         self.wake_at = min(self.wake_at, chores[0][0] if chores else NEVER)
 
     def handle(self, event: events.Event) -> None:
+        if isinstance(event, events.PairsVoided):
+            self._notebook.voids.append((event.order.name, event.positions))
         if isinstance(event, events.Answered) and event.ref in self._on_answer:
             self._on_answer.pop(event.ref)(event.answer)
         elif isinstance(event, events.PairsReady) and not self._session.closed:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis
-from entlink.model.runs import count_between, is_long, reaching, room_in, union
+from entlink.model.runs import Span, count_between, hull, is_long, reaching, room_in, union
 from entlink.wire.records import (
     BOTH_SIDES,
     RECEIVER,
@@ -263,18 +263,27 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
     reader, lifeline, earlier = max(
         (one.reader, one.lifeline, one.earlier), (other.reader, other.lifeline, other.earlier)
     )
-    short, released = max(one.short, other.short), max(one.released, other.released)
-    flags = one.restored | other.restored, one.cancelled or other.cancelled
-    removal = one.removed or other.removed, one.abandoned or other.abandoned
-    expiry = one.expired or other.expired, one.waived | other.waived
-    joined = Notes(
-        reader, (requester, receiver), short, *flags, released, *removal, lifeline, *expiry
+    return Notes(
+        reader=reader,
+        voided_through=(requester, receiver),
+        short=max(one.short, other.short),
+        restored=one.restored | other.restored,
+        cancelled=one.cancelled or other.cancelled,
+        released=max(one.released, other.released),
+        removed=one.removed or other.removed,
+        abandoned=one.abandoned or other.abandoned,
+        lifeline=lifeline,
+        expired=one.expired or other.expired,
+        waived=one.waived | other.waived,
+        successor=max(one.successor, other.successor),
+        earlier=earlier,
+        disputed=max(one.disputed, other.disputed),
+        in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
     )
-    successor, forgetful = max(one.successor, other.successor), one.forgetful | other.forgetful
-    disputed = max(one.disputed, other.disputed)
-    return replace(
-        joined, successor=successor, earlier=earlier, forgetful=forgetful, disputed=disputed
-    )
+
+
+def _join_doubts(one: tuple[Span, Span], other: tuple[Span, Span]) -> tuple[Span, Span]:
+    return one if one == other else (hull(one[0], other[0]), hull(one[1], other[1]))
 
 
 def _join_verdicts(

@@ -81,14 +81,19 @@ class Requests:
 
     def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
         self._save_last_words(connection, now)
-        self._syncs.add(connection, request.ref)
+        waiting = {link for link, _, _ in self._parking.last_words_of(connection)}
+        behind = (link for link in self._links if link in waiting or not link.is_caught_up)
+        self._syncs.add(connection, request.ref, tuple(link.end.config.peer for link in behind))
 
     def _save_last_words(self, connection: ClientConnection, now: int) -> None:
         """They wait in memory for as long as the peer is away, and a restart would lose them."""
         for link, name, requests in list(self._parking.last_words_of(connection)):
             if (order := link.end.book.open.get(name)) is None:
                 continue
-            is_cancelled = any(isinstance(request, client.Cancel) for request in requests)
+            is_cancelled = any(
+                isinstance(request, client.Cancel) and _is_about(order, request)
+                for request in requests
+            )
             if is_cancelled and (
                 order.app == connection.app or self._clients.is_operator(connection)
             ):
@@ -191,7 +196,9 @@ class Requests:
 
         order = link.end.book.find(name) if link else None
         if link and order and (operator or order.app == connection.app):
-            if request.if_abandoned and not seat.is_abandoned(
+            if not _is_about(order, request):  # The order that it means is long over.
+                connection.send(client.Ok(ref))
+            elif request.if_abandoned and not seat.is_abandoned(
                 connection.client, request.gone, order, link.holders.status(order, now)
             ):
                 connection.send(client.Error("busy", "its holder is there, or may be back", ref))
@@ -342,12 +349,18 @@ def _is_valid(connection: ClientConnection, objection: str | None, ref: int | No
     return False
 
 
+def _is_about(
+    order: LinkOrder, request: client.Ack | client.Resume | client.Verdict | client.Cancel
+) -> bool:
+    return request.opened in (0, order.record.opened)
+
+
 def _may(connection: ClientConnection, order: LinkOrder, request: _AboutPairs) -> bool:
     own, record = order.app == connection.app, order.record
     if not isinstance(request, client.LetGo):
-        own &= request.opened in (0, record.opened)
+        own &= _is_about(order, request)
     if isinstance(request, client.Verdict) and order.side == REQUESTER:
-        return own and (connection.client == record.holder or connection.client in record.replaced)
+        return own and (request.client or connection.client) in (record.holder, *record.replaced)
     if isinstance(request, client.Resume) and request.submitted is not None:
         return own and statements.is_placing(record, connection.client, request.submitted)
     return own

@@ -8,15 +8,15 @@ from entlink.wire.client_messages import Error, Ok
 class Syncs:
     def __init__(self, log: SharedLog) -> None:
         self._log = log
-        self._syncing: dict[ClientConnection, int] = {}  # with their refs
-        self._next: dict[ClientConnection, int] = {}
+        self._syncing: dict[ClientConnection, Ok] = {}  # with their answers
+        self._next: dict[ClientConnection, Ok] = {}
         self._is_waiting = False
 
-    def add(self, connection: ClientConnection, ref: int) -> None:
+    def add(self, connection: ClientConnection, ref: int, behind: tuple[str, ...]) -> None:
         if connection in self._syncing or connection in self._next:
             connection.send(Error("busy", "an earlier `sync` has yet to be answered", ref))
             return
-        self._next[connection] = ref
+        self._next[connection] = Ok(ref, behind)
         if not self._is_waiting:
             self._begin()
 
@@ -29,8 +29,8 @@ class Syncs:
         self._log.once_all_synced(self._answer)
 
     def _answer(self) -> None:
-        for connection, ref in self._syncing.items():
-            connection.send(Ok(ref))
+        for connection, answer in self._syncing.items():
+            connection.send(answer)
         self._syncing, self._is_waiting = {}, False
         if self._next:
             self._begin()

@@ -8,9 +8,9 @@ from entlink.link.history import rules
 from entlink.link.order import LinkOrder
 from entlink.model.names import pair_prefix
 from entlink.model.orders import Terms
-from entlink.model.runs import covers
 from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.connection import ClientConnection
+from entlink.node.service import losses
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, StoredPairs
 from entlink.wire.records import RECEIVER, Commit
 
@@ -64,19 +64,20 @@ def period(end: End, order: LinkOrder, now: int) -> Period | None:
 
 
 def measured_pairs(
-    end: End, order: LinkOrder, commit: Commit, start: int
+    end: End, order: LinkOrder, client: str, commit: Commit, start: int
 ) -> MeasuredPairs | LostPairs | None:
     """The commit's pairs from position `start`, or None if the device has yet to give them."""
     skip, pairs = start - commit.position, pairs_of(end.link, order, commit, start, commit.end)
-    if commit.end <= order.record.notes.voided_through[order.side]:
-        return LostPairs(*pairs)
-    if outcomes := order.outcomes.get(commit.stamp):
+    has_expired = commit.end <= order.record.notes.voided_through[order.side]
+    if not has_expired and (outcomes := order.outcomes.get(commit.stamp)):
         readings = list(outcomes.bases[skip:]), list(outcomes.bits[skip:])
         fidelity = commit.fidelity or order.record.ticket.terms.min_fidelity
         return MeasuredPairs(
             *pairs, *readings, fidelity, order.bases if order.side == RECEIVER else ()
         )
-    return None if end.readout.awaits(commit) else LostPairs(*pairs)
+    if not has_expired and end.readout.awaits(commit):
+        return None
+    return LostPairs(*pairs, losses.may_be_anothers(order, client, start, commit.end))
 
 
 def lost_pairs(
@@ -85,19 +86,13 @@ def lost_pairs(
     """Stored pairs that have been made, or may have been, and that this client will not get."""
     record = order.record
     commits = record.commits
-    if order.side == RECEIVER:
-        is_only_client = record.notes.reader == (0, client)
-    else:
-        is_only_client = record.holder == client and not record.replaced
     if record.grant and stop > record.committed:
         commits += (rules.commit_of(record.grant, stop),)
     for commit in commits:
         if commit.position < stop and start < commit.end:
-            pairs = pairs_of(
-                end.link, order, commit, max(start, commit.position), min(stop, commit.end)
-            )
-            may_be_sent = pairs[1] < order.witnessed_from or covers(order.sent, pairs[1])
-            in_doubt = commit.in_doubt or (may_be_sent and not is_only_client)
+            span = max(start, commit.position), min(stop, commit.end)
+            pairs = pairs_of(end.link, order, commit, *span)
+            in_doubt = commit.in_doubt or losses.may_be_anothers(order, client, *span)
             yield LostPairs(*pairs, in_doubt, record.notes.cancelled)
 
 

@@ -1,36 +1,98 @@
-"""Pairs that no client is left to report. The node voids them at the other end itself."""
+"""Which of an order's pairs are void, and which voids are in doubt.
+
+A pair is void if the other application has reported it lost, or has not acknowledged it by the time
+that its node stops waiting. A missing acknowledgement is no proof of a loss, and neither is the
+word of a client whose predecessor may have had the pair. Such voids are in doubt.
+"""
 
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
+from entlink.model.orders import Lost
+from entlink.model.runs import NO_SPAN, Runs, Span, hull, overlapping, union
 from entlink.node.service import statements
-from entlink.wire.channel import Pace
-from entlink.wire.records import REQUESTER, Noted, Notes
+from entlink.wire.records import RECEIVER, REQUESTER, Notes, Record
 
 
-def void_through(
-    end: End, order: LinkOrder, *, is_last_chance: bool, has_client: bool = False
-) -> None:
-    """Call for a stored order that has no reader, and for any that is about to be filed.
+def void(link: str, order: LinkOrder) -> Runs:
+    """What the other application has lost, and what no client there is left to report."""
+    record, far, far_side = order.record, order.far_cursor, 1 - order.side
+    count = record.notes.voided_through[far_side] - far.through
+    if count <= 0 or _is_whole(record):
+        return far.lost
+    return union(far.lost, [statements.named(link, record, Lost(far.through, count, "", ""))])
+
+
+def in_doubt(order: LinkOrder, voids: Runs) -> Runs:
+    return voids and overlapping(voids, order.record.notes.in_doubt[1 - order.side])
+
+
+def may_be_anothers(order: LinkOrder, client: str, start: int, end: int) -> bool:
+    """Whether an earlier client at this end may have been sent some of these pairs."""
+    return not _is_only_client(order, client) and _perhaps_sent(order, start, end) != NO_SPAN
+
+
+def note_reported(end: End, order: LinkOrder, client: str, lost: Runs) -> None:
+    """Call before these new losses are published, so that no void comes ahead of its doubt."""
+    start, record = order.cursor.through, order.record
+    # Two old disks may have forgotten another client.
+    may_forget = record.both_ends_restarted and start < order.witnessed_from
+    if may_forget or not _is_only_client(order, client):
+        doubt = hull(*(_perhaps_sent(order, max(run.position, start), run.end) for run in lost))
+        if doubt != NO_SPAN:
+            end.replica.note(order, _notes(order.side, 0, doubt))
+
+
+def void_through(end: End, order: LinkOrder, *, is_last_chance: bool) -> None:
+    """Call for a stored order that has no reader, and for any that is about to be archived.
 
     A client that was sent pairs and is only cut off or paused may have them, and will say so. So it
     is waited for until it is surely gone. One that comes later still gets their IDs.
     """
-    record, start = order.record, order.cursor.through
-    if record.committed <= max(start, record.notes.voided_through[order.side]):
+    record, side, start = order.record, order.side, order.cursor.through
+    if record.committed <= max(start, record.notes.voided_through[side]):
         return
-    if statements.is_whole(record) or not end.replica.is_safe(order):
+    if _is_whole(record) or not end.replica.is_safe(order):
         return
-    if start < order.witnessed_from:  # A restart may have lost their acknowledgement.
-        # One end of a removed link lets its client finish, which then repeats nothing.
-        may_be_saved = record.notes.removed and (has_client or not order.recalls_removal)
-        if record.both_ends_restarted or may_be_saved or not is_last_chance:
-            return
-    elif any(run.end > start for run in order.sent) and not (
-        is_last_chance or _is_gone(end, order)
+    doubt = _perhaps_sent(order, start, record.committed)
+    if (
+        doubt == NO_SPAN
+        or is_last_chance
+        or (start >= order.witnessed_from and _is_gone(end, order))
     ):
-        return
-    voided_through = (record.committed, 0) if order.side == REQUESTER else (0, record.committed)
-    end.replica.publish(Noted(order.name, Notes(voided_through=voided_through)), Pace.URGENT)
+        end.replica.note(order, _notes(side, record.committed, doubt))
+
+
+def void_for_peer(end: End, order: LinkOrder) -> None:
+    """The other node has left the network, and will never say which pairs its application got."""
+    start, far_side = order.far_cursor.through, 1 - order.side
+    through = max(order.record.committed, order.heralded, order.cursor.through)
+    if start < through and not _is_whole(order.record):
+        end.replica.note(order, _notes(far_side, through, (start, through)))
+
+
+def _notes(side: int, through: int, doubt: Span) -> Notes:
+    if side == REQUESTER:
+        return Notes(voided_through=(through, 0), in_doubt=(doubt, NO_SPAN))
+    return Notes(voided_through=(0, through), in_doubt=(NO_SPAN, doubt))
+
+
+def _perhaps_sent(order: LinkOrder, start: int, end: int) -> Span:
+    """The part of these positions that this process has sent to a client, or cannot speak for."""
+    sent = ((max(run.position, start), min(run.end, end)) for run in order.sent)
+    return hull((start, min(order.witnessed_from, end)), *sent)
+
+
+def _is_only_client(order: LinkOrder, client: str) -> bool:
+    record = order.record
+    if order.side == RECEIVER:
+        return record.notes.reader == (0, client)
+    return record.holder == client and not (record.replaced or record.notes.successor[0])
+
+
+def _is_whole(record: Record) -> bool:
+    """Whether the order is fulfilled, for which both applications had to report every pair."""
+    is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
+    return is_fulfilled and not record.ticket.terms.periods
 
 
 def _is_gone(end: End, order: LinkOrder) -> bool:

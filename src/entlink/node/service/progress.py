@@ -6,7 +6,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Lost
 from entlink.node.connection import ClientConnection
-from entlink.node.service import statements
+from entlink.node.service import losses, statements
 from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Ack, Resume
@@ -49,6 +49,8 @@ class Progress:
             cursor = _cursor(order, through, lost, ack)
             acked = rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))
         pace = Pace.URGENT if lost else self._pace(order, acked.cursor)
+        if lost:
+            losses.note_reported(end, order, connection.client, lost)
         order = end.replica.publish(acked, pace) or order
         if order.record.failure or not order.attended:
             end.replica.flush()

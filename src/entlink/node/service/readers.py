@@ -1,6 +1,7 @@
 """The connections that read one link's orders, and what each has been told so far."""
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from entlink.link import stages
 from entlink.link.end import End
@@ -13,8 +14,8 @@ from entlink.model.refusals import refusal
 from entlink.model.runs import Runs, covers
 from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
-from entlink.node.service import handover, statements
-from entlink.node.service.status import outcome, status, void
+from entlink.node.service import handover, losses, statements
+from entlink.node.service.status import outcome, status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
@@ -188,8 +189,7 @@ class Readers:
     def urge(self, order: LinkOrder, *, expired: bool = False, crowded: bool = False) -> None:
         """Ask its reader to give up pairs."""
         if reader := self._readers.get(order.name):
-            about = reader.void, reader.settled, reader.more
-            reader.connection.send(client.Void(order.name, *about, False, expired, crowded))
+            reader.connection.send(replace(_void(order, reader), expired=expired, crowded=crowded))
 
     def _note_reader(self, order: LinkOrder, connection: ClientConnection) -> None:
         changes, last = order.record.notes.reader
@@ -341,9 +341,9 @@ class Readers:
                 is_backlog = commit.end <= reader.backlog_end
                 if is_backlog and not reader.connection.has_room_for(len(commit.seqs), now):
                     return False
-                if (
-                    pairs := handover.measured_pairs(self._end, order, commit, reader.sent)
-                ) is None:
+                who = reader.connection.client
+                pairs = handover.measured_pairs(self._end, order, who, commit, reader.sent)
+                if pairs is None:
                     return False
                 reader.connection.send(pairs)
                 if type(pairs) is client.MeasuredPairs:
@@ -359,15 +359,15 @@ class Readers:
 
     def _send_void(self, order: LinkOrder, reader: _Reader) -> None:
         """A client forgets its own settled runs, so it hears of that only once it is safe."""
-        runs, settled = void(self._end.link, order), order.record.settled
+        runs, settled = losses.void(self._end.link, order), order.record.settled
         is_safe = reader.sent > settled.committed
         if order.standing and settled.position != reader.settled:  # Its pairs need no commit.
             is_safe = self._end.replica.is_safely_settled(order)
         position = settled.position if is_safe else reader.settled
         if runs != reader.void or position != reader.settled:
             reader.void, reader.settled = runs, position
-            about = reader.more, order.record.notes.cancelled
-            reader.connection.send(client.Void(order.name, runs, position, *about))
+            cancelled = order.record.notes.cancelled
+            reader.connection.send(replace(_void(order, reader), cancelled=cancelled))
 
     def _conclude(self, order: LinkOrder, reader: _Reader) -> None:
         """Tell a holder what it needs for its verdict, and any other reader the outcome."""
@@ -409,7 +409,12 @@ def _say_whether_more_may_follow(order: LinkOrder, reader: _Reader, more: bool) 
     """While a link is down, a failed order stays open for longer than a client would guess."""
     if more != reader.more:
         reader.more = more
-        reader.connection.send(client.Void(order.name, reader.void, reader.settled, more))
+        reader.connection.send(_void(order, reader))
+
+
+def _void(order: LinkOrder, reader: _Reader) -> client.Void:
+    in_doubt = losses.in_doubt(order, reader.void)
+    return client.Void(order.name, reader.void, reader.settled, reader.more, in_doubt=in_doubt)
 
 
 def _reason_to_give_up(order: LinkOrder) -> Reason | None:

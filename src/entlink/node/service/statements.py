@@ -51,12 +51,6 @@ def is_placing(record: Record, client_id: str, submitted: int) -> bool:
     return is_first_holder and record.submitted in (submitted, None)  # None before format 3
 
 
-def is_whole(record: Record) -> bool:
-    """Whether a stored order's verdict shows that both applications had every pair."""
-    is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
-    return is_fulfilled and not record.ticket.terms.is_resumable
-
-
 def own_losses(link: str, order: LinkOrder, lost: Runs) -> Runs:
     """With the measured pairs that have expired here. Their void has been told, and must stand."""
     start = order.cursor.through

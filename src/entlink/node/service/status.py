@@ -4,25 +4,15 @@ from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
-from entlink.model.orders import Lost, Reason
-from entlink.model.runs import Runs, union
+from entlink.model.orders import Reason
 from entlink.model.time import MS
-from entlink.node.service import statements
+from entlink.node.service import losses, statements
 from entlink.wire.client_messages import State, Status
 
 
 def outcome(end: End, order: LinkOrder) -> tuple[State, Reason | None]:
     is_open = order.name in end.book.open
     return stages.report(order.record, end.replica.safe_verdict(order), is_open=is_open)
-
-
-def void(link: str, order: LinkOrder) -> Runs:
-    """What the other application has lost, and what no client there is left to report."""
-    record, far = order.record, order.far_cursor
-    count = record.notes.voided_through[1 - order.side] - far.through
-    if count <= 0 or statements.is_whole(record):
-        return far.lost
-    return union(far.lost, [statements.named(link, record, Lost(far.through, count, "", ""))])
 
 
 def status(
@@ -41,7 +31,7 @@ def status(
 def described(
     link: str, peer: str, order: LinkOrder, state: State, reason: Reason | None, ref: int | None
 ) -> Status:
-    record = order.record
+    record, void = order.record, losses.void(link, order)
     return Status(
         order.name,
         state,
@@ -57,10 +47,11 @@ def described(
         max(record.committed, order.heralded, order.cursor.through, order.far_cursor.through),
         (record.cursors[0].through, record.cursors[1].through),
         statements.own_losses(link, order, order.cursor.lost),
-        void(link, order),
+        void,
         doubted=record.both_ends_restarted,
         settled=record.settled.position,
         settled_lost=record.settled.lost,
         period=order.cursor.period,
         opened=record.opened,
+        void_in_doubt=losses.in_doubt(order, void),
     )

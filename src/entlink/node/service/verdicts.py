@@ -3,6 +3,8 @@
 `link/stages.py` says which verdict a node may then give in the holder's place.
 """
 
+from msgspec.structs import replace
+
 from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
@@ -47,7 +49,9 @@ class Verdicts:
         self, order: LinkOrder, connection: ClientConnection, request: client.Verdict, now: int
     ) -> None:
         """Record the holder's verdict. Any other client can at most stop the order."""
-        end, record, who = self._end, order.record, connection.client
+        end, record, who = self._end, order.record, request.client or connection.client
+        if request.client:  # Another client hands it in, and has another clock.
+            request = replace(request, now=request.said_at)
         has_failed = request.outcome == "failed"
         if order.side == RECEIVER:  # It recalls a failure that old disks may have lost.
             if has_failed and record.both_ends_restarted and not record.ended:

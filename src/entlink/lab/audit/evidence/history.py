@@ -173,7 +173,7 @@ class History:
 
     def _void(self, record: records.Void) -> None:
         _, end = self._end(record)
-        if (run := (record.first_pair, record.last_pair)) not in end.voids:
+        if (run := (record.first_pair, record.last_pair, record.in_doubt)) not in end.voids:
             end.voids += (run,)
 
     def _resumed(self, record: records.Resumed) -> None:

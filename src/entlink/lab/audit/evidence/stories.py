@@ -62,7 +62,8 @@ class EndStory(Struct, gc=False):
     last_lost_at: int | None = None
     first_miss: Interval | None = None
     """From the birth of the first lost batch's youngest pair, until that report."""
-    voids: tuple[tuple[str, str], ...] = ()
+    voids: tuple[tuple[str, str, bool], ...] = ()
+    """The first and last pair of each run, and whether it was marked in doubt."""
     labels_without_truth: dict[int, int] | None = None
     first_never_made: tuple[int, int] | None = None
     """The key of a pair that was reported in doubt and did not exist, and when."""

@@ -1,5 +1,7 @@
 """Promise 1: the two ends of an order report the same pairs."""
 
+from functools import partial
+
 from entlink.lab.audit.evidence.disruptions import Disruptions
 from entlink.lab.audit.evidence.stories import EndStory, Story
 from entlink.lab.audit.evidence.truth import MEASURED, STORED, pair_id
@@ -82,12 +84,14 @@ def _check_voids(
     if link is None or not (here.voids or there.lost):
         return
 
-    def is_void(key: int) -> bool:
+    def is_void(key: int, *, counts_doubt: bool = True) -> bool:
         pair = link.pair_id(key)
-        return any(first <= pair <= last for first, last in here.voids)
+        runs = (run for run in here.voids if counts_doubt or not run[2])
+        return any(first <= pair <= last for first, last, _ in runs)
 
-    false = min(filter(is_void, there.kept()), default=None) if here.voids else None
-    if false is not None and not disruptions.killed((there.node, there.app), story.submitted):
+    # A void that is not marked in doubt must be true. One that is marked needs a cause.
+    is_false = partial(is_void, counts_doubt=not _may_be_unheard(story, there, disruptions))
+    if here.voids and (false := min(filter(is_false, there.kept()), default=None)) is not None:
         detail = f"{here.node} was told that {link.pair_id(false)} is void, but {there.node} has it"
         findings.violation(Kind.FALSE_VOID, detail, story.name)
     untold = [key for key in here.kept().intersection(there.lost or ()) if not is_void(key)]
@@ -104,6 +108,15 @@ def _check_voids(
     else:
         detail = f"{there.node} lost {link.pair_id(min(untold))}, and {here.node} was not told"
         findings.violation(Kind.VOID_NOT_TOLD, detail, story.name)
+
+
+def _may_be_unheard(story: Story, end: EndStory, disruptions: Disruptions) -> bool:
+    """Whether a fault may have kept an acknowledgement of this end from the other node."""
+    return (
+        disruptions.killed((end.node, end.app), story.submitted)
+        or disruptions.both_restarted(story)
+        or disruptions.history_lost(story)
+    )
 
 
 def _count_from(end: EndStory, key: int) -> int:

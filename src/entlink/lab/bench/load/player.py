@@ -134,7 +134,8 @@ class Player:
                 self._record(_refused(about, event.quote))
                 self._close(order, "refused")
             case events.PairsVoided():
-                self._record(records.Void(*about, event.run.first_pair, event.run.last_pair))
+                run = event.run
+                self._record(records.Void(*about, run.first_pair, run.last_pair, event.in_doubt))
             case events.PeriodsMissed():
                 self._record(records.Missed(*about, event.periods.start, len(event.periods)))
             case events.OrderResumed():

@@ -17,6 +17,7 @@ from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import flow_of, link_name, link_of, order_name, pair_id
 from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.runs import covers
 from entlink.model.time import MS, SECOND
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.wire import client_messages as wire
@@ -141,6 +142,21 @@ def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
     for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
         if flow_of(name) not in struck:
             yield Failure("holder_not_heard", f"{name} is unconfirmed")
+
+
+def handed_in_pairs_stay_good(case: Case, cluster: Cluster) -> Iterator[Failure]:
+    """The audit lets any exit excuse a void in doubt, but one that is handed in must cause none."""
+    faults = [strike.fault for strike in case.strikes]
+    exits = [fault for fault in faults if fault.action == "kill_app" and fault.value]
+    stops = [fault for fault in faults if fault.action in ("kill", "power_cut", "pause")]
+    if len(exits) != 1 or len(exits) + len(stops) != len(faults):
+        return
+    closer = cluster.applications[exits[0].target]
+    for report in closer.notebook.unrecorded if closer.habits.hands_in else ():
+        other, ack = cluster.app(report.peer, closer.credential.app), report.ack
+        voided = (at for name, run in other.notebook.voids if name == report.order for at in run)
+        if ack and any(at < ack.through and not covers(ack.lost, at) for at in voided):
+            yield Failure("handed_in_pair_voided", f"{report.order} was saved to {ack.through}")
 
 
 def operations_done_once(cluster: Cluster) -> Iterator[Failure]:

@@ -24,4 +24,6 @@ def with_unheard_close(rng: Random, case: Case) -> Case:
     )
     habits = replace(case.habits[who], resumes=True, saves_outcomes=False)
     strikes = (*rng.choice((case.strikes, ())), *(Strike(fault, ON_TIME) for fault in faults))
+    if rng.random() < 0.5:  # The successor hands in what is unrecorded, and may do no more.
+        habits = replace(habits, hands_in=True, resumes=rng.random() < 0.5)
     return replace(case, habits=case.habits | {who: habits}, strikes=strikes)

@@ -29,7 +29,9 @@ def _closing(rng: Random, case: Case) -> Case:
         at_s, manner = _soon_after(rng, request.at_s), rng.choice((CLOSES, DETACHES))
         fault = Fault(at_s, "kill_app", who, _length_s(rng), manner)
         strikes.append(Strike(fault, draw_moment(rng, "kill_app")))
-    return replace(case, strikes=(*case.strikes, *strikes))
+    hands_in = Random(f"hand-in/{case.seed}").random() < 0.5
+    habits = {who: replace(each, hands_in=hands_in) for who, each in case.habits.items()}
+    return replace(case, strikes=(*case.strikes, *strikes), habits=habits)
 
 
 def _repeating(rng: Random, case: Case) -> Case:
