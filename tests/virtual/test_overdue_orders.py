@@ -107,3 +107,15 @@ def test_a_holder_that_has_detached_from_its_ended_order_is_still_asked_after_tw
     restart(cluster, old)
     cluster.run(5)
     assert look_up(cluster, "b", order).state == "fulfilled"
+
+
+@pytest.mark.parametrize(("mode", "state"), [("keep", "failed"), ("measure", "unconfirmed")])
+def test_a_holder_that_returns_after_its_order_has_expired_blames_no_disk(mode, state):
+    """Another client could have taken a measured order over."""
+    cluster = Cluster([link()], seed=1, retention_s=10)
+    order = acknowledged(cluster, "a", "b", Terms(mode, 100_000, 0.8, 3_000_000))
+    cluster.inject("disconnect", "a", for_s=0.001)
+    cluster.inject("pause_app", "a", for_s=300)
+    cluster.run(1)
+    cluster.app("b").ask(wire.Cancel, order=order.name)
+    assert run_to_end(cluster, order, within_s=310) == [f"{state}: forgotten"]

@@ -113,7 +113,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             case _ if status.refusal:
                 self.outcome = Outcome("failed", status.refusal.reason, now)
             case _:
-                self.outcome = Outcome("unconfirmed", Reason.HISTORY_LOST, now)
+                self.outcome = Outcome("unconfirmed", Reason.FORGOTTEN, now)
 
     def restore(self, past: Past) -> None:
         """The session had put the order away, and two old disks have brought it back."""
@@ -375,10 +375,16 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             self._out.events.append(events.OrderKnown(now, self, status))
         elif status.state != "unknown":
             self._carry_on(status, now)
-        elif self.holding:
-            self.end("failed", Reason.HISTORY_LOST, now)
         else:
-            self.end("unconfirmed", status.reason or Reason.HISTORY_LOST, now)
+            self._end_unknown(status, now)
+
+    def _end_unknown(self, status: wire.Status, now: int) -> None:
+        """The nodes lack the order. They say `forgotten` if it has ended and expired."""
+        is_forgotten = status.reason is Reason.FORGOTTEN
+        if is_forgotten and self.holding and self.is_resumable:
+            self.role = READER  # Another client may have taken it over, and fulfilled it.
+        reason = Reason.FORGOTTEN if is_forgotten else Reason.HISTORY_LOST
+        self.end("failed" if self.holding else "unconfirmed", reason, now)
 
     def _carry_on(self, status: wire.Status, now: int) -> None:
         if self.resuming:

@@ -169,7 +169,7 @@ class Reason(StrEnum):
     CANCELLED = "cancelled"
     NODE_UNREACHABLE = "node_unreachable"
     HISTORY_LOST = "history_lost"
-    # Why a client's outcome is `unconfirmed`. No node says it.
+    # The nodes no longer have it, so a client cannot learn more. No record has this reason.
     FORGOTTEN = "forgotten"
 
 
