@@ -27,6 +27,9 @@ removal that is undone at once. The verdict of a holder that returns later still
 The disks only might have been old. It now gives no reason unless both were restored. The audit had excused any early `unconfirmed`
 with that reason. It now wants two lost disks for the reason, at either end.
 
+The client had the same fault. A holder that was cut off for the retention time ignored its node's `forgotten`, and said
+`failed: history_lost`. It now repeats that reason, with `unconfirmed` if another client could have taken the order over.
+
 **Cost.** `resume` by name in a client of 0.3.0 takes `catching_up` for a link that is starting, and raises `NodeBusy` until the order has a
 verdict. A cursor still works.
 

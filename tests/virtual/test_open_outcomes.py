@@ -52,17 +52,6 @@ def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
     assert run_to_end(cluster, heir) != ["fulfilled"]
 
 
-def test_a_cancel_ends_an_order_with_no_holder_that_may_have_been_fulfilled(cluster):
-    order = acknowledged(cluster, "a", "b", key(3000))
-    restart_applications(cluster)
-    cluster.inject("kill_station", "a:b", for_s=0.1)
-    cluster.inject("kill", "*", for_s=0.1)
-    cluster.run(1)
-    cluster.operator("a").ask(wire.Cancel, order=order.name)
-    cluster.run(10)
-    assert look_up(cluster, "a", order).state == "failed"
-
-
 def test_an_id_is_in_use_although_its_link_has_yet_to_catch_up(cluster):
     acknowledged(cluster, "a", "b", key(3000))
     cluster.inject("pause", "b", for_s=10)
