@@ -26,5 +26,4 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - Seen on the virtual cluster: one that was admitted just after messages turned slow missed 20 to 60% of its periods for a minute.
 
 **What an operator is told**
-- Seen: a link that is removed and added again raises `station_restarted`, though the station's process ran on.
 - Seen once: during a rotation, one more `not_accepting` refusal was counted than the clients had.

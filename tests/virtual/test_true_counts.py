@@ -114,6 +114,19 @@ def test_a_stations_restart_is_an_event_though_its_lead_restarts_too(
     assert kinds == ["restarted", *["station_restarted"] * station_restarts]
 
 
+@pytest.mark.parametrize("poll_s", [0.01, 5])
+def test_a_link_that_is_added_again_has_a_new_station_and_not_a_restarted_one(cluster, poll_s):
+    events, old = Events(), cluster.inspect("a")
+    for removal in ("a>b", "b>a"):
+        cluster.inject("unlink", removal, 0.1)
+    for kinds in ([], ["station_restarted"]):
+        cluster.inject("kill_station", "a:b", 0.2)  # The first stands for its closing the link.
+        for wait_s in (*[poll_s] * 20, 5):
+            cluster.run(wait_s)
+            events.compare_reports(old, old := cluster.inspect("a"), 0)
+        assert [each.kind for each in events.latest] == kinds
+
+
 def test_a_dead_station_is_named(cluster):
     cluster.inject("kill_station", "a:b", 100)
     cluster.run(50)

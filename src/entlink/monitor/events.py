@@ -35,19 +35,25 @@ class Events:
         self.latest: deque[NetworkEvent] = deque(maxlen=MAX_EVENTS)
         """Newest first."""
         self._states: dict[str, str] = {}
-        self._station_runs: dict[str, dict[str, int]] = {}
-        """By node and peer, the last that was named. A lead that has just started names none."""
+        self._station_runs: dict[str, dict[tuple[str, int], int]] = {}
+        """The last that was named, by node, peer and count of the link's removals.
+
+        A lead that has just started names none.
+        """
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
         if is_new_run := has_restarted(old, new):
             self._add(NetworkEvent(time_s, new.node, "restarted", "its counters begin again"))
         earlier = {link.peer: link for link in old.links}
-        heard, runs = self._station_runs.get(new.node, {}), {}
+        named = {
+            (each.peer, each.removals): each.station_run for each in old.links if each.station_run
+        }
+        heard, runs = self._station_runs.get(new.node, {}) | named, {}
         for link in new.links:
             name, before = link_name(new.node, link.peer), earlier.get(link.peer, link)
-            last_run = before.station_run or heard.get(link.peer, 0)
-            runs[link.peer] = link.station_run or last_run
-            if last_run not in (0, runs[link.peer]):
+            last_run = heard.get(key := (link.peer, link.removals), 0)
+            runs[key] = link.station_run or last_run
+            if last_run not in (0, runs[key]):
                 self._add(NetworkEvent(time_s, name, "station_restarted"))
             has_fallen = any(link.counters.get(key, 0) < n for key, n in before.counters.items())
             if has_fallen and not is_new_run:

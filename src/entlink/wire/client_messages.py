@@ -590,6 +590,8 @@ class LinkReport(Struct):
     """After a move, neither end is sure to have the whole history. See `entlink vouch`."""
     replaced_heard_s: float | None = None
     """How long ago this end last told a replaced peer, station or device to stop."""
+    removals: int = 0
+    """How often the link has been removed. Each time it is added again, it has a new station."""
 
 
 class Report(_Event):

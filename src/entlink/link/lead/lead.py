@@ -30,6 +30,8 @@ _MAX_BYTES_FILED = 1 << 20
 
 class Lead:
     def __init__(self, end: End) -> None:
+        self.station_run = 0
+        """The run of the station that was last heard. A link that is added again gets a new one."""
         self._end = end
         self._epochs = Epochs(end)
         self._findings = self._epochs.findings
@@ -128,6 +130,8 @@ class Lead:
 
     def new_calibration(self, old: Calibration) -> None:
         self._findings.recalibrated(old)
+        if self._end.config.is_removed:
+            self.station_run = 0
 
     def new_condition(self, now: int) -> None:
         end = self._end
@@ -158,10 +162,6 @@ class Lead:
     @property
     def is_untested(self) -> bool:
         return bool(self.measurements.fidelity_loss) and self.measurements.fidelity is None
-
-    @property
-    def station_run(self) -> int:
-        return self._findings.health.run
 
     def file_lingering(self, retention_ns: int, now: int) -> None:
         """File the ended orders whose applications are not coming back for them.
@@ -374,6 +374,7 @@ class Lead:
         hardware = self._end.hardware
         if not hardware.shares_calibration(hardware.station):
             return  # Its findings are against another one.
+        self.station_run = health.run
         self._findings.station_says(health, now)
         self._policy.set_rate(self._findings.health.rate_left)
         self._standing.set_rate(self._findings.health.rate, now)

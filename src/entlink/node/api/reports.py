@@ -78,6 +78,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         standing_qubits=sum(hold.recurs for hold in end.qubits.by_pair.values()),
         measured=link.lead.measurements if link.lead else None,
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
+        removals=end.config.removals,
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
         trouble=end.trouble(now) or (Reason.DRAINING if end.lead_drains else None),
         disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
