@@ -15,3 +15,14 @@ outcome.
 
 **What else was considered.** Refusing while any link is behind. A node cannot tell that its disk is old, so one dead
 neighbour would stop every link after each restart.
+
+**Why the second order is a limit.** Take two runs in which `a` restarts while `b` stays silent, and a new client then places `k` with `c`.
+
+1. `a`'s disk is its latest, and nobody has used `k`.
+2. `k` was placed with `b` after that disk was written, and `a` has been put back to that disk.
+
+The node has the same disk in both, and gets the same messages until `b` answers, which may be never. An empty disk is no different: run 1
+is then a new node whose neighbour has yet to be installed. `id_in_use` is false in run 1. `catching_up` is true in both, but it holds for
+every ID that a client chooses, so one dead neighbour would stop such orders on all of a node's sound links. That breaks the promise that a
+fault costs time only on the links that it touches. So the order is admitted in both runs. Nothing false is told of either order, and a
+retry with the same peer is still safe, because that link waits until it has caught up. A check that demands a refusal in run 2 cannot pass.
