@@ -175,6 +175,16 @@ def test_a_void_for_a_pair_that_the_other_end_has(run):
     assert run.found() == {"false_void"}
 
 
+@pytest.mark.parametrize("in_doubt", [False, True])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_only_a_void_in_doubt_may_be_untrue_and_only_after_a_fault(run, in_doubt, is_killed):
+    name, pair = run.sensing_order(), pair_id(PREFIX, 2)
+    run.history.append(r.Void(3 * SECOND, "a", "x", name, pair, pair, in_doubt))
+    if is_killed:
+        run.history.append(r.Killed(2 * SECOND, "b", "x"))
+    assert run.found() == (set() if in_doubt and is_killed else {"false_void"})
+
+
 def test_a_measured_order_makes_up_what_a_disk_lost(run):
     name = run.submit(SECOND, KEY)
     run.measure(2 * SECOND, name, 30)

@@ -93,6 +93,15 @@ def test_sets_that_a_removed_node_missed_are_void(cluster):
     assert all(any(r.first_pair <= pair <= r.last_pair for r in runs) for pair in here - there)
 
 
+def test_so_are_those_of_a_node_that_leaves_while_it_waits_for_its_client(cluster):
+    order = failed_unread(cluster, "a", "b", "b", key(400, 3000), 10_000)
+    cluster.run(60)
+    assert doubts(cluster, "a", order) == set()
+    remove(cluster, with_peer=1)
+    cluster.run(60)
+    assert doubts(cluster, "a", order) == {True} == voided(cluster, "a", order)
+
+
 def test_unsaved_pairs_are_void_after_a_removal_and_one_lost_disk(cluster):
     order = failed_unread(cluster, "a", "b", "b", key(400, 3000), 10_000)
     die_for_good(cluster, "b")
@@ -111,6 +120,7 @@ def test_a_client_that_is_cut_off_past_the_retention_time_leaves_its_pairs_in_do
     cluster.inject("disconnect", "b", for_s=0.001)
     cluster.run(100)
     assert doubts(cluster, "a", order) == {True}
+    audited(cluster)
 
 
 def closed_unheard(cluster, node, *, hands_in):

@@ -82,7 +82,7 @@ class OrderBook:
         for order in (*self.voidable.values(), *self.finished.values()):
             is_recent = order.more_may_follow or order.active_at > active_since
             is_fulfilled = order.outcome and order.outcome.fulfilled
-            if is_recent and (order.may_be_voided or order.has_acknowledged or not is_fulfilled):
+            if is_recent and (order.may_be_voided or not is_fulfilled):
                 yield order
 
     def add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:

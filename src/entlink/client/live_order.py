@@ -66,9 +66,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     def has_acknowledged(self) -> bool:
         """Whether the order has pairs that would be voided if the nodes never heard so."""
         is_ours = self.opened and self.stage is not RESUMING and self.declined is None
-        # A holder says `fulfilled` on being given its measured pairs, and saves them only later.
-        saves_late = self.is_requester and not self._keeps
-        return bool(is_ours and self.stream.acknowledged and (self.may_be_voided or saves_late))
+        return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
 
     # The ways to begin
 

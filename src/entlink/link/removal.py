@@ -191,7 +191,13 @@ class Removal:
             self._end.replica.decide(order, verdict)
 
     def _forget(self, order: LinkOrder, now: int) -> None:
-        """The peer's copy is then dropped too, should that node ever be back."""
+        """The peer's copy is then dropped too, should that node ever be back.
+
+        That node will never say whether its application got the last pairs, so they are in doubt.
+        """
+        start = order.far_cursor.through
+        if start < (made := max(order.record.committed, order.heralded, order.cursor.through)):
+            self._end.replica.note(order, Notes.of_voids(1 - order.side, made, (start, made)))
         end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
         end.replica.save(replace(was, through=through, lineage=lineage))

@@ -135,6 +135,12 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     in_doubt: tuple[Span, Span] = (NO_SPAN, NO_SPAN)
     """By side: where its application may have pairs that count as lost or unacknowledged."""
 
+    @classmethod
+    def of_voids(cls, side: int, through: int, doubt: Span) -> "Notes":
+        if side == REQUESTER:
+            return cls(voided_through=(through, 0), in_doubt=(doubt, NO_SPAN))
+        return cls(voided_through=(0, through), in_doubt=(NO_SPAN, doubt))
+
 
 class Record(Struct, array_like=True):
     ticket: Ticket

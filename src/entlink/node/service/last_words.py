@@ -9,7 +9,7 @@ from entlink.link.history.untold import Client
 from entlink.link.order import LinkOrder
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
-from entlink.node.service.losses import void_for_peer, void_through
+from entlink.node.service.losses import void_through
 from entlink.node.service.pulses import Check, Pulses
 from entlink.node.service.readers import Readers
 from entlink.node.service.status import described
@@ -74,8 +74,6 @@ class OwedReports:
 
     def _waive(self, order: LinkOrder, now: int) -> None:
         void_through(self._end, order, is_last_chance=True)
-        if self._end.replica.is_alone:
-            void_for_peer(self._end, order)
         self._end.replica.note(order, Notes(waived=1 << order.side))
         self._end.changed(order, now)
 

@@ -39,7 +39,7 @@ def note_reported(end: End, order: LinkOrder, client: str, lost: Runs) -> None:
     if may_forget or not _is_only_client(order, client):
         doubt = hull(*(_perhaps_sent(order, max(run.position, start), run.end) for run in lost))
         if doubt != NO_SPAN:
-            end.replica.note(order, _notes(order.side, 0, doubt))
+            end.replica.note(order, Notes.of_voids(order.side, 0, doubt))
 
 
 def void_through(end: End, order: LinkOrder, *, is_last_chance: bool) -> None:
@@ -59,21 +59,7 @@ def void_through(end: End, order: LinkOrder, *, is_last_chance: bool) -> None:
         or is_last_chance
         or (start >= order.witnessed_from and _is_gone(end, order))
     ):
-        end.replica.note(order, _notes(side, record.committed, doubt))
-
-
-def void_for_peer(end: End, order: LinkOrder) -> None:
-    """The other node has left the network, and will never say which pairs its application got."""
-    start, far_side = order.far_cursor.through, 1 - order.side
-    through = max(order.record.committed, order.heralded, order.cursor.through)
-    if start < through and not _is_whole(order.record):
-        end.replica.note(order, _notes(far_side, through, (start, through)))
-
-
-def _notes(side: int, through: int, doubt: Span) -> Notes:
-    if side == REQUESTER:
-        return Notes(voided_through=(through, 0), in_doubt=(doubt, NO_SPAN))
-    return Notes(voided_through=(0, through), in_doubt=(NO_SPAN, doubt))
+        end.replica.note(order, Notes.of_voids(side, record.committed, doubt))
 
 
 def _perhaps_sent(order: LinkOrder, start: int, end: int) -> Span:

@@ -334,10 +334,19 @@ class Disruptions:
         return is_reset or self._on_link(link, faults.upsets_devices).touch(start, end)
 
     def requester_cut_off(self, story: Story) -> bool:
-        """Whether, since the order, its node may have seen the requester's connection break."""
-        node, app = applications(story)[0]
+        return self._cut_off(applications(story)[0], story)
+
+    def unheard(self, who: Application, story: Story) -> bool:
+        """Whether the nodes may lack an acknowledgement of this application for good."""
         since = self.clocks.earliest(story.submitted)
-        return self._struck((f"{node}/{app}", node, "*"), ("disconnect",), since)
+        removals = self._on_link(story.link, faults.removes_peer).within(since, FOREVER)
+        is_gone = self.killed(who, story.submitted) or self._cut_off(who, story) or any(removals)
+        return is_gone or self.both_restarted(story) or self.history_lost(story)
+
+    def _cut_off(self, who: Application, story: Story) -> bool:
+        """Whether, since the order, its node may have seen the application's connection break."""
+        since = self.clocks.earliest(story.submitted)
+        return self._struck(("/".join(who), who[0], "*"), ("disconnect",), since)
 
     def requesters_node_restarted(self, story: Story) -> bool:
         """Whether, since the order, it may have missed or forgotten the loss of its client."""

@@ -90,7 +90,8 @@ def _check_voids(
         return any(first <= pair <= last for first, last, _ in runs)
 
     # A void that is not marked in doubt must be true. One that is marked needs a cause.
-    is_false = partial(is_void, counts_doubt=not _may_be_unheard(story, there, disruptions))
+    has_cause = disruptions.unheard((there.node, there.app), story)
+    is_false = partial(is_void, counts_doubt=not has_cause)
     if here.voids and (false := min(filter(is_false, there.kept()), default=None)) is not None:
         detail = f"{here.node} was told that {link.pair_id(false)} is void, but {there.node} has it"
         findings.violation(Kind.FALSE_VOID, detail, story.name)
@@ -108,15 +109,6 @@ def _check_voids(
     else:
         detail = f"{there.node} lost {link.pair_id(min(untold))}, and {here.node} was not told"
         findings.violation(Kind.VOID_NOT_TOLD, detail, story.name)
-
-
-def _may_be_unheard(story: Story, end: EndStory, disruptions: Disruptions) -> bool:
-    """Whether a fault may have kept an acknowledgement of this end from the other node."""
-    return (
-        disruptions.killed((end.node, end.app), story.submitted)
-        or disruptions.both_restarted(story)
-        or disruptions.history_lost(story)
-    )
 
 
 def _count_from(end: EndStory, key: int) -> int:

@@ -1,4 +1,4 @@
-"""Draws a close that its node may not hear of, after which a successor takes the order over."""
+"""Draws a close that its node may not hear of, and a successor that picks up after it."""
 
 from random import Random
 
@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.injector import CLOSES, ON_TIME
 from entlink.lab.virtual.search.case import Case, Strike
 from entlink.lab.virtual.search.strikes import log_uniform
+from entlink.model.time import SECOND
 from entlink.runtime.faults import Fault
 
 
@@ -24,6 +25,7 @@ def with_unheard_close(rng: Random, case: Case) -> Case:
     )
     habits = replace(case.habits[who], resumes=True, saves_outcomes=False)
     strikes = (*rng.choice((case.strikes, ())), *(Strike(fault, ON_TIME) for fault in faults))
-    if rng.random() < 0.5:  # The successor hands in what is unrecorded, and may do no more.
-        habits = replace(habits, hands_in=True, resumes=rng.random() < 0.5)
+    habits = replace(habits, hands_in=rng.random() < 0.5)
+    if rng.random() < 0.4:  # It saves pairs while the node is down, and nobody resumes the order.
+        habits = replace(habits, resumes=False, dawdle=1, dawdle_ns=int(down_s * SECOND / 2))
     return replace(case, habits=case.habits | {who: habits}, strikes=strikes)
