@@ -14,6 +14,7 @@ from checks.independent.recorder.record import Record
 
 # These depend on how promptly the machine runs the processes, so only the long runs judge them.
 NEED_A_QUIET_MACHINE = ("3.2 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ")
+SO_DO_THESE_WITH_HEIRS = ("3.17 ", "3.25 ", "3.26 ", "5.7 ", "5.19 ", "10.3 ", "10.5 ")
 
 
 def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
@@ -27,6 +28,25 @@ def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
 
     forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check < "2.4"]
     results = doctor.trial(records, forgeries)
+    assert "caught" in results.values()
+    assert "MISSED" not in results.values(), results
+
+
+def test_promises_hold_while_orders_pass_between_clients(tmp_path):
+    run.whole_network(tmp_path, 1, 10, fault_gap_s=0.4, link_count=1, calm_s=5, heirs=True)
+    records = files.read([tmp_path])
+
+    findings = judge(records)
+    timed = NEED_A_QUIET_MACHINE + SO_DO_THESE_WITH_HEIRS
+    assert not [check for check in findings.broken if not check.startswith(timed)], str(findings)
+    assert (
+        findings.passed["10.1 a refusal stands"] and findings.passed["3.24 nothing is taken back"]
+    )
+
+    planted = ("1.16", "2.14", "3.9", "3.22", "3.24", "4.3", "10.1")
+    results = doctor.trial(
+        records, [name for name, (check, _) in doctor.FORGERIES.items() if check in planted]
+    )
     assert "caught" in results.values()
     assert "MISSED" not in results.values(), results
 

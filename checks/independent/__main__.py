@@ -20,6 +20,12 @@ def parser() -> argparse.ArgumentParser:
     whole.add_argument("--tunable", action="store_true", help="also orders with a time to use")
     whole.add_argument("--disk-faults", action="store_true", help="also fill and corrupt disks")
 
+    whole.add_argument(
+        "--heirs",
+        action="store_true",
+        help="also pass orders between clients, and change the network",
+    )
+
     scripted = commands.add_parser("drills", help="stage what a random run cannot show")
     scripted.add_argument("names", nargs="*", help="only the drills whose names start so")
     scripted.add_argument("--out", type=Path, required=True, help="a new folder")
@@ -59,7 +65,7 @@ def main() -> int:
     if args.command == "run":
         load = args.out, args.seed, args.seconds
         options = {"hub": args.hub, "disk_faults": args.disk_faults, "tunable": args.tunable}
-        run.whole_network(*load, args.fault_gap, args.datagram_faults, **options)
+        run.whole_network(*load, args.fault_gap, args.datagram_faults, heirs=args.heirs, **options)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":
         drills.run(args.out, args.names, args.seed)

@@ -53,6 +53,8 @@ def _stored(order: Order, calibration: dict, truth: Truth, findings: Findings) -
             honest = call is not None and call["asked"] <= at <= call["t"]
             killed = call is None and not pair["client"].finished
             findings.expect("2.3 delivered within the call", honest, (node, pair["id"], at), killed)
+            holds = pair["bound"] >= order.terms["min_fidelity"]
+            findings.expect("2.14 the bound meets the minimum", holds, (order.id, pair["bound"]))
             true = truth.pairs.get(pair["id"])
             if true is None or true.clock != pair["client"].clock:
                 findings.cannot_decide("2.1 above the minimum")

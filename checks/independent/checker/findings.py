@@ -24,6 +24,15 @@ class Findings:
     def cannot_decide(self, check: str) -> None:
         self.undecided[check] += 1
 
+    def adopt(self, other: "Findings", numbers: tuple[str, ...]) -> None:
+        """Takes over its results for the checks with these numbers."""
+        for check in {*other.passed, *other.undecided, *other.broken}:
+            if check.split()[0] in numbers:
+                self.passed[check] += other.passed[check]
+                self.undecided[check] += other.undecided[check]
+                if check in other.broken:
+                    self.broken[check] += other.broken[check]
+
     def __str__(self) -> str:
         lines = [f"{'check':34}{'passed':>10}{'undecided':>11}{'broken':>8}"]
         for check in sorted({*self.passed, *self.undecided, *self.broken}):

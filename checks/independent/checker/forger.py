@@ -1,9 +1,21 @@
 """Finds orders in a record, and edits what was written about them."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from .files import Records
-from .history import History, Order
+from .history import SECOND, History, Order
+
+FORGERIES: dict[str, tuple[str, Callable]] = {}
+
+
+def forgery(check: str):
+    """Registers a function that edits records in place, and the check that must notice."""
+
+    def register(forge: Callable) -> Callable:
+        FORGERIES[forge.__name__.replace("_", " ")] = check, forge
+        return forge
+
+    return register
 
 
 class Forger:
@@ -17,12 +29,27 @@ class Forger:
         for order in self.history.orders:
             fits = order.terms["mode"] == mode and order.terms["pairs"] > 1
             lived = not (order.requester.was_killed or order.receiver.was_killed)
-            if fits and lived and order.outcome and order.outcome["state"] == state:
+            if (
+                fits
+                and lived
+                and not order.is_passed_on
+                and order.outcome
+                and order.outcome["state"] == state
+            ):
                 yield order
 
     def order(self, mode: str = "keep") -> Order:
         """One that was fulfilled with nothing lost."""
         return next(o for o in self.orders(mode) if len(o.receiver.reports) == o.terms["pairs"])
+
+    def heirs(self, state: str = "fulfilled", calls: int = 1) -> Iterator[Order]:
+        """The heirs' orders whose holder and one receiver heard this outcome, and lived on."""
+        for order in self.history.orders:
+            heard = order.outcome and order.outcome["state"] == state and order.receiver["outcome"]
+            if order.is_passed_on and heard and len(order.requester["call"]) == calls:
+                lives = order.client.left_at > order.deadline + 3 * SECOND
+                if lives and len(order.receiver.clients) == 1 and order.answer == "acknowledged":
+                    yield order
 
     def uncancelled(self) -> Order:
         """A stored one that was read promptly, too."""
@@ -33,7 +60,7 @@ class Forger:
         )
 
     def edit(self, entry: dict, **changes) -> None:
-        part = self._parts[entry["client"].name]
+        part = self._part_of(entry)
         next(e for e in part if e["t"] == entry["t"] and e["kind"] == entry["kind"]).update(changes)
 
     def remove(self, entries: list[dict]) -> None:
@@ -42,7 +69,10 @@ class Forger:
 
     def add(self, like: dict, **changes) -> None:
         entry = {key: value for key, value in like.items() if key != "client"}
-        self._parts[like["client"].name].append(entry | changes)
+        self._part_of(like).append(entry | changes)
+
+    def _part_of(self, entry: dict) -> list[dict]:
+        return self._parts["conductor" if entry["kind"] == "line" else entry["client"].name]
 
     def forget_faults(self) -> None:
         for part in self.records.parts:

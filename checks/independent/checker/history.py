@@ -1,6 +1,7 @@
 """The records, arranged by order and by end."""
 
 from collections import defaultdict
+from copy import copy
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -9,10 +10,12 @@ SECOND = 1000 * MS
 RECOVERY = 2 * SECOND  # after a fault, before its link counts as calm again
 FROZEN = 20 * MS  # an application that stands still for longer is not running
 FOREVER = 1 << 62
+HEIR = "heir"
+REMEMBERED = 70 * SECOND  # for so long after its last news, an order may be on neither disk
 RESTARTS = ("kill", "wipe", "rollback", "corrupt")
 
 
-@dataclass
+@dataclass(eq=False)
 class Client:
     """One life of one application's process."""
 
@@ -24,6 +27,19 @@ class Client:
     last_seen: int
     finished: bool = False  # it lived until the end of the run
     stalls: list[tuple[int, int]] = field(default_factory=list)
+    session: str = ""  # its ID at its node
+    closed_at: int = FOREVER
+    connections: list[tuple[int, bool]] = field(default_factory=list)  # when it gained or lost one
+
+    @property
+    def left_at(self) -> int:
+        """It surely ran until then."""
+        return min(self.closed_at, FOREVER if self.finished else self.last_seen)
+
+    def was_connected(self, start: int, end: int) -> bool:
+        """Throughout that time."""
+        before = [has_one for at, has_one in sorted(self.connections) if at < start][-1:]
+        return before == [True] and all(has for at, has in self.connections if start <= at <= end)
 
     def stalled_for(self, start: int, end: int, at_least: int = 0) -> int:
         spans = [(a, b) for a, b in self.stalls if b > start and a < end and b - a >= at_least]
@@ -62,6 +78,11 @@ class End:
         return {position for first, count in runs for position in range(first, first + count)}
 
     @cached_property
+    def clients(self) -> set[Client]:
+        """Those that have held or read the order."""
+        return {e["client"] for kind in ("incoming", "took_over", "pairs") for e in self[kind]}
+
+    @cached_property
     def was_killed(self) -> bool:
         return any(not e["client"].finished for kind in self.entries.values() for e in kind)
 
@@ -72,6 +93,45 @@ class Order:
     submit: dict
     requester: End
     receiver: End
+    lines: list[dict]  # between its clients and their nodes, where those are recorded
+
+    @cached_property
+    def placing(self) -> dict | None:
+        """The answer to the call that made the order. That can be a repeat, after a kill."""
+        answers = self.requester["answer"]
+        return next((a for a in answers if a["state"] == "acknowledged"), next(iter(answers), None))
+
+    @property
+    def since(self) -> int:
+        """From then on, its name surely meant this order."""
+        if len([call for call in self.requester["call"] if call["how"] in ("new", "repeat")]) < 2:
+            return 0
+        if self.answer == "acknowledged":
+            return self.placing["t"]
+        return min((entry["t"] for entry in self.requester["took_over"]), default=FOREVER)
+
+    @property
+    def is_passed_on(self) -> bool:
+        """Its application passes orders between clients, so promise 5 cannot be judged by it."""
+        return self.submit["client"].app == HEIR
+
+    @property
+    def is_standing(self) -> bool:
+        return bool(self.terms.get("periods"))
+
+    @property
+    def is_stored(self) -> bool:
+        """It is for stored pairs that are never made up."""
+        return self.terms["mode"] == "keep" and not self.is_standing
+
+    @cached_property
+    def reports(self) -> list[dict]:
+        """Each outcome and look-up at either end, in order of time."""
+        said = [e for _, end, _ in self.ends for e in end["outcome"] + end["lookup"]]
+        return sorted(said, key=lambda entry: entry["t"])
+
+    def lines_of(self, kind: str) -> list[dict]:
+        return [entry for entry in self.lines if entry["line"]["type"] == kind]
 
     @property
     def terms(self) -> dict:
@@ -79,7 +139,7 @@ class Order:
 
     @property
     def client(self) -> Client:
-        return self.submit["client"]
+        return (self.placing or self.submit)["client"]
 
     @property
     def link(self) -> str:
@@ -87,7 +147,7 @@ class Order:
 
     @property
     def deadline(self) -> int:
-        submitted = next((e["submitted"] for e in self.requester["answer"]), self.submit["t"])
+        submitted = self.placing["submitted"] if self.placing else self.submit["t"]
         return submitted + round(self.terms["deadline_ms"] * MS)
 
     @property
@@ -107,11 +167,12 @@ class Order:
 
     @property
     def answer(self) -> str | None:
-        return next((entry["state"] for entry in self.requester["answer"]), None)
+        return self.placing and self.placing["state"]
 
     @property
     def outcome(self) -> dict | None:
-        return next(iter(self.requester["outcome"]), None)
+        outcomes = self.requester["outcome"]
+        return next((e for e in outcomes if e["client"] is self.client), next(iter(outcomes), None))
 
     @property
     def ends(self) -> list[tuple[str, End, End]]:
@@ -130,14 +191,33 @@ class History:
         self.observations: list[dict] = []  # of the probes and of the conductor
         self.faults_known = calm  # whether a time with no fault on record really had none
         self.ends: dict[tuple[str, str, str], End] = defaultdict(End)  # by order, node and app
-        for header, *entries in sorted(parts, key=lambda part: part[0]["t"]):
+        self._sessions: dict[str, Client] = {}
+        self._lines: dict[str, list[dict]] = defaultdict(list)
+        self._forgettings: list[dict] = []
+        self.hung_up: dict[int, int] = {}  # when each recorded connection ended
+        for header, *entries in sorted(
+            parts, key=lambda p: (p[0]["role"] != "application", p[0]["t"])
+        ):
             self.calibrations |= header.get("calibrations", {})
             self.faults_known |= header["role"] == "conductor"
             if header["role"] == "application":
                 self._add_client(header, entries)
             else:
                 self._add_witness(header, entries)
-        self.orders = self._orders()
+        self.orders, self.forgotten = [], []
+        for order in self._orders():
+            (self.forgotten if self._is_forgotten(order) else self.orders).append(order)
+
+    def of(self, orders: list[Order]) -> "History":
+        """The same run, with only these orders to judge."""
+        part = copy(self)
+        part.orders = orders
+        return part
+
+    def faults_on(self, order: Order, start: int, end: int) -> list[dict]:
+        """Those that touched its link or either of its applications."""
+        faults = self.faults_during(order.link, order.client.clock, start, end)
+        return [fault for fault in faults if fault.get("app", order.client.app) == order.client.app]
 
     def lives(self, node: str, app: str) -> list[Client]:
         return [client for client in self.clients if (client.node, client.app) == (node, app)]
@@ -162,11 +242,10 @@ class History:
     def is_calm(self, order: Order, start: int, end: int) -> bool:
         """No fault touched the link or either application, and neither stood still."""
         pair = {(order.client.node, order.client.app), (order.submit["peer"], order.client.app)}
-        faults = self.faults_during(order.link, order.client.clock, start, end)
         same_clock = [c for who in pair for c in self.lives(*who) if c.clock == order.client.clock]
         return (
             self.faults_known
-            and not any("app" not in f or (f["node"], f["app"]) in pair for f in faults)
+            and not self.faults_on(order, start, end)
             and not any(client.stalled_for(start, end, FROZEN) for client in same_clock)
         )
 
@@ -181,8 +260,16 @@ class History:
                 client.stalls.append((entry["since"], entry["t"]))
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
+            elif entry["kind"] == "session":
+                client.session = entry["session"]
+                self._sessions[client.session] = client
+            elif entry["kind"] == "closing":
+                client.closed_at = entry["t"]
+            elif entry["kind"] in ("connected", "disconnected"):
+                client.connections.append((entry["t"], entry["kind"] == "connected"))
             else:
-                end = self.ends[entry["order"], client.node, client.app]
+                app = entry["order"].split("/")[1] if client.app == "operator" else client.app
+                end = self.ends[entry["order"], client.node, app]
                 end.entries[entry["kind"]].append(entry | {"client": client})
 
     def _add_witness(self, header: dict, entries: list[dict]) -> None:
@@ -193,10 +280,34 @@ class History:
                 self.faults.append(entry | {"clock": header["clock"], "end": end})
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
+            elif entry["kind"] == "forgetting":
+                self._forgettings.append(entry)
+            elif client := self._sessions.get(entry.get("session")):
+                if entry["kind"] == "line":
+                    self._lines[entry["order"]].append(entry | {"client": client})
+                elif entry["kind"] == "hung_up":
+                    client.connections.append((entry["t"], False))
+                    self.hung_up.setdefault(entry["connection"], entry["t"])
+
+    def _is_forgotten(self, order: Order) -> bool:
+        """Both of its nodes went back to disks that may lack some of it."""
+        last = max((e["t"] for e in order.reports if not e.get("final")), default=order.deadline)
+        return any(
+            f["link"] == order.link
+            and order.submit["t"] < f["until"]
+            and f["t"] < last + REMEMBERED
+            for f in self._forgettings
+        )
 
     def _orders(self) -> list[Order]:
         submits = [(end, entry) for end in self.ends.values() for entry in end["submit"]]
         return [
-            Order(s["order"], s, end, self.ends[s["order"], s["peer"], s["client"].app])
+            Order(
+                s["order"],
+                s,
+                end,
+                self.ends[s["order"], s["peer"], s["client"].app],
+                self._lines[s["order"]],
+            )
             for end, s in submits
         ]

@@ -7,7 +7,7 @@ from .findings import Findings
 from .history import FROZEN, MS, SECOND, History, Order
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
-HARMLESS = ("pause", "fill", "cut", "lose", "jumble")  # no process ends
+HARMLESS = ("pause", "fill", "cut", "lose", "jumble", "dark", "slow", "reload")  # no process ends
 STANDS_STILL = 600 * MS  # by when a node that is being paused surely does
 
 REASONS = {
@@ -30,7 +30,7 @@ def check(history: History, findings: Findings) -> None:
         _waits_for_its_holder(order, history, findings)
         _fulfilled_loses_nothing(order, history, findings)
         _stopped_nodes_admit_nothing(order, history, findings)
-        if order.answer != "acknowledged" and order.answer is not None:
+        if order.answer not in ("acknowledged", None):
             handed = order.requester.got or (order.answer == "refused" and order.receiver.got)
             findings.expect("3.7 nothing unacknowledged", not handed, (order.id, order.answer))
         for entry in order.requester["retry"]:
@@ -53,13 +53,14 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
     outcomes = order.requester["outcome"]
     own = [entry for entry in outcomes if entry["client"] is order.client]
     killed = not order.client.finished and order.client.last_seen < order.deadline + SECOND
+    killed |= order.client.closed_at < order.deadline + SECOND
     holds = len(own) == 1 and own[0]["state"] in ("fulfilled", "failed")
     evidence = order.id, [entry["state"] for entry in own]
     findings.expect("3.1 exactly one outcome", holds, evidence, killed and not own)
     for entry in outcomes:
         if entry["state"] == "failed":
             findings.expect("3.3 a reason is given", entry["reason"] in REASONS, order.id)
-        if entry["client"].clock == order.client.clock:
+        if entry["client"].clock == order.client.clock and (entry in own or not order.is_passed_on):
             late = entry["t"] - order.deadline
             frozen = entry["client"].stalled_for(order.deadline - order.margin, entry["t"]) >= late
             frozen |= entry["client"].started > order.deadline - SECOND and entry not in own
@@ -85,6 +86,8 @@ def _unanswered_in_good_time(history: History, findings: Findings) -> None:
 
 def _consistent(order: Order, history: History, findings: Findings) -> None:
     said = [e for _, end, _ in order.ends for e in end["outcome"] + end["awaited"] + end["lookup"]]
+    if order.is_passed_on:  # what was said before a repeat made the order is about an earlier call
+        said = [e for e in said if e["t"] >= order.since and not e.get("unanswered")]
     states = {entry["state"] for entry in said}
     contradicts = "fulfilled" in states and ("failed" in states or order.answer == "refused")
     evidence = order.id, order.answer, [(e["client"].name, e["kind"], e["state"]) for e in said]
@@ -104,9 +107,15 @@ def _waits_for_its_holder(order: Order, history: History, findings: Findings) ->
     """`unconfirmed` waits for 1 s after the deadline, and 3 s after the holder's last sign."""
     if order.answer != "acknowledged":
         return
-    earliest = max(order.earliest_deadline + SECOND, order.client.last_seen + SILENT_HOLDER)
+    # An heir's connection can be cut, and it can let go, while its process runs on.
+    last_sign = 0 if order.is_passed_on else order.client.last_seen
+    earliest = max(order.earliest_deadline + SECOND, last_sign + SILENT_HOLDER)
     for entry in (e for _, end, _ in order.ends for e in end["outcome"] + end["lookup"]):
-        if entry["state"] == "unconfirmed":
+        # A client that is replaced, or that has every pair of a forgotten order, hears at once.
+        passed = order.is_passed_on and order.requester["took_over"]
+        if entry["state"] == "unconfirmed" and not (
+            passed and (entry["kind"] == "outcome" or entry["reason"] == "history_lost")
+        ):
             # Others' faults may break a connection or last a minute. The conductor's do neither.
             unknown = not history.faults_known or entry["client"].clock != order.client.clock
             evidence = (
@@ -123,7 +132,8 @@ def _cancelling_works(order: Order, history: History, findings: Findings) -> Non
         return
     asked, ended = order.requester["cancel"] + order.receiver["cancel"], order.outcome["t"]
     if order.outcome["reason"] == "cancelled":
-        findings.expect("3.16 cancelled means cancelled", bool(asked), order.id)
+        is_replaced = len(order.requester["call"]) > 1 or order.client.closed_at < ended
+        findings.expect("3.16 cancelled means cancelled", asked or is_replaced, order.id)
     for entry in asked:
         give_up = entry["t"] + CANCELLED_WITHIN
         timed = entry["client"].clock == order.client.clock == order.outcome["client"].clock
@@ -133,7 +143,7 @@ def _cancelling_works(order: Order, history: History, findings: Findings) -> Non
 
 def _fulfilled_loses_nothing(order: Order, history: History, findings: Findings) -> None:
     """No later client is told that such stored pairs are lost, unless all who knew were lost."""
-    if order.terms["mode"] != "keep" or not order.outcome or order.outcome["state"] != "fulfilled":
+    if not order.is_stored or not order.outcome or order.outcome["state"] != "fulfilled":
         return
     for node, end, _ in order.ends:
         lost = next((pair for pair in end.reports if pair["lost"]), None)
@@ -162,6 +172,8 @@ def _stopped_nodes_admit_nothing(order: Order, history: History, findings: Findi
 
 
 def _fulfilment(order: Order, history: History, findings: Findings) -> None:
+    if order.is_standing:
+        return
     requester, receiver = order.requester, order.receiver
     wanted = order.terms["pairs"]
     shared = requester.got.keys() & receiver.got.keys()
@@ -196,6 +208,8 @@ def _remembered(order: Order, findings: Findings) -> None:
         return
     for node, end, _ in order.ends:
         for entry in end["lookup"] + end["outcome"]:
+            if entry.get("asked", entry["t"]) < order.placing["t"] and order.is_passed_on:
+                continue  # An operator can ask before the order has arrived.
             known = entry["state"] != "unknown" and entry.get("reason") != "history_lost"
             if entry.get("final") and order.client.finished:
                 known &= entry["state"] not in ("running", "catching_up")

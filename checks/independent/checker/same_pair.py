@@ -4,11 +4,13 @@ from collections import defaultdict
 from itertools import pairwise
 
 from .findings import Findings
-from .history import SECOND, History, Order
+from .history import RECOVERY, SECOND, End, History, Order
 from .outcomes import HARMLESS
 from .truth import Truth, link_of
+from .voids import positions
 
 SILENCES = ("pause", "cut", "lose", "jumble")
+TIME_TO_REPORT = 15 * SECOND
 LONG_SILENCE = SECOND // 2  # an end waits 1 s for its station, and a handshake can take half
 
 
@@ -25,6 +27,10 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         _matches_truth(order, history, truth, findings)
         _reported_at_both_ends(order, history, findings)
         _increasing(order, findings)
+        _voids_are_told(order, findings)
+        _doubt_has_a_cause(order, history, findings)
+        for _, end, _ in order.ends:
+            _loops_miss_nothing(order, end, findings)
     _no_strays(history, findings)
 
 
@@ -98,7 +104,9 @@ def _increasing(order: Order, findings: Findings) -> None:
         cursors = {entry["client"].name: entry["cursor"] for entry in end["resumed"]}
         for name, pairs in by_client.items():
             for a, b in pairwise(pairs):
-                holds = a["id"] < b["id"] and a["position"] + 1 == b["position"]
+                gap = b["position"] - a["position"] - 1  # which another client may have read
+                shared = order.is_passed_on and len(end.clients) > 1
+                holds = a["id"] < b["id"] and (gap == 0 or (gap > 0 and shared))
                 evidence = order.id, node, a["id"], a["position"], b["id"], b["position"]
                 findings.expect("4.1 increasing, no gap or repeat", holds, evidence)
             if name in cursors:
@@ -107,9 +115,69 @@ def _increasing(order: Order, findings: Findings) -> None:
                 findings.expect("4.2 resumes at the cursor", holds, evidence)
 
 
+def _voids_are_told(order: Order, findings: Findings) -> None:
+    """A pair that the other end lost, and had time to say so, is listed and announced as void."""
+    for node, end, other in order.ends:
+        lost = {
+            pair["position"]: pair["t"]
+            for pair_id, pair in other.reported.items()
+            if pair_id in end.got.keys() - other.got.keys()
+            and pair["client"].left_at > pair["t"] + TIME_TO_REPORT
+        }
+        for entry in (entry for entry in end["lookup"] if lost and entry.get("final")):
+            listed = positions(entry.get("void", ()))
+            due = {at for at, reported in lost.items() if reported + RECOVERY < entry["t"]}
+            omitted = {at for at in due if at >= entry.get("settled", 0)} - listed
+            findings.expect("1.14 look-ups list voids", not omitted, (order.id, node, omitted))
+        if lost and len(end.clients) == 1 and not end.was_killed and order.is_passed_on:
+            untold = lost.keys() - positions(run for e in end["void"] for run in e["void"])
+            findings.expect("1.15 a client hears its voids", not untold, (order.id, node, untold))
+
+
+def _doubt_has_a_cause(order: Order, history: History, findings: Findings) -> None:
+    """A lost pair is in doubt only after a restart, or at a client that may have a predecessor."""
+    for node, end, _ in order.ends:
+        for pair in (pair for pair in end.reports if pair.get("in_doubt")):
+            faults = history.faults_on(order, order.submit["t"], pair["t"])
+            may = len(end.clients) > 1 or any(
+                f.get("action") in ("kill", "second") for f in faults if "app" in f
+            )
+            may = may or _may_be_in_doubt(pair, order, history)
+            findings.expect("1.16 doubt has a cause", may, (order.id, node, pair["id"]))
+
+
+def _loops_miss_nothing(order: Order, end: End, findings: Findings) -> None:
+    """A reading loop gets every position and period once, from its cursor on."""
+    for start in end["reading"]:
+        own = [e for e in end["incoming"] + end["took_over"] if e["client"] is start["client"]]
+        began = max((e["position"] for e in own if e["t"] < start["t"]), default=0)
+        position, period = min(began, start["position"]), start["period"] or 0
+        for block in (block for block in end["read"] if block["client"] is start["client"]):
+            if block["end"] > block["position"]:
+                evidence = order.id, start["client"].name, position, block["position"]
+                findings.expect(
+                    "4.3 a loop has each position", block["position"] == position, evidence
+                )
+                position = block["end"]
+            if block["period"] is not None:
+                evidence = order.id, start["client"].name, period, block["period"]
+                findings.expect(
+                    "9.1 each period once, in order", block["period"] == period, evidence
+                )
+                period = block["period"] + 1
+        fulfilled = any(entry["state"] == "fulfilled" for entry in end["awaited"])
+        if order.is_standing and fulfilled and len(end["reading"]) == 1 and not end["took_over"]:
+            findings.expect(
+                "9.1 each period once, in order",
+                period == order.terms["periods"],
+                (order.id, period),
+            )
+
+
 def _no_strays(history: History, findings: Findings) -> None:
     """An order's pairs go to its two applications, and only if somebody placed it."""
-    proper = {(o.id, node, o.client.app) for o in history.orders for node, _, _ in o.ends}
+    orders = history.orders + history.forgotten
+    proper = {(o.id, node, o.client.app) for o in orders for node, _, _ in o.ends}
     recorded = {(client.node, client.app) for client in history.clients}
     for key, end in history.ends.items():
         if end["pairs"] or end["incoming"]:

@@ -16,11 +16,12 @@ def check(history: History, findings: Findings) -> None:
         said = (e for _, end, _ in order.ends for e in end["outcome"] + end["lookup"])
         if any(entry["state"] == "fulfilled" for entry in said):
             _both_keep_the_same(order, findings)
-            _look_ups_add_up(order, findings)
-            _saved_voids_are_whole(order, findings)
+            if not order.is_passed_on:
+                _look_ups_add_up(order, findings)
+                _saved_voids_are_whole(order, findings)
 
 
-def _positions(runs) -> set[int]:
+def positions(runs) -> set[int]:
     return {position for first, count in runs for position in range(first, first + count)}
 
 
@@ -52,7 +53,7 @@ def _look_ups_add_up(order: Order, findings: Findings) -> None:
         for entry in (entry for entry in _final_look_ups(end) if "settled" in entry):
             settled = entry["settled"]
             counted = sum(position < settled for position in own | theirs)
-            wrong = (own ^ _positions(entry["lost"])) | (theirs ^ _positions(entry["void"]))
+            wrong = (own ^ positions(entry["lost"])) | (theirs ^ positions(entry["void"]))
             unlisted = sorted(position for position in wrong if position >= settled)
             holds = counted == entry["settled_lost"] and not unlisted
             evidence = order.id, node, settled, counted, entry["settled_lost"], unlisted[:5]
@@ -64,7 +65,7 @@ def _saved_voids_are_whole(order: Order, findings: Findings) -> None:
     for node, end, other in order.ends:
         if not any("takes" in entry for entry in end["cursor"]):
             continue
-        saved = _positions(run for entry in end["saved"] for run in entry["void"])
+        saved = positions(run for entry in end["saved"] for run in entry["void"])
         wrong = sorted(saved ^ _lost(other))
         fulfilled = any(entry["state"] == "fulfilled" for entry in end["awaited"])
         unsure = not (fulfilled and _final_look_ups(other))

@@ -28,16 +28,21 @@ class Application(ABC):
         seed: int,
         until: int,
         durable: bool,
+        role: str = "",
     ):
-        earlier = read_earlier(records, f"{node}.{app}")
+        """One with a `role` runs beside the application's main process, and places no orders."""
+        stem = f"{node}.{app}-{role}" if role else f"{node}.{app}"
+        earlier = read_earlier(records, stem)
+        self.arguments = layout, node, app, records, seed, until, durable
+        self.records, self.role, self.is_closing = records, role, False
         self.layout, self.node, self.app, self.until = layout, node, app, until
         self.life = len(earlier)
         self.past = [entry for life in earlier for entry in life]
-        self.rng = Random(f"{seed}/{node}/{app}/{self.life}")
+        self.rng = Random(f"{seed}/{node}/{app}{role}/{self.life}")
         self.known = [e["order"] for e in self.past if e["kind"] in ("answer", "incoming")]
         self.record = Record(
             records,
-            f"{node}.{app}.{self.life:03}",
+            f"{stem}.{self.life:03}",
             durable,
             role="application",
             node=node,
@@ -64,7 +69,7 @@ class Application(ABC):
     def cancel_streams(self) -> None: ...
 
     async def live(self) -> None:
-        self.spawn(self._watch_for_stalls())
+        self.spawn(self.watch_for_stalls())
         await self.start()
         gc.set_threshold(*gc.get_threshold()[:2], NEVER)  # a full collection outlasts a margin
         await self._place_orders()
@@ -101,16 +106,20 @@ class Application(ABC):
     async def _guarded(self, coroutine) -> None:
         try:
             await coroutine
-        except Exception:
-            self.record.observe("0.3 only documented errors", False, traceback.format_exc()[-390:])
+        except Exception as error:
+            holds = self.is_closing and type(error).__name__ == "ClientClosed"
+            self.record.observe("0.3 only documented errors", holds, traceback.format_exc()[-390:])
 
     async def _place_orders(self) -> None:
         first_link = next(iter(self.layout.links))
         peers = self.layout.peers(self.node)
         if self.app in load.CONTESTANTS:
             peers = {peer: peers[peer] for peer in first_link.split(":") if peer != self.node}
-        peers = {p: link for p, link in peers.items() if self.app in load.apps_at(p, first_link)}
-        per_s = load.rate(self.app, self.node, first_link, self.rng)
+        if self.app in load.ORDERS_PER_S:
+            peers = {
+                p: link for p, link in peers.items() if self.app in load.apps_at(p, first_link)
+            }
+        per_s = 0 if self.role else load.rate(self.app, self.node, first_link, self.rng)
         weights = [self.rng.choice([1, 4]) for _ in peers]
         count = 0
         while (left_s := (self.until - now()) / SECOND) > 0:
@@ -120,26 +129,27 @@ class Application(ABC):
             for peer in self.rng.choices(list(peers), weights, k=burst if per_s else 0):
                 count += 1
                 terms = load.terms(self.app, peers[peer], self.rng)
-                if self.layout.is_tunable and self.app not in load.CONTESTANTS:
+                if self.layout.is_tunable and self.app not in (*load.CONTESTANTS, load.HEIR):
                     terms = load.with_time_to_use(terms, self.rng)
                 self.spawn(self.place(f"{self.life}-{count}", peer, terms))
             if self.known and self.rng.random() < 0.3:
                 self.spawn(self.note_status(self.rng.choice(self.known)))
 
-    async def note_status(self, name: str) -> None:
+    async def note_status(self, name: str, **more) -> None:
+        asked = now()
         if status := await self.look_up(name):
-            self.record.write("lookup", order=name, **status)
+            self.record.write("lookup", order=name, asked=asked, **status, **more)
 
     async def _final_look_up(self, name: str, give_up: int) -> bool:
         """Returns whether the node answered."""
         while True:
-            status = await self.look_up(name) or {"state": "unanswered"}
+            status = {"asked": now()} | (await self.look_up(name) or {"state": "unanswered"})
             if status["state"] not in ("running", "catching_up", "unanswered") or now() > give_up:
                 self.record.write("lookup", order=name, final=True, **status)
                 return status["state"] != "unanswered"
             await asyncio.sleep(0.1)
 
-    async def _watch_for_stalls(self) -> None:
+    async def watch_for_stalls(self) -> None:
         """Notes when this process did not run, which no library could make up for."""
         while True:
             due = now() + TICK_NS

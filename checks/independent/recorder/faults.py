@@ -1,8 +1,10 @@
 """Injects a seeded series of overlapping faults, each of which is undone in the end."""
 
 import asyncio
+import contextlib
 import itertools
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 
@@ -22,6 +24,7 @@ PROCESS_FAULTS = [
 HUB_FAULTS = ["kill hub", "pause hub", "wipe hub", "rollback hub"]
 DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams", "jumble datagrams"]
 DROPPED = {"cut": 1, "lose": 0.3, "jumble": 0.3}
+LOSES_DISK = ("wipe", "rollback", "corrupt")
 DISK_FAULTS = ["corrupt node", "fill node"]
 
 
@@ -41,7 +44,9 @@ class Faults:
         self._names = itertools.count()
         self._active: dict[str, set[str]] = {link: set() for link in layout.links}
         self._calm_since = dict.fromkeys(layout.links, 0)
-        self._behind: dict[str, str] = {}  # for each link, an end that may not have caught up
+        self._behind: dict[
+            str, set[str]
+        ] = {}  # for each link, the ends that may not have caught up
 
     async def run(self, until: int, mean_gap_s: float, more_kinds: list[str]) -> None:
         """Every kind of fault comes once before any comes again."""
@@ -58,12 +63,22 @@ class Faults:
                     group.create_task(self._inject(*kind.split(), min(for_s, left_s)))
 
     async def _inject(self, action: str, what: str, for_s: float) -> None:
-        self._forget_caught_up()
-        loses_disk = action in ("wipe", "rollback", "corrupt")
-        targets = [t for t in self._targets(what) if not loses_disk or self._may_lose_disk(t)]
+        targets = [
+            t for t in self._targets(what) if action not in LOSES_DISK or self._may_lose_disk(t)
+        ]
         if not targets:
             return
-        target, name = self._rng.choice(targets), str(next(self._names))
+        target = self._rng.choice(targets)
+        with self._during(action, target) as name:
+            if what == "datagrams":
+                await self._drop(name, action, target, for_s)
+            else:
+                await self._upset(action, target, for_s)
+
+    @contextlib.contextmanager
+    def _during(self, action: str, target: str) -> Iterator[str]:
+        """Records a fault, and keeps others from its target meanwhile."""
+        name, was_busy = str(next(self._names)), target in self._busy
         node, _, app = target.partition("/")
         links = self._layout.links_of(node)
         who = {"node": node, "app": app} if app else {}
@@ -71,17 +86,18 @@ class Faults:
         self._busy.add(target)
         for link in links if not app else ():
             self._active[link].add(name)
-            if loses_disk:
-                self._behind[link] = target
-        if what == "datagrams":
-            await self._drop(name, action, target, for_s)
-        else:
-            await self._upset(action, target, for_s)
+            if action in LOSES_DISK:
+                self._behind.setdefault(link, set()).add(target)
+        yield name
         for link in links if not app else ():
             self._active[link].discard(name)
             self._calm_since[link] = now()
-        self._busy.discard(target)
+        if not was_busy:
+            self._busy.discard(target)
         self._record.write("fault_ended", name=name)
+
+    def _disk(self, node: str) -> Path:
+        return self._layout.folder / "data" / node
 
     def _targets(self, what: str) -> list[str]:
         nodes, stations = list(self._layout.nodes), list(self._layout.stations)
@@ -97,7 +113,8 @@ class Faults:
 
     def _may_lose_disk(self, node: str) -> bool:
         """The promises hold if one end of each link has its disk."""
-        return all(self._behind.get(link, node) == node for link in self._layout.links_of(node))
+        self._forget_caught_up()
+        return all(self._behind.get(link, set()) <= {node} for link in self._layout.links_of(node))
 
     async def _drop(self, name: str, action: str, target: str, for_s: float) -> None:
         """To or from some of the target's correspondents: one way, or both."""
@@ -121,7 +138,7 @@ class Faults:
 
     async def _upset(self, action: str, target: str, for_s: float) -> None:
         process = self._processes[target]
-        disk, old_disk = self._layout.folder / "data" / target, self._scratch / target
+        disk, old_disk = self._disk(target), self._scratch / target
         if action == "pause":
             process.pause()
             await asyncio.sleep(for_s)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from pathlib import Path
 
 import msgspec
 
@@ -17,18 +18,23 @@ CANCELLED, READ_LATE, RETRIED, NEVER_RELEASED = 0.05, 0.03, 0.05, 0.05  # shares
 
 class LibraryApplication(Application):
     whims = True  # whether it cancels and dawdles at random
+    auto_ack = True
 
-    async def start(self) -> None:
-        credential = self.layout.credential(self.node, self.app)
+    async def connect(self, credential: Path) -> None:
         self._open: set[str] = set()
         self._streams: dict[str, object] = {}
         self._written: dict[str, int] = {}  # for each order, the end of the pairs on record
         self._takes_voids = self.life % 2  # the manual's two ways to keep them, in turn
         self._client = await _connect(credential, on_event=self._on_event)
+        self.record.write("session", session=self._client.session.client_id)
+
+    async def start(self) -> None:
+        credential = self.layout.credential(self.node, self.app)
+        await self.connect(credential)
         self._second_client = await _connect(credential)
         await self._resume_streams()
-        bases = _bases(load.bases(self.rng))
-        await _persist(lambda: self._client.accept(f"*/{self.app}", bases=bases))
+        bases = as_bases(load.bases(self.rng))
+        await persist(lambda: self._client.accept(f"*/{self.app}", bases=bases))
         self.spawn(self._receive())
 
     def open_orders(self) -> int:
@@ -45,6 +51,7 @@ class LibraryApplication(Application):
         except (entlink.NodeUnreachable, entlink.NodeBusy):
             return None
         said = {"state": status.state, "reason": status.reason}
+        said |= {"committed": status.committed, "refused": bool(status.refusal)}
         said |= {"void": _spans(status.void), "lost": _spans(status.lost)}
         return said | {"settled": status.settled, "settled_lost": status.settled_lost}
 
@@ -80,7 +87,7 @@ class LibraryApplication(Application):
         if terms["mode"] == "keep":
             return client.create_keep(peer, self.app, **options)
         del options["together"], options["hold_ms"]
-        return client.create_measure(peer, self.app, bases=_bases(bases), **options)
+        return client.create_measure(peer, self.app, bases=as_bases(bases), **options)
 
     async def _cancel_refused(self, name: str) -> None:
         with contextlib.suppress(entlink.NodeUnreachable, entlink.NodeBusy):
@@ -113,12 +120,12 @@ class LibraryApplication(Application):
             cursor = msgspec.json.decode(cursors[name], type=entlink.Cursor)
             self.record.write("resumed", order=name, cursor=cursor.through)
             with contextlib.suppress(entlink.HeldElsewhere):
-                order = await _persist(lambda cursor=cursor: self._client.resume(cursor))
+                order = await persist(lambda cursor=cursor: self._client.resume(cursor))
                 self.spawn(self._read(order))
 
     async def _receive(self) -> None:
         while True:
-            self.spawn(self._read_incoming(await self._client.receive()))
+            self.spawn(self._read_incoming(await self._client.receive(auto_ack=self.auto_ack)))
 
     async def _read_incoming(self, order) -> None:
         await self.record.sync()  # the order is on record before any pair is taken
@@ -151,12 +158,28 @@ class LibraryApplication(Application):
         if slow:
             self.record.write("dawdled", order=order.name)
         await self._save_cursor(order)
-        async for block in order:
+        async for block in self._blocks(order):
             while self._written.get(order.name, 0) < block.end:  # its event may come just after it
                 await asyncio.sleep(0)
             await self._save_cursor(order)
+            if not self.auto_ack:
+                self.spawn(self._acknowledge(order, block.end))
             if slow and now() < self.until:  # later, it must catch up before the run ends
                 await asyncio.sleep(0.1)
+
+    async def _blocks(self, order):
+        start = order.cursor
+        self.record.write("reading", order=order.name, position=start.through, period=start.period)
+        async for block in order:
+            place = {"position": block.position, "end": block.end}
+            self.record.write(
+                "read", order=order.name, period=getattr(block, "period", None), **place
+            )
+            yield block
+
+    async def _acknowledge(self, order, through: int) -> None:
+        await asyncio.sleep(self.rng.random() * 0.2)
+        order.acknowledge(through)
 
     async def _save_cursor(self, order) -> None:
         if self._takes_voids:
@@ -175,10 +198,13 @@ class LibraryApplication(Application):
             self.record.write("dawdled", order=order.name)
             await asyncio.sleep(self.rng.random() * 0.3)
         asked = now()
-        async for block in order:
+        async for block in self._blocks(order):
             if not block.lost:
                 self.record.write("returned", order=order.name, asked=asked, ids=list(block.ids))
                 self.spawn(self._use(order, block))
+            if order.terms.periods:
+                await asyncio.sleep(0.25 if self.rng.random() < READ_LATE else 0)
+                await self._save_cursor(order)
             asked = now()
 
     async def _use(self, order, block) -> None:
@@ -192,7 +218,7 @@ class LibraryApplication(Application):
         with contextlib.suppress(entlink.NodeUnreachable, entlink.NodeBusy):
             if turned := [pair for pair, turned in zip(pairs, turn, strict=True) if turned]:
                 await self._client.rotate(turned, "y", -math.pi / 2)
-            bits = await self._client.measure(pairs, _bases(used))
+            bits = await self._client.measure(pairs, as_bases(used))
             results = list(zip(block.ids, axes, bits, strict=True))
             self.record.write("qubits", order=order.name, results=results)
 
@@ -202,11 +228,26 @@ class LibraryApplication(Application):
             await self.note_cancel(order.name)
             order.cancel()
 
+    async def cancel_by_name(self, name: str, delay_s: float = 0) -> None:
+        await asyncio.sleep(delay_s)
+        await self.note_cancel(name)
+        with contextlib.suppress(entlink.NodeUnreachable, entlink.NodeBusy, entlink.InvalidRequest):
+            await self._client.cancel(name)
+            await self.note_status(name, after_cancel=True)
+
     def _on_event(self, event) -> None:
         match type(event).__name__:
             case "OrderIncoming":
                 terms = msgspec.to_builtins(event.order.terms)
-                self.record.write("incoming", order=event.order.name, terms=terms)
+                self.record.write(
+                    "incoming", order=event.order.name, terms=terms, position=event.position
+                )
+            case "OrderResumed":
+                self.record.write("took_over", order=event.order.name, position=event.position)
+            case "OrderDetached":
+                self.record.write("detached", order=event.order.name)
+            case "Connected" | "Disconnected":
+                self.record.write(type(event).__name__.lower())
             case "PairsReported":
                 self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))
                 self._written[event.order.name] = event.block.end
@@ -217,7 +258,9 @@ class LibraryApplication(Application):
                 self.record.write("outcome", order=event.order.name, state=state, reason=reason)
             case "OrderUnanswered":  # the end of that request
                 name, reason = event.order.name, event.reason
-                self.record.write("outcome", order=name, state="failed", reason=reason)
+                self.record.write(
+                    "outcome", order=name, state="failed", reason=reason, unanswered=True
+                )
 
 
 def _describe(block) -> list[dict]:
@@ -240,15 +283,15 @@ def _spans(runs) -> list[list[int]]:
     return [[run.position, run.count] for run in runs]
 
 
-def _bases(rows: list[list[float]]) -> list:
+def as_bases(rows: list[list[float]]) -> list:
     return [entlink.Basis(*row) for row in rows]
 
 
 async def _connect(credential, **options):
-    return await _persist(lambda: entlink.AsyncClient(str(credential), **options).connect())
+    return await persist(lambda: entlink.AsyncClient(str(credential), **options).connect())
 
 
-async def _persist(call):
+async def persist(call):
     while True:
         try:
             return await call()

@@ -4,6 +4,10 @@ import math
 import zlib
 from random import Random
 
+from msgspec import to_builtins
+
+from entlink import Terms
+
 from .network import SPOKE
 
 Z, X, Y, TILTED = [0.0, 0.0], [math.pi / 2, 0.0], [math.pi / 2, math.pi / 2], [1.0, 0.6]
@@ -11,6 +15,8 @@ SENSING = {"mode": "keep", "pairs": 8, "min_fidelity": 0.9, "deadline_ms": 200, 
 
 # `flood` offers the network's first link twice what it can make, and `modest` shares that link.
 ORDERS_PER_S = {"sensor": 12, "key": 0.7, "raw": 4, "flood": 50, "modest": 2}
+HEIR, OPERATOR, HEIR_ORDERS_PER_S = "heir", "operator", 6
+HEIR_BASES = [[*Z, 1.0], [*X, 1.0]]
 CONTESTANTS = ("flood", "modest")
 AT_SPOKES = ("sensor", "key", "sensor", "raw", "sensor")  # one each, in turn
 
@@ -22,6 +28,8 @@ def apps_at(node: str, first_link: str) -> list[str]:
 
 
 def rate(app: str, node: str, first_link: str, rng: Random) -> float:
+    if app in (HEIR, OPERATOR):
+        return HEIR_ORDERS_PER_S * (app == HEIR)
     if app in CONTESTANTS:
         return ORDERS_PER_S[app] * (node == first_link.split(":")[CONTESTANTS.index(app)])
     return ORDERS_PER_S[app] * rng.choice([0.3, 1, 2])
@@ -31,6 +39,8 @@ def terms(app: str, calibration: dict, rng: Random) -> dict:
     usual = {"together": False, "hold_ms": 0, "confidence": 0.95}
     if app in CONTESTANTS:
         return usual | SENSING | {"hold_ms": 5}
+    if app == HEIR:
+        return _easy(calibration, rng)
     if app == "key" or (app == "raw" and rng.random() < 0.15):
         return usual | _stream(calibration, rng)
     return usual | _stored(calibration, rng)
@@ -54,6 +64,20 @@ def _stored(calibration: dict, rng: Random) -> dict:
         "hold_ms": rng.choice([0, 10, 30, 100]),
         "confidence": rng.choice([0.5, 0.9, 0.95, 0.95]),
     }
+
+
+def _easy(calibration: dict, rng: Random) -> dict:
+    """An order of any kind that is likely to get in, and to last through a fault."""
+    kind = rng.choices(["set", "one by one", "measure", "standing"], [8, 3, 3, 1])[0]
+    if kind == "standing":
+        terms = Terms.standing(rng.choice([1, 2]), 0.7, *rng.choice([(100, 5), (100, 30)]))
+    elif kind == "measure":
+        terms = Terms(**_stream(calibration, rng) | {"deadline_ms": rng.choice([2000, 15_000])})
+    elif kind == "set":
+        terms = Terms("keep", rng.choice([1, 4]), 0.8, rng.choice([300, 1500]), True, 20)
+    else:
+        terms = Terms("keep", rng.choice([5, 20]), 0.8, 4000, False, 20)
+    return to_builtins(terms)
 
 
 def _stream(calibration: dict, rng: Random) -> dict:

@@ -66,11 +66,11 @@ class Layout:
         return any(link["calibration"].get("best_fidelity") for link in self.links.values())
 
     def links_of(self, part: str) -> list[str]:
-        """The links that depend on a node or a station."""
+        """The links that depend on a node or a station; or a link itself; or for `*` all."""
         return [
             name
             for name, link in self.links.items()
-            if part in name.split(":") or part == link["station"]
+            if part in name.split(":") or part in (link["station"], name, "*")
         ]
 
     def peers(self, node: str) -> dict[str, dict]:
@@ -94,6 +94,9 @@ class Layout:
     def credential(self, node: str, app: str) -> Path:
         return self.folder / "credentials" / node / f"{app}.json"
 
+    def relayed_credential(self, node: str) -> Path:
+        return self.folder.with_name(f"relayed-{node}.json")
+
     def secrets(self) -> list[bytes]:
         """Every token, and every secret of a channel, as the files write them."""
         tokens = [json.loads(p.read_text())["token"] for p in self.folder.glob("credentials/*/*")]
@@ -102,9 +105,24 @@ class Layout:
         return [secret.encode() for secret in tokens + keys]
 
 
-def service_processes(layout: Layout, seed: int, logs: Path) -> dict[str, Process]:
+def command(folder: Path, *words: str) -> subprocess.CompletedProcess:
+    return subprocess.run([ENTLINK, *words, "-d", str(folder)], capture_output=True, text=True)
+
+
+def service_processes(
+    layout: Layout, seed: int, logs: Path, impaired: bool = False
+) -> dict[str, Process]:
     def process(kind: str, name: str, *options: str) -> Process:
         command = [ENTLINK, kind, name, "-d", str(layout.folder), *options]
+        if impaired:
+            command = [
+                sys.executable,
+                "-m",
+                f"{__package__}.impaired",
+                str(layout.folder),
+                name,
+                str(seed),
+            ]
         return Process(command, logs / f"{name}.log")
 
     return {name: process("node", name) for name in layout.nodes} | {

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -50,6 +51,19 @@ class Process:
         if self._child:
             self._child.send_signal(number)
 
+    def tell(self, number: int) -> None:
+        """Signals it once it has a handler. One that is still starting reads its files anyway."""
+        with contextlib.suppress(OSError, AttributeError):
+            status = Path(f"/proc/{self._child.pid}/status").read_text()
+            masks = re.findall(r"Sig(?:Cgt|Blk):\s*(\w+)", status)
+            if any(int(mask, 16) >> (number - 1) & 1 for mask in masks):
+                self.signal(number)
+
+    def wait(self, timeout_s: float) -> None:
+        if self._child:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                self._child.wait(timeout_s)
+
     def pause(self) -> None:
         """Returns once the process has really stopped, so that its files stand still."""
         self.signal(signal.SIGSTOP)
@@ -70,8 +84,7 @@ class Process:
         if self._child:
             self.resume()
             self._child.terminate()
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                self._child.wait(STOP_TIMEOUT_S)
+            self.wait(STOP_TIMEOUT_S)
         ended = not self.is_running()
         self.kill()
         return ended

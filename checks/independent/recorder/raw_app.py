@@ -117,10 +117,11 @@ class RawApplication(Application):
         self._decide(order, "deadline" if self._writer else "node_unreachable")
 
     async def _stay_connected(self) -> None:
-        me = json.loads(self.layout.credential(self.node, self.app).read_text())
-        tls = ssl.create_default_context(cadata=me["ca"]) if me["ca"] else None
         client, bases = secrets.token_hex(8), _wire_bases(load.bases(self.rng))
         while True:
+            # A rotation rewrites the file.
+            me = json.loads(self.layout.credential(self.node, self.app).read_text())
+            tls = ssl.create_default_context(cadata=me["ca"]) if me["ca"] else None
             with contextlib.suppress(OSError):
                 reader, self._writer = await asyncio.open_connection(
                     me["host"], me["port"], ssl=tls, limit=LINE_LIMIT

@@ -1,8 +1,10 @@
 """Records a whole run on this machine, or only some nodes' applications."""
 
 import asyncio
+import itertools
 import sys
 import time
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -13,11 +15,13 @@ from .firewall import Firewall
 from .network import Layout
 from .processes import Process
 from .record import Record, clock_name, now, read_earlier
+from .tap import Tap
+from .upheavals import UPHEAVALS, Upheavals
 
 BACKGROUND_LOSS = 0.01
 LONG_RUN_S = 30
 EXIT_TIMEOUT_S = SETTLE_S + PATIENCE_S + 60
-ALL_APPS = [*load.ORDERS_PER_S, *probes.APPS]
+ALL_APPS = [*load.ORDERS_PER_S, load.HEIR, *probes.APPS]
 
 
 def whole_network(
@@ -31,6 +35,7 @@ def whole_network(
     hub: bool = False,
     disk_faults: bool = False,
     tunable: bool = False,
+    heirs: bool = False,
 ) -> None:
     """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
@@ -38,7 +43,7 @@ def whole_network(
     network.create(out / "network", ALL_APPS, link_count, hub, tunable)
     layout = Layout(out / "network")
     record = Record(out / "records", "conductor", role="conductor", seed=seed)
-    service, apps = network.service_processes(layout, seed, out / "logs"), {}
+    service, apps = network.service_processes(layout, seed, out / "logs", heirs), {}
     try:
         for process in service.values():
             process.start()
@@ -48,9 +53,22 @@ def whole_network(
         faults_until = now() + round(seconds * SECOND)
         until = faults_until + round(calm_s * SECOND)
         apps = _start_applications(layout, list(layout.nodes), out, seed, until)
+        injector = Faults
+        if heirs:
+            process = partial(_application, layout, out, seed, until, False)
+            taps = {node: Tap(layout, node, record) for node in layout.nodes}
+            injector = partial(
+                Upheavals, taps=taps, second=partial(process, load.HEIR, role="second")
+            )
+            for node, app in itertools.product(layout.nodes, (load.HEIR, load.OPERATOR)):
+                apps[f"{node}/{app}"] = process(app, node)
+                apps[f"{node}/{app}"].start()
         if fault_gap_s:
-            faults = Faults(layout, service | apps, firewall, record, Random(seed), out / "disks")
-            more_kinds = HUB_FAULTS * hub + DISK_FAULTS * disk_faults
+            victims = {name: app for name, app in apps.items() if not name.endswith(load.OPERATOR)}
+            faults = injector(
+                layout, service | victims, firewall, record, Random(seed), out / "disks"
+            )
+            more_kinds = HUB_FAULTS * hub + DISK_FAULTS * disk_faults + UPHEAVALS * heirs
             asyncio.run(faults.run(faults_until, fault_gap_s, more_kinds))
         _wait_for(apps, until, record)
         for name, process in service.items():
@@ -101,11 +119,24 @@ def _start_applications(
     apps = {}
     for node in nodes:
         for app in load.apps_at(node, next(iter(layout.links))):
-            arguments = map(str, [layout.folder, node, app, out / "records", seed, until, durable])
-            command = [sys.executable, "-m", f"{__package__}.app_main", *arguments]
-            apps[f"{node}/{app}"] = Process(command, out / "logs" / f"{node}.{app}.log")
+            apps[f"{node}/{app}"] = _application(layout, out, seed, until, durable, app, node)
             apps[f"{node}/{app}"].start()
     return apps
+
+
+def _application(
+    layout: Layout,
+    out: Path,
+    seed: int,
+    until: int,
+    durable: bool,
+    app: str,
+    node: str,
+    role: str = "",
+) -> Process:
+    arguments = map(str, [layout.folder, node, app, out / "records", seed, until, durable, role])
+    command = [sys.executable, "-m", f"{__package__}.app_main", *arguments]
+    return Process(command, out / "logs" / f"{node}.{app}.log")
 
 
 def _wait_for(apps: dict[str, Process], until: int, record: Record) -> None:

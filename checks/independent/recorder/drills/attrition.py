@@ -15,7 +15,7 @@ from random import Random
 from ..probes import STREAM
 from ..processes import Process
 from ..record import read_earlier
-from .relay import Edit, Relay
+from ..relay import Edit, Relay
 from .stage import Holder, Stage
 
 CHECK = "5.18 any number of lost runs"

@@ -13,7 +13,7 @@ from ...checker.service import MODEST_SHARE_FULFILLED, STANDSTILL
 from ..load import SENSING
 from ..probes import ONE_PAIR, STREAM
 from ..record import now
-from .relay import Relay
+from ..relay import Relay
 from .stage import SECOND, Holder, Stage
 from .traffic import Fate, Flow, chances_hold, side_by_side
 

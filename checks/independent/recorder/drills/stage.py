@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import subprocess
 import sys
 import time
 from collections.abc import Iterator
@@ -84,8 +83,7 @@ class Stage(Probes):
     def change(self, *command: str) -> None:
         """Runs a command that edits the files, if one is given, and has every part reload them."""
         if command:
-            arguments = [network.ENTLINK, *command, "-d", str(self.layout.folder)]
-            subprocess.run(arguments, check=True, capture_output=True)
+            network.command(self.layout.folder, *command).check_returncode()
         for process in self.parts.values():
             process.signal(signal.SIGHUP)
         time.sleep(1)

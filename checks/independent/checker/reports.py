@@ -1,0 +1,75 @@
+"""Promise 3 over time: reasons agree, no outcome is taken back, and a confirmed cancel holds."""
+
+from .findings import Findings
+from .history import SECOND, History, Order
+
+FINAL = ("fulfilled", "failed")
+
+
+def check(history: History, findings: Findings) -> None:
+    for order in history.orders:
+        finals = [
+            entry
+            for entry in order.reports
+            if entry["state"] in FINAL and entry["t"] >= order.since and not entry.get("unanswered")
+        ]
+        if order.answer == "acknowledged" and order.is_passed_on:
+            reasons = {entry["reason"] for entry in finals if entry["state"] == "failed"}
+            # A known issue: a holder that is cut off cannot hear of another's cancel.
+            cut_off = not order.client.was_connected(order.placing["t"], order.deadline)
+            excused = cut_off and reasons == {"deadline", "cancelled"}
+            findings.expect("3.23 one reason", len(reasons) < 2, (order.id, reasons), excused)
+            _own_cancel_is_the_reason(order, history, findings)
+        _nothing_is_taken_back(order, finals, findings)
+        _confirmed_cancel_holds(order, findings)
+        if not order.is_stored:
+            missed = any(entry.get("reason") == "handover_missed" for entry in order.reports)
+            findings.expect(
+                "5.4 measured orders survive", not missed, (order.id, "handover_missed")
+            )
+
+
+def _nothing_is_taken_back(order: Order, finals: list[dict], findings: Findings) -> None:
+    """A holder's own outcome is not yet its node's word."""
+    for node, end, _ in order.ends:
+        own = (entry for entry in finals if entry["client"].node == node)
+        told = next((e for e in own if e["kind"] == "lookup" or end is order.receiver), None)
+        for entry in end["lookup"] if told else ():
+            if entry.get("asked", 0) > told["t"] and entry["client"].clock == told["client"].clock:
+                holds = entry["state"] in (*FINAL, "catching_up") or entry.get("refused")
+                evidence = order.id, node, told["state"], entry["state"]
+                findings.expect("3.24 nothing is taken back", holds, evidence)
+    if order.answer == "acknowledged" and order.lines_of("recorded"):
+        lasting = all(entry["state"] in FINAL for entry in order.reports if entry.get("final"))
+        findings.expect("3.24 nothing is taken back", lasting, (order.id, "it was recorded"))
+
+
+def _confirmed_cancel_holds(order: Order, findings: Findings) -> None:
+    """One that came after the acknowledgement, and before the last pair, rules fulfilment out."""
+    for _, end, _ in order.ends:
+        for entry in end["lookup"]:
+            if (
+                entry.get("after_cancel")
+                and order.answer == "acknowledged"
+                and not order.is_standing
+            ):
+                short = entry["state"] == "running" and entry["committed"] < order.terms["pairs"]
+                in_time = short and any(
+                    order.placing["t"] < e["t"] < entry["t"] for e in end["cancel"]
+                )
+                fulfilled = any(entry["state"] == "fulfilled" for entry in order.reports)
+                findings.expect(
+                    "3.22 a confirmed cancel holds", not (in_time and fulfilled), order.id
+                )
+
+
+def _own_cancel_is_the_reason(order: Order, history: History, findings: Findings) -> None:
+    outcome = order.outcome
+    for cancel in (entry for entry in order.requester["cancel"] if entry["client"] is order.client):
+        if not outcome or outcome["state"] != "failed" or outcome["client"] is not order.client:
+            return
+        if cancel["t"] < min(outcome["t"], order.deadline - SECOND // 4):
+            faults = history.faults_on(order, order.submit["t"], outcome["t"])
+            excused = outcome["reason"] == "handover_missed" and bool(faults)
+            holds, evidence = outcome["reason"] == "cancelled", (order.id, outcome["reason"])
+            findings.expect("3.25 its own cancel is the reason", holds, evidence, excused)
