@@ -1,7 +1,10 @@
 """The examples and the two commands, run as a user would, against real nodes."""
 
+import asyncio
 import json
+import random
 import re
+import runpy
 import shutil
 import signal
 import subprocess
@@ -71,6 +74,26 @@ def test_bbm92_makes_a_key_across_a_restart_of_each_node(cluster):
     assert "fulfilled" in output and "5000 pairs at both ends" in output
     assert numbers("error rate = #", output)[0] < 0.04  # 0.013 at a fidelity of 0.98
     assert numbers("key length = #", output)[0] > 0
+    hers, his = re.findall(r"^(?:alice|bob): (key .*)", output, re.MULTILINE)
+    assert hers == his and "the check passed" in output
+
+
+@pytest.mark.parametrize("error_rate", [0.002, 0.02, 0.08])
+def test_bbm92_corrects_every_error_and_discloses_little_more_than_it_must(error_rate):
+    bbm92, rng = runpy.run_path(str(EXAMPLES / "bbm92.py")), random.Random(1)
+    hers = [rng.getrandbits(1) for _ in range(5000)]
+    his, asked = [bit ^ (rng.random() < error_rate) for bit in hers], []
+
+    class Alice:
+        send = asked.append
+
+        async def receive(self):
+            return [[bbm92["parity"](hers, block) for block in asked[-1]]]
+
+    bbm92["cascade"].__globals__["random"] = rng
+    asyncio.run(bbm92["cascade"](his, error_rate, Alice()))
+    assert his == hers
+    assert sum(map(len, asked[:-1])) < 1.5 * len(hers) * bbm92["entropy"](error_rate) + 50
 
 
 @pytest.mark.skipif(not shutil.which("node"), reason="Node.js is not installed")

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import runpy
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -136,5 +137,12 @@ def test_qlink_expires_every_pair_that_either_end_lost(cluster):
 def test_the_bbm92_example_counts_only_the_pairs_at_both_ends(cluster, capsys):
     example = runpy.run_path(str(Path(__file__).parents[2] / "examples" / "bbm92.py"))
     credentials = cluster.credential("a", "alice"), cluster.credential("b", "bob")
-    asyncio.run(example["main"](*credentials, PAIRS))
+
+    async def both():
+        hers, his = [await example["Line"].over(end) for end in socket.socketpair()]
+        parties = example["alice"](credentials[0], hers, PAIRS), example["bob"](credentials[1], his)
+        await asyncio.gather(*parties)
+        hers.close(), his.close()
+
+    asyncio.run(both())
     assert f"fulfilled\n{PAIRS} pairs at both ends" in capsys.readouterr().out
