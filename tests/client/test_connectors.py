@@ -22,7 +22,8 @@ from entlink.cli import order as order_module
 from entlink.cli import receive as receive_module
 from entlink.cli.errors import CommandError
 from entlink.cli.printer import Printer
-from entlink.client.qlink import QlinkAdapter, _bases, _Voids
+from entlink.client.qlink import QlinkAdapter, _Voids
+from entlink.client.qlink_bases import BasisChoice
 from entlink.client.session import Session
 from entlink.model.runs import union
 from entlink.wire.client_messages import DEFAULT_BASES
@@ -276,7 +277,7 @@ def test_an_error_in_the_caller_s_loop_cancels_its_request(cluster, bob):
 
 @pytest.mark.parametrize(("given", "drawn"), [((0, 1), "Z"), ((1, 0), "X"), ((0, 0), "XZ")])
 def test_a_basis_with_a_probability_of_0_is_never_drawn(given, drawn):
-    assert [*_bases("XZ", probabilities=given)] == [*drawn]
+    assert [*BasisChoice("XZ", probabilities=given).bases()] == [*drawn]
 
 
 def test_the_command_waits_for_the_voids_of_a_standing_order_that_was_fulfilled(capfd):

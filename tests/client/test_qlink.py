@@ -6,7 +6,7 @@ import math
 import pytest
 import qlink_interface as qlink
 
-from entlink import AsyncClient, Basis, Z
+from entlink import AsyncClient, Basis, X, Z
 from entlink.client.qlink import QlinkAdapter
 from tests.support.cluster import FAST, PATIENCE_S
 
@@ -58,10 +58,11 @@ def test_create_and_keep_and_its_errors(cluster):
             assert min(a.goodness, b.goodness) >= 0.9
 
         await receiver.put(qlink.ReqStopReceive(remote_node_id=1, purpose_id=7))
+        too_long = COMMON | {"purpose_id": 10**15}  # for an ID that also names remote bases
         for bad, code in [
             (request, "REJECTED"),
-            (qlink.ReqRemoteStatePrep(**COMMON), "UNSUPP"),
-            (qlink.ReqMeasureDirectly(**COMMON, y_rotation_angle_remote=1), "UNSUPP"),
+            (qlink.ReqCreateBase(**COMMON), "UNSUPP"),
+            (qlink.ReqMeasureDirectly(**too_long, y_rotation_angle_remote=1), "UNSUPP"),
         ]:
             (error,) = await flatten(creator.create(bad))
             assert error.error_code is qlink.ErrorCode[code]
@@ -88,6 +89,50 @@ def test_measured_outcomes_fit_the_named_bell_states(cluster, local, true_axis):
     ]
     assert len(fits) > 120
     assert sum(fits) / len(fits) > 0.92
+
+
+def share_that_fits(axis, answers, bits):
+    odd = [answer.bell_state.name in ODD_PARITY[axis] for answer in answers]
+    fits = [a.measurement_outcome ^ bit == o for a, bit, o in zip(answers, bits, odd, strict=True)]
+    return sum(fits) / len(fits)
+
+
+@pytest.mark.parametrize(
+    ("axis", "angle", "turn"), [("X", "y_rotation_angle_{}", -1), ("Y", "x_rotation_angle_{}_2", 1)]
+)
+def test_a_request_can_name_the_remote_basis(cluster, axis, angle, turn):
+    angles = {angle.format(end): turn * math.pi / 2 for end in ("local", "remote")}
+    request = qlink.ReqMeasureDirectly(**COMMON, **angles, number=100)
+    ours, theirs = with_adapters(cluster, lambda a, b: exchange(a, b, request))
+    assert [type(response) for response in ours + theirs] == [qlink.ResMeasureDirectly] * 200
+    assert share_that_fits(axis, ours, [b.measurement_outcome for b in theirs]) > 0.8
+
+
+def test_remote_bases_follow_their_probabilities(cluster):
+    remote = {"random_basis_remote": qlink.RandomBasis.XYZ}
+    remote |= {f"probability_distribution_parameter_remote_{n}": p for n, p in [(1, 0.6), (2, 0.4)]}
+    request = qlink.ReqMeasureDirectly(**COMMON, **remote, number=60)
+    _, theirs = with_adapters(cluster, lambda a, b: exchange(a, b, request))
+    assert {response.measurement_basis.name for response in theirs} == {"X", "Y"}
+
+
+def test_remote_state_preparation_leaves_the_measured_state_at_the_receiver(cluster):
+    async def scenario(creator, receiver):
+        async def measure_along_x():
+            bits = []
+            async for responses in receiver.receive():
+                pairs = [receiver.claim(response.logical_qubit_id) for response in responses]
+                bits += await receiver._client.measure(pairs, X)
+            return bits
+
+        request = qlink.ReqRemoteStatePrep(
+            **COMMON, number=100, y_rotation_angle_local=-math.pi / 2
+        )
+        return await asyncio.gather(flatten(creator.create(request)), measure_along_x())
+
+    ours, bits = with_adapters(cluster, scenario)
+    assert [type(response) for response in ours] == [qlink.ResRemoteStatePrep] * 100
+    assert share_that_fits("X", ours, bits) > 0.8
 
 
 def test_no_request_or_pair_shares_its_number_with_another_even_after_a_restart(cluster):

@@ -3,22 +3,23 @@
 Packages in this field number Bell states and bases differently, so both are mapped by name.
 """
 
+import contextlib
 import functools
 import itertools
-import math
 import re
 import secrets
 from collections import OrderedDict, deque
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping
 from typing import Any
 
 import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found, unused-ignore]
 
 from entlink.client.aio import AsyncClient, AsyncOrder
-from entlink.client.blocks import MeasuredBlock, StoredBlock, StoredPair
-from entlink.client.errors import InvalidRequest, Refused, Unanswered
+from entlink.client.blocks import MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
+from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Refused, Unanswered
+from entlink.client.qlink_bases import BasisChoice, draw, names_of
 from entlink.model.limits import WINDOW
-from entlink.model.names import origin_of
+from entlink.model.names import MAX_ORDER_ID, origin_of
 from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
@@ -27,20 +28,6 @@ MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""
 
 _MS_PER_TIME_UNIT = {0: 1e-3, 1: 1.0, 2: 1e3}
-_HALF = math.sqrt(0.5)
-_AXES = {
-    "Z": (0.0, 0.0, 1.0),
-    "X": (1.0, 0.0, 0.0),
-    "Y": (0.0, 1.0, 0.0),
-    "ZPLUSX": (_HALF, 0.0, _HALF),
-    "ZMINUSX": (-_HALF, 0.0, _HALF),
-}
-_BASIS_SETS = {
-    "NONE": ("Z",),
-    "XZ": ("X", "Z"),
-    "XYZ": ("X", "Y", "Z"),
-    "CHSH": ("ZPLUSX", "ZMINUSX"),
-}
 _ERROR_CODES: dict[Reason | None, str] = {
     Reason.FIDELITY_UNREACHABLE: "UNSUPP",
     Reason.HOPELESS: "NOTIME",
@@ -54,7 +41,9 @@ _ERROR_CODES: dict[Reason | None, str] = {
     Reason.HANDOVER_MISSED: "EXPIRE",
     Reason.NO_SUCH_LINK: "CREATE",
 }
-_ORDER_NAME = re.compile(r".*/qlink:(-?\d+):(\d+)(:\w+)?")  # 0.1.0 added a token
+_ORDER_NAME = re.compile(r".*/qlink:(-?\d+):(\d+)(?:\.([\w-]+))?")
+"""The purpose, the `create_id`, and how the receiver is to measure its stored halves, if at all."""
+_PLAIN_BASES = BasisChoice("XYZ").bases() | BasisChoice("CHSH").bases()
 _NOT_HEX = re.compile(r"[^0-9a-f]")
 
 Responses = AsyncIterator[list[Any]]
@@ -65,8 +54,8 @@ class QlinkAdapter:
     """Serves qlink requests through a connected client. Both ends use one, set up alike.
 
     `nodes` gives node names their numbers. `remote_app` is the application at the other end, by
-    default this one's namesake. A receiver here picks its own bases, so the two ends agree on
-    `receiver_basis` beforehand, and a request for any other remote basis is answered UNSUPP.
+    default this one's namesake. A request to measure is a measured order if its remote basis is
+    `receiver_basis`. Any other is served by stored pairs, which the two adapters measure.
     """
 
     def __init__(
@@ -84,7 +73,7 @@ class QlinkAdapter:
         if client.credential.node not in self._numbers:
             raise InvalidRequest(f"`nodes` gives no number to this node, {client.credential.node}")
         self._remote_app = remote_app or client.credential.app
-        self._receiver_basis = receiver_basis
+        self._receiver_choice = BasisChoice(receiver_basis.name)
         self._hold_ms = hold_ms
         self._welcome: set[tuple[str, int]] = set()
         self._qubit_ids = itertools.count()
@@ -94,15 +83,25 @@ class QlinkAdapter:
         """The responses to a create request. It has succeeded if they end with no `ResError`."""
         create_id, peer = secrets.randbits(63), self._node_name(request.remote_node_id)
         origin = self._numbers[self._client.credential.node]
-        if not self._supports(request):
+        order_id = f"qlink:{request.purpose_id}:{create_id}"
+        streams, answer_type = False, None
+        if isinstance(request, qlink.ReqRemoteStatePrep):
+            answer_type = qlink.ResRemoteStatePrep
+        elif isinstance(request, qlink.ReqMeasureDirectly):
+            answer_type, remote = qlink.ResMeasureDirectly, _choice(request, "remote")
+            if not (streams := remote == self._receiver_choice):
+                remote.bases()  # This raises for bad numbers.
+                order_id += f".{remote.pack()}"
+        if (
+            not (answer_type or isinstance(request, qlink.ReqCreateAndKeep))
+            or len(order_id) > MAX_ORDER_ID
+        ):
             yield [_error(create_id, origin, "UNSUPP")]
             return
-        if 0 < (terms := self._terms(request)).deadline_ms < MIN_DEADLINE_MS:
+        if 0 < (terms := self._terms(request, streams)).deadline_ms < MIN_DEADLINE_MS:
             yield [_error(create_id, origin, "NOTIME")]
             return
-        measures = isinstance(request, qlink.ReqMeasureDirectly)
-        bases = _local_bases(request) if measures else _bases("NONE")
-        order_id = f"qlink:{request.purpose_id}:{create_id}"
+        bases = (_choice(request, "local") if answer_type else BasisChoice()).bases()
         try:
             order = await self._client.create(
                 peer, self._remote_app, terms, bases=[*bases.values()], id=order_id
@@ -110,7 +109,9 @@ class QlinkAdapter:
         except (Refused, Unanswered) as error:
             yield [_error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))]
             return
-        async for responses in self._responses(order, request.purpose_id, create_id, bases):
+        async for responses in self._responses(
+            order, request.purpose_id, create_id, bases, answer_type
+        ):
             yield responses
 
     async def put(self, request: Any) -> None:
@@ -123,7 +124,7 @@ class QlinkAdapter:
             earlier | {key} if isinstance(request, qlink.ReqReceive) else earlier - {key}
         )
         senders = [f"{node}/{self._remote_app}/qlink:{purpose}:" for node, purpose in self._welcome]
-        bases = [*_bases(self._receiver_basis.name).values()]
+        bases = [*self._receiver_choice.bases().values()]
         try:
             await self._client.accept(*sorted(senders), bases=bases, max_periods=0)
         except InvalidRequest:
@@ -136,11 +137,14 @@ class QlinkAdapter:
             order = await self._client.receive()
             match = _ORDER_NAME.fullmatch(order.name)
             if match and (order.peer, int(match[1])) in self._welcome:
-                break
+                with contextlib.suppress(InvalidRequest):
+                    # An earlier client may have accepted a stream, in other bases than ours.
+                    bases = BasisChoice.unpack(match[3]).bases() if match[3] else _PLAIN_BASES
+                    break
             order._abandon()
-        # An earlier client may have accepted the order, in other bases than this adapter's.
-        named = _bases("XYZ") | _bases("CHSH")
-        async for responses in self._responses(order, int(match[1]), int(match[2]), named):
+        answer_type = qlink.ResMeasureDirectly if match[3] else None
+        place = int(match[1]), int(match[2])
+        async for responses in self._responses(order, *place, bases, answer_type):
             yield responses
 
     def claim(self, logical_qubit_id: int) -> StoredPair:
@@ -149,30 +153,24 @@ class QlinkAdapter:
             raise InvalidRequest(f"there is no unclaimed qubit {logical_qubit_id}")
         return self._handles.pop(logical_qubit_id)
 
-    def _supports(self, request: Any) -> bool:
-        if not isinstance(request, qlink.ReqMeasureDirectly):
-            return isinstance(request, qlink.ReqCreateAndKeep)
-        remote_settings = (
-            request.x_rotation_angle_remote_1,
-            request.y_rotation_angle_remote,
-            request.x_rotation_angle_remote_2,
-            request.probability_distribution_parameter_remote_1,
-            request.probability_distribution_parameter_remote_2,
-        )
-        return request.random_basis_remote is self._receiver_basis and not any(remote_settings)
-
-    def _terms(self, request: Any) -> Terms:
+    def _terms(self, request: Any, streams: bool) -> Terms:
         if request.time_unit not in _MS_PER_TIME_UNIT:
             raise InvalidRequest(f"time_unit must be 0, 1 or 2, not {request.time_unit}")
         deadline_ms = request.max_time * _MS_PER_TIME_UNIT[request.time_unit] or MAX_DEADLINE_MS
         asked = request.number, request.minimum_fidelity, min(deadline_ms, MAX_DEADLINE_MS)
-        if isinstance(request, qlink.ReqMeasureDirectly):
+        if streams:
             return Terms("measure", *asked)
         return Terms("keep", *asked, together=bool(request.atomic), hold_ms=self._hold_ms)
 
     async def _responses(
-        self, order: AsyncOrder[Any], purpose_id: int, create_id: int, named: dict[str, Basis]
+        self,
+        order: AsyncOrder[Any],
+        purpose_id: int,
+        create_id: int,
+        named: dict[str, Basis],
+        answer_type: Any,
     ) -> Responses:
+        """With an `answer_type`, this end measures stored pairs in the `named` bases."""
         common = {
             "create_id": create_id,
             "purpose_id": purpose_id,
@@ -201,9 +199,14 @@ class QlinkAdapter:
                 responses = [expiry(_number(ids[0]), _number(ids[-1]))]
                 if block.lost:
                     pass
+                elif isinstance(block, StoredBlock) and answer_type:
+                    if measured := await self._measure(block, common, named, answer_type):
+                        responses = measured
+                    else:  # A qubit was gone, so the request cannot be met.
+                        order._abandon()
                 elif isinstance(block, StoredBlock):
                     responses = self._kept(block, common)
-                elif names := _names_of(block.basis_set, named):
+                elif names := names_of(block.basis_set, named):
                     responses = _measured(block, common, names)
                 else:  # No response could state these bases, so the pairs are given up.
                     order._abandon()
@@ -226,6 +229,26 @@ class QlinkAdapter:
         if responses:
             yield responses
 
+    async def _measure(
+        self, block: StoredBlock, common: dict[str, int], bases: dict[str, Basis], answer_type: Any
+    ) -> list[Any] | None:
+        names = [draw(bases, secrets.SystemRandom()) for _ in block]
+        try:
+            bits = await self._client.measure(block, [bases[name] for name in names])
+        except (NodeBusy, NodeUnreachable):
+            return None
+        if None in bits:
+            return None
+        return [
+            answer_type(
+                **common,
+                **_about(pair, block, pair.fidelity),
+                measurement_outcome=bit,
+                measurement_basis=qlink.MeasurementBasis[name],
+            )
+            for pair, name, bit in zip(block, names, bits, strict=True)
+        ]
+
     def _kept(self, block: StoredBlock, common: dict[str, int]) -> list[Any]:
         responses = []
         for pair in block:
@@ -235,10 +258,7 @@ class QlinkAdapter:
                 self._handles.popitem(last=False)
             response = qlink.ResCreateAndKeep(
                 **common,
-                directionality_flag=not block.at_requester,
-                sequence_number=_number(pair.id),
-                goodness=pair.fidelity,
-                bell_state=qlink.BellState[pair.bell.name],
+                **_about(pair, block, pair.fidelity),
                 logical_qubit_id=qubit_id,
                 time_of_goodness=pair.delivered_ns,
             )
@@ -291,14 +311,22 @@ def _number(pair_id: str) -> int:
     return int(_NOT_HEX.sub("", pair_id.partition("/")[2]), 16)
 
 
+def _about(
+    pair: StoredPair | MeasuredPair, block: StoredBlock | MeasuredBlock, goodness: float
+) -> dict[str, Any]:
+    return {
+        "directionality_flag": not block.at_requester,
+        "sequence_number": _number(pair.id),
+        "goodness": goodness,
+        "bell_state": qlink.BellState[pair.bell.name],
+    }
+
+
 def _measured(block: MeasuredBlock, common: dict[str, int], basis_names: list[str]) -> list[Any]:
     return [
         qlink.ResMeasureDirectly(
             **common,
-            directionality_flag=not block.at_requester,
-            sequence_number=_number(pair.id),
-            goodness=block.fidelity,
-            bell_state=qlink.BellState[pair.bell.name],
+            **_about(pair, block, block.fidelity),
             measurement_outcome=pair.outcome,
             measurement_basis=qlink.MeasurementBasis[basis_names[basis]],
         )
@@ -306,60 +334,12 @@ def _measured(block: MeasuredBlock, common: dict[str, int], basis_names: list[st
     ]
 
 
-def _names_of(bases: Sequence[Basis], named: dict[str, Basis]) -> list[str] | None:
-    """The name of each basis by its axis, or None if one has no name."""
-    names = []
-    for basis in bases:
-        alike = (name for name in named if math.dist(_axis(named[name]), _axis(basis)) < 1e-9)
-        if (name := next(alike, None)) is None:
-            return None
-        names.append(name)
-    return names
-
-
-def _axis(basis: Basis) -> tuple[float, float, float]:
-    across = math.sin(basis.theta)
-    return across * math.cos(basis.phi), across * math.sin(basis.phi), math.cos(basis.theta)
-
-
-def _local_bases(request: Any) -> dict[str, Basis]:
-    return _bases(
-        request.random_basis_local.name,
-        (
-            request.x_rotation_angle_local_1,
-            request.y_rotation_angle_local,
-            request.x_rotation_angle_local_2,
-        ),
-        (
-            request.probability_distribution_parameter_local_1,
-            request.probability_distribution_parameter_local_2,
-        ),
+def _choice(request: Any, end: str) -> BasisChoice:
+    """How the `local` or the `remote` end is to measure."""
+    angles = f"x_rotation_angle_{end}_1", f"y_rotation_angle_{end}", f"x_rotation_angle_{end}_2"
+    chances = (f"probability_distribution_parameter_{end}_{number}" for number in (1, 2))
+    return BasisChoice(
+        getattr(request, f"random_basis_{end}").name,
+        tuple(getattr(request, name) for name in angles),
+        tuple(getattr(request, name) for name in chances),
     )
-
-
-def _bases(
-    set_name: str,
-    angles: tuple[float, float, float] = (0, 0, 0),
-    probabilities: tuple[float, float] = (0, 0),
-) -> dict[str, Basis]:
-    """A named set of bases, as seen by a qubit that is first turned about X, Y and X."""
-    names = _BASIS_SETS[set_name]
-    weights = [1.0] * len(names)
-    if any(probabilities[: len(names)]) and (given := probabilities[: len(names) - 1]):
-        weights = [*given, 1 - sum(given)]
-        if min(weights) < -1e-12:
-            raise InvalidRequest(f"{given} are not the probabilities of bases")
-    bases = {}
-    for name, weight in zip(names, weights, strict=True):
-        x, y, z = _AXES[name]  # turn the axis backwards, in place of the qubit forwards
-        y, z = _turn(y, z, -angles[2])
-        z, x = _turn(z, x, -angles[1])
-        y, z = _turn(y, z, -angles[0])
-        if weight > 0:
-            bases[name] = Basis(math.atan2(math.hypot(x, y), z), math.atan2(y, x), weight)
-    return bases
-
-
-def _turn(a: float, b: float, angle: float) -> tuple[float, float]:
-    cos, sin = math.cos(angle), math.sin(angle)
-    return a * cos - b * sin, a * sin + b * cos

@@ -6,7 +6,8 @@ from collections.abc import Iterable
 NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
 """Nodes and applications."""
 
-ORDER_ID_PATTERN = r"^[A-Za-z0-9_.:-]{1,64}\Z"
+MAX_ORDER_ID = 64
+ORDER_ID_PATTERN = rf"^[A-Za-z0-9_.:-]{{1,{MAX_ORDER_ID}}}\Z"
 
 
 def link_name(a: str, b: str) -> str:
