@@ -102,6 +102,12 @@ class ApplicationProcess(Process):
         if self._stream:
             self._stream.sever((0, node_notices_after_ns))
 
+    def follow(self, node: NodeProcess) -> None:
+        """Its node has moved, and it reconnects with the new credential."""
+        if node is not self._node:
+            self._node = node
+            self.disconnect(node_notices_after_ns=0)
+
     def slew(self, rate: float, until: int) -> None:
         if not isinstance(old := self.clock, SystemClock):
             super().slew(rate, until)

@@ -18,6 +18,7 @@ from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.cpus import Cpus
 from entlink.lab.virtual.injector import Moment, VirtualInjector
 from entlink.lab.virtual.loop import VirtualLoop
+from entlink.lab.virtual.moves import Moves
 from entlink.lab.virtual.network import VirtualNetwork
 from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.process import Step
@@ -78,6 +79,8 @@ class Cluster:
         self._operators: dict[str, ApplicationProcess] = {}
         self._build(applications, policy, retention_s, checkpoint_bytes)
         self._configs = {name: node.config for name, node in self.nodes.items()}
+        clients = (*self.applications.values(), *self._operators.values())
+        self.moves = Moves(loop, self.network, self.nodes, self.stations, clients)
         self.faults = VirtualInjector(
             loop,
             self.network,
@@ -85,6 +88,7 @@ class Cluster:
             self.stations,
             self.applications,
             self.operator,
+            self.moves,
             self.history.append,
         )
         self._start()

@@ -10,6 +10,7 @@ from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.virtual.application import EXIT_WITHIN_NS, ApplicationProcess
 from entlink.lab.virtual.loop import VirtualLoop
+from entlink.lab.virtual.moves import Moves
 from entlink.lab.virtual.network import TAMPERING, VirtualNetwork
 from entlink.lab.virtual.node import IO_STEPS, NodeProcess
 from entlink.lab.virtual.process import Process, Step
@@ -18,19 +19,22 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 from entlink.simulator.midpoint import HardwareConditions
 from entlink.storage.interface import DiskError
-from entlink.storage.memory import Snapshot
+from entlink.storage.memory import MemoryDisk, Snapshot
 from entlink.wire import client_messages as wire
 
-NODE_KILLS = frozenset({"kill", "power_cut", "wipe", "rollback", "corrupt"})
+NODE_MOVES = frozenset({"move", "move_back"})
+NODE_KILLS = NODE_MOVES | {"kill", "power_cut", "wipe", "rollback", "corrupt"}
 NODE_ACTIONS = NODE_KILLS | {
     "pause", "skew", "slew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate",
     "drain", "rot", "read_error",
 }  # fmt: skip
-STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station"})
+STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station", "move_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
 CLOSES, DETACHES = 1, 2
 """As the value of `kill_app`: the application exits in good order."""
+REBOOTS, IS_PAUSED, RUNS_ON = range(3)
+"""As the value of a move: what the former host does until the fault ends."""
 
 Heal = Callable[[], object]
 
@@ -61,6 +65,7 @@ class VirtualInjector:
         stations: Mapping[str, StationProcess],
         applications: Mapping[str, ApplicationProcess],
         operator: Callable[[str], ApplicationProcess],
+        moves: Moves,
         record: Callable[[HistoryRecord], object],
     ) -> None:
         self._loop = loop
@@ -69,9 +74,12 @@ class VirtualInjector:
         self._stations = stations
         self._applications = applications
         self._operator = operator
+        self._moves = moves
+        moves.on_waiting = self._vouch
+        self._moved_at: dict[str, int] = {}
         self._record = record
         self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
-        self._full_disks: Counter[str] = Counter()
+        self._full_disks: Counter[MemoryDisk] = Counter()
         self._awaiting_cue: list[tuple[Moment, Callable[[], object]]] = []
         self.start_ns = 0
         """When the faults' times count from."""
@@ -142,12 +150,17 @@ class VirtualInjector:
         return victims
 
     def _copy_disk(self, fault: Fault, node: NodeProcess) -> None:
-        self._old_disks[fault, node.name] = node.disk.snapshot()
+        self._old_disks[fault, node.name] = self._nodes[node.name].disk.snapshot()
 
     def _strike(self, fault: Fault, victim: Process) -> None:
         length_ns = _length_ns(fault)
         heal: Heal | None
-        if fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
+        if not isinstance(victim, ApplicationProcess):  # It may have moved since it was chosen.
+            victim = self._moves.current(victim.name)
+        if fault.action in (*NODE_MOVES, "move_station"):
+            length_ns += (start_ns := victim.timing.process_start.draw(victim.rng))
+            heal = self._move(fault, victim, start_ns)
+        elif fault.action == "corrupt" and fault.value and isinstance(victim, NodeProcess):
             victim.disk.corrupt(victim.rng, round(fault.value))
             heal = victim.restart
         elif fault.action == "kill_app" and fault.value and isinstance(victim, ApplicationProcess):
@@ -172,6 +185,34 @@ class VirtualInjector:
         self._announce(fault, target, length_ns)
         if heal:
             self._loop.call_in(length_ns, heal)
+
+    def _move(self, fault: Fault, old: Process, start_ns: int) -> Heal | None:
+        """The neighbours get the new files, and the clients their credentials, each in its time."""
+        moves, loop, name = self._moves, self._loop, old.name
+        is_back = fault.action == "move_back" or (name in self._stations and old.rng.random() < 0.5)
+        new = moves.move(name, back=is_back)
+        new.kill()
+        loop.call_in(start_ns, new.revive)
+        self._moved_at[name] = loop.now
+        news = [partial(moves.reload, neighbour) for neighbour in moves.neighbours(name)]
+        for tell in (*news, *(partial(moves.redirect, client) for client in moves.clients(name))):
+            loop.call_in(round(_length_ns(fault) * new.rng.random()), tell)
+        if fault.value == REBOOTS:
+            old.kill()
+            return old.revive
+        if fault.value == IS_PAUSED:
+            old.pause()
+            return old.resume
+        return None
+
+    def _vouch(self, link: str) -> None:
+        """The link may have been waiting ever since the last move of an end."""
+        since, now = max(self._moved_at.get(end, 0) for end in link.split(":")), self._loop.now
+        self._moves.vouch(link)
+        self.healed_at = max(self.healed_at, now)
+        self._record(records.Fault(since, now, "vouch", link))
+        if self._loop.trace:
+            self._loop.trace(link, "the operator vouches for its ends")
 
     def _after_kill(self, fault: Fault, victim: Process) -> None:
         match fault.action, victim:
@@ -237,8 +278,8 @@ class VirtualInjector:
         operator.post(lambda: operator.player.ask(wire.Drain, None, draining=draining))
 
     def _fill_disk(self, node: NodeProcess, change: int) -> None:
-        self._full_disks[node.name] += change
-        node.disk.full = self._full_disks[node.name] > 0
+        self._full_disks[node.disk] += change
+        node.disk.full = self._full_disks[node.disk] > 0
 
     def _announce(self, fault: Fault, target: str, length_ns: int) -> None:
         now = self._loop.now

@@ -59,6 +59,12 @@ class VirtualNetwork:
 
     def bind(self, address: Address, socket: Socket) -> None:
         self._sockets[address] = socket
+        for route, path in self._paths.items():
+            if route.address == address:
+                path.socket = socket
+
+    def address_of(self, socket: Socket) -> Address:
+        return next(address for address, bound in self._sockets.items() if bound is socket)
 
     def add_fault(self, fault: Fault) -> None:
         """It starts now, whatever its `at_s`."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from entlink.lab.audit.records import Sharing
 from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.network import VirtualNetwork
+from entlink.lab.virtual.placement import Placement
 from entlink.lab.virtual.process import Process, Step, Turn
 from entlink.lab.virtual.stream import StreamEnd, VirtualStream
 from entlink.lab.virtual.timing import Timing
@@ -21,6 +22,7 @@ from entlink.runtime.config.vault import SECRET_BYTES
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk, PowerCut
+from entlink.wire.channel import channel_id
 
 RETRY_START_NS = 100 * MS
 """A node that cannot open its disk exits, and its supervisor tries again."""
@@ -40,6 +42,7 @@ class NodeProcess(Process):
     ) -> None:
         super().__init__(config.name, loop, timing, rng)
         self.config = config
+        self.placement = Placement()
         self.sharing = [Sharing(0, config.name)]
         """For the audit: the defaults, and each change of its reserve or weights."""
         self.disk = MemoryDisk()
@@ -67,6 +70,18 @@ class NodeProcess(Process):
         self.config = config
         self._note_sharing(self.sharing[-1].reserve)
         self.post(self._reconfigure, config)
+
+    def reload_placement(self) -> None:
+        self.post(self._reconfigure, self.config)
+
+    def successor(self, left: "NodeProcess | None") -> "NodeProcess":
+        """This node on another machine, with an empty disk or the one that it `left` there."""
+        common = self.loop, self.timing, Random(self.rng.getrandbits(64))
+        new = NodeProcess(self.config, self._network, self._checkpoint_bytes, *common)
+        new.sharing, new.living_clients, new.cpus = self.sharing, self.living_clients, self.cpus
+        if left:
+            new.disk = left.disk
+        return new
 
     def _note_sharing(self, reserve: float) -> None:
         """Weights change at a reload, and the reserve only at a start."""
@@ -137,7 +152,7 @@ class NodeProcess(Process):
         self.post(self._forget_stream, stream.number)
 
     def _boot(self) -> None:
-        config = self.config
+        config = self.placement.of_node(self.config)
         self._note_sharing(config.reserve)
         try:
             ledger = DiskLedger(
@@ -165,7 +180,7 @@ class NodeProcess(Process):
         self._streams.clear()
 
     def _reconfigure(self, config: NodeConfig) -> None:
-        self.node.reconfigure(config, self.now())
+        self.node.reconfigure(self.placement.of_node(config), self.now())
 
     def _end_sessions(self, config: NodeConfig) -> None:
         for link in self.node.links.present:
@@ -176,7 +191,14 @@ class NodeProcess(Process):
     def _read_datagrams(self, datagrams: list[bytes]) -> None:
         now = self.now()
         for data in datagrams:
-            self.node.datagram_received(data, now)
+            if answer := self.node.datagram_received(data, now):
+                self._answer_replaced(answer)
+
+    def _answer_replaced(self, answer: bytes) -> None:
+        """A virtual datagram has no source, so each of the sender's old hosts gets the answer."""
+        route = self.node.links.by_channel[channel_id(answer)][1].route
+        for address in self.placement.former_addresses(route.address):
+            self._network.send(self.name, [(route._replace(address=address), answer)])
 
     def _read_stream(self, number: int, data: bytes) -> None:
         if number in self._streams:

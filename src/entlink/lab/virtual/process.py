@@ -11,6 +11,7 @@ from entlink.lab.virtual.cpus import Cpus
 from entlink.lab.virtual.loop import TRUE_CLOCK, Clock, SystemClock, VirtualLoop
 from entlink.lab.virtual.network import VirtualNetwork
 from entlink.lab.virtual.timing import Timing
+from entlink.model.incarnations import Replaced
 from entlink.model.time import NEVER, SECOND
 from entlink.system.clock import MAX_OVERSLEEP_NS
 from entlink.wire.datagram import Datagram
@@ -193,15 +194,19 @@ class Process(ABC):
                     break
                 self._turn_wanted = False
                 turn = self._turn = self._take_turn()
-            for step in turn:
-                if isinstance(step, int):
-                    self._blocked = True
-                    self.loop.call_at(self.loop.now + step, self._unblock, self._life)
-                    break
-                if self._traps and self._spring(step):
-                    break
-            else:
-                self._turn = None
+            try:
+                for step in turn:
+                    if isinstance(step, int):
+                        self._blocked = True
+                        self.loop.call_at(self.loop.now + step, self._unblock, self._life)
+                        break
+                    if self._traps and self._spring(step):
+                        break
+                else:
+                    self._turn = None
+            except Replaced as replaced:
+                self.note(f"stops for good: {replaced}")
+                self.kill()
         self._in_turn = False
 
     def _spring(self, step: Step) -> bool:

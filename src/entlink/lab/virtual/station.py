@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from entlink.lab.audit.records import TruthRecord
 from entlink.lab.virtual.loop import TRUE_CLOCK, VirtualLoop
 from entlink.lab.virtual.network import VirtualNetwork
+from entlink.lab.virtual.placement import Placement
 from entlink.lab.virtual.process import Process, Step, Turn
 from entlink.lab.virtual.timing import Timing
 from entlink.model.config import StationConfig
@@ -20,6 +21,8 @@ from entlink.simulator.midpoint import HardwareConditions, Midpoint
 from entlink.simulator.store import NatureStore
 
 WALL_CLOCK_NS = 1_800_000_000 * SECOND
+_BOOTS_A_MACHINE = 1000
+"""Machines number their boots this far apart, so that no two have the same clock."""
 
 
 class StationProcess(Process):
@@ -38,6 +41,7 @@ class StationProcess(Process):
         super().__init__(config.link, loop, timing, rng)
         self.midpoint: Midpoint
         self.config = config
+        self.placement = Placement()
         self._network = network
         self._seed = seed
         self._truth = truth
@@ -73,6 +77,18 @@ class StationProcess(Process):
         self.config = config
         self.post(self._reconfigure)
 
+    def reload_placement(self) -> None:
+        self.post(self._reconfigure)
+
+    def successor(self, left: "StationProcess | None") -> "StationProcess":
+        """This station on another machine, with no files or those that it `left` there."""
+        common = self.loop, self.timing, Random(self.rng.getrandbits(64))
+        new = StationProcess(self.config, self._network, self._seed, self._truth, *common)
+        new._boots, new.cpus = self._boots + _BOOTS_A_MACHINE, self.cpus
+        if left:
+            new._store = left._store
+        return new
+
     def impair(self, conditions: HardwareConditions) -> Callable[[], None]:
         """The hardware departs from its calibration, on top of other faults. Returns the cure."""
 
@@ -103,7 +119,7 @@ class StationProcess(Process):
     def _boot(self) -> None:
         now = self.loop.now
         self.midpoint = Midpoint(
-            self.config,
+            self.placement.of_station(self.config),
             self._store,
             seed=self._seed,
             host=MachineClocks(
@@ -121,7 +137,7 @@ class StationProcess(Process):
         self._unread.clear()
 
     def _reconfigure(self) -> None:
-        self.midpoint.reconfigure(self.config)
+        self.midpoint.reconfigure(self.placement.of_station(self.config))
         self._is_due = True
 
     def _conditions(self) -> HardwareConditions:

@@ -4,19 +4,21 @@ from entlink.lab.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.lab.audit.records import Fault
 
 TOLERATED_LOSS = 0.01
-LOSES_DISK = frozenset({"wipe", "rollback", "corrupt"})
+_MOVES_NODE = frozenset({"move", "move_back"})
+LOSES_DISK = _MOVES_NODE | {"wipe", "rollback", "corrupt"}
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
-STOPS_STATION = frozenset({"kill_station", "wipe_station", "power_cut_station"})
+_LOSES_DEVICES = frozenset({"wipe_station", "power_cut_station", "move_station"})
+STOPS_STATION = _LOSES_DEVICES | {"kill_station"}
 _STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect"})
 _STOPS_A_PART = STOPS_NODE | STOPS_STATION | _STOPS_AN_APPLICATION | {
     "pause", "snapshot", "disk_full", "disk_error", "pause_station", "recalibrate",
-    "read_error", "unlink",
+    "read_error", "unlink", "vouch",
 }  # fmt: skip
 _COUNT_PATIENCE_NS = SECOND // 2
 """A restarted end gives its station a second at least. A handshake can take half of that."""
 _SLOWS = frozenset({"delay", "reorder", "disk_slow"})
 _LONG_DELAY_MS = 100
-UPSETS_CLOCKS = frozenset({"wipe_station", "power_cut_station", "slew"})
+UPSETS_CLOCKS = _LOSES_DEVICES | {"slew"}
 OFF_CALIBRATION = frozenset({"dark", "dim", "noisy"})
 _REFUSES_ORDERS = frozenset({"drain", "stop_accepting"})
 
@@ -67,8 +69,11 @@ def silences_station(fault: Fault) -> bool:
 
 
 def upsets_devices(fault: Fault) -> bool:
-    """Whether the simulated memories may lose what they hold."""
-    return fault.action in ("wipe_station", "power_cut_station")
+    """Whether the simulated memories may lose what they hold at any time during it.
+
+    A node's successor resets them when it starts, which can be long before its move is over.
+    """
+    return fault.action in _LOSES_DEVICES | _MOVES_NODE
 
 
 def removes_link(fault: Fault) -> bool:
@@ -113,7 +118,8 @@ def makes_new(fault: Fault) -> bool:
 
 def retesting_ns(fault: Fault, link: LinkPhysics) -> int:
     """How long a slow link may wait for test pairs after this, if its lead has restarted too."""
-    if fault.action != "power_cut_station" or link.pairs_per_s >= YARDSTICK_PAIRS_PER_S:
+    has_new_clock = fault.action in ("power_cut_station", "move_station")
+    if not has_new_clock or link.pairs_per_s >= YARDSTICK_PAIRS_PER_S:
         return 0
     return round(_RETESTING_PAIRS / link.pairs_per_s * SECOND)
 

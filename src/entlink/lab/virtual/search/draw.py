@@ -19,6 +19,7 @@ from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
+from entlink.lab.virtual.search.moves import with_moves
 from entlink.lab.virtual.search.noise import with_noise
 from entlink.lab.virtual.search.standing import with_standing
 from entlink.lab.virtual.search.strikes import (
@@ -134,6 +135,11 @@ def draw_closing_case(seed: int) -> Case:
     return _with_enough_retention(with_unheard_close(Random(f"closing/{seed}"), case))
 
 
+def draw_moves_case(seed: int) -> Case:
+    case = _perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed)
+    return _with_enough_retention(with_moves(Random(f"moves/{seed}"), case))
+
+
 def _on_one_machine(case: Case) -> Case:
     return replace(case, timing=replace(case.timing, lifelines=True))
 
@@ -152,6 +158,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "removal": draw_removal_case,
     "forgetful": draw_forgetful_case,
     "closing": draw_closing_case,
+    "moves": draw_moves_case,
 }
 
 

@@ -22,7 +22,7 @@ from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 
 T = TypeVar("T")
 
-LOSES_DISK = ("wipe", "rollback", "corrupt")
+LOSES_DISK = ("wipe", "rollback", "corrupt", "move", "move_back")
 WEIGHTS = {
     "kill": 4, "power_cut": 3, "pause": 3, "wipe": 3, "rollback": 4, "corrupt": 1,
     "disk_full": 2, "disk_slow": 1, "disk_error": 1, "rekey": 2,

@@ -60,6 +60,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.handed_in_pairs_stay_good(case, cluster)
             failures += checks.operations_done_once(cluster)
             failures += repeats.failures()
+            failures += (Failure("served_in_two_places", k) for k in cluster.moves.served_twice)
             tally = _tally(cluster, report) + Counter({"IDs used again": len(repeats.placed)})
         except Exception as error:  # whatever the product raises is a finding
             failures.append(_crash(error))
