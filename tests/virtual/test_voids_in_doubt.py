@@ -3,10 +3,13 @@
 import pytest
 
 from entlink.client import events
+from entlink.client.session import Session
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search.sweep import run_seed
 from entlink.model.orders import Terms
+from entlink.node.service import losses
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, restart
 from tests.support.raw_client import RawClient
@@ -100,6 +103,21 @@ def test_so_are_those_of_a_node_that_leaves_while_it_waits_for_its_client(cluste
     remove(cluster, with_peer=1)
     cluster.run(60)
     assert doubts(cluster, "a", order) == {True} == voided(cluster, "a", order)
+
+
+@pytest.mark.parametrize("ordered", [key(4000), Terms.standing(2, 0.8, 100, 100, hold_ms=5)])
+def test_a_successor_s_word_is_no_proof_for_pairs_that_its_predecessor_had(cluster, ordered):
+    order, app = acknowledged(cluster, "a", "b", ordered), cluster.app("b")
+    app.habits = Habits(resumes=False)
+    cluster.run(0.1)
+    app.session.data_to_send = bytes  # Its acknowledgements no longer get out.
+    had = len(delivered(cluster, "b", order))
+    cluster.run_until(lambda: len(delivered(cluster, "b", order)) > had)
+    cluster.inject("kill_app", "b", for_s=0.1)
+    restart(cluster, {"b": None})
+    run_to_end(cluster, order)
+    assert doubts(cluster, "a", order) == {True}
+    assert recorded(cluster, records.Lost, "b", order)[0].in_doubt
 
 
 def test_unsaved_pairs_are_void_after_a_removal_and_one_lost_disk(cluster):
@@ -198,3 +216,18 @@ def test_a_node_that_has_yet_to_catch_up_does_not_pass_for_having_recorded_anyth
     cluster.run(0.5)
     assert app.session.settled
     assert [report.ack.through for report in app.session.unrecorded(app.now())] == [400]
+
+
+def test_the_audit_finds_a_void_that_should_be_in_doubt(cluster, monkeypatch):
+    monkeypatch.setattr(losses, "in_doubt", lambda *_: ())
+    with_slow_saver(cluster, "a", "b", "a")
+    closed_unheard(cluster, "a", hands_in=False)
+    cluster.run(200)
+    cluster.finish()
+    assert [str(violation.kind) for violation in cluster.audit().violations] == ["false_void"]
+
+
+def test_the_search_finds_a_hand_in_that_has_no_effect(monkeypatch):
+    monkeypatch.setattr(Session, "hand_in", lambda *_: None)
+    failures = (each for seed in range(1000) for each in run_seed(seed, "closing").failures)
+    assert any(failure.kind == "handed_in_pair_voided" for failure in failures)

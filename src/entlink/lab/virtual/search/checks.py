@@ -155,7 +155,9 @@ def handed_in_pairs_stay_good(case: Case, cluster: Cluster) -> Iterator[Failure]
     for report in closer.notebook.unrecorded if closer.habits.hands_in else ():
         other, ack = cluster.app(report.peer, closer.credential.app), report.ack
         voided = (at for name, run in other.notebook.voids if name == report.order for at in run)
-        if ack and any(at < ack.through and not covers(ack.lost, at) for at in voided):
+        if ack and any(
+            ack.settled <= at < ack.through and not covers(ack.lost, at) for at in voided
+        ):
             yield Failure("handed_in_pair_voided", f"{report.order} was saved to {ack.through}")
 
 
