@@ -157,7 +157,7 @@ class Disruptions:
         for fault, (start, end) in self._faults_on(link):
             ns = faults.lingers_ns(fault, physics)
             if not ns and lead_down.touch(start, end + RECOVERY_NS):
-                ns = faults.retesting_ns(fault, physics)
+                ns = faults.retesting_ns(fault, physics.pairs_per_s)
             if ns:
                 spells.append((end, after_seeing(end, ns, blind)))
         return Spells(spells)

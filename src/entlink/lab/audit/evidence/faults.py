@@ -116,12 +116,12 @@ def makes_new(fault: Fault) -> bool:
     return fault.action in ("recalibrate", "unlink", "wipe_station")
 
 
-def retesting_ns(fault: Fault, link: LinkPhysics) -> int:
+def retesting_ns(fault: Fault, pairs_per_s: float) -> int:
     """How long a slow link may wait for test pairs after this, if its lead has restarted too."""
     has_new_clock = fault.action in ("power_cut_station", "move_station")
-    if not has_new_clock or link.pairs_per_s >= YARDSTICK_PAIRS_PER_S:
+    if not has_new_clock or pairs_per_s >= YARDSTICK_PAIRS_PER_S:
         return 0
-    return round(_RETESTING_PAIRS / link.pairs_per_s * SECOND)
+    return round(_RETESTING_PAIRS / pairs_per_s * SECOND)
 
 
 def lingers_ns(fault: Fault, link: LinkPhysics) -> int:

@@ -1,11 +1,13 @@
 """What the audit cannot see: that a healed cluster serves, drains and remembers."""
 
 from collections.abc import Iterator
+from itertools import compress
 
 from msgspec import Struct
 
 from entlink.client.order import Order
 from entlink.lab.audit import records
+from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.report import AuditReport
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
@@ -55,6 +57,7 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
     """Both ends of each link admit an order within a second of the last fault, and fulfil it.
 
     A link that still has earlier orders may say that it is busy, and is then asked again later.
+    So is a slow link that awaits new test pairs after a reboot.
     """
     loop = cluster.loop
     loop.run_until(cluster.faults.healed_at + SERVES_WITHIN_NS - PROBE_ANSWER_NS)
@@ -62,14 +65,16 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
     ways += [(b, a) for a, b in ways]
     probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in ways]
     loop.run_until(loop.now + PROBE_ANSWER_NS)
-    for probe in probes:
-        if probe.chance is None and not _was_busy(probe):
+    retests_s = [_retesting_s(cluster, *asked) for asked in zip(ways, probes, strict=True)]
+    may_wait = [_was_busy(probe) or s > 0 for probe, s in zip(probes, retests_s, strict=True)]
+    for probe, waits in zip(probes, may_wait, strict=True):
+        if probe.chance is None and not waits:
             yield Failure("slow_recovery", f"{probe.name}: {probe.declined or 'no answer'}")
     cluster.run_until(lambda: all(probe.is_over for probe in probes))
     yield from _unfulfilled([probe for probe in probes if probe.chance is not None])
-    if busy := [way for way, probe in zip(ways, probes, strict=True) if _was_busy(probe)]:
+    if busy := list(compress(ways, may_wait)):
         _wait_for_outcomes(cluster)
-        cluster.run(SETTLE_S)
+        cluster.run(max(SETTLE_S, *retests_s))
         probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in busy]
         cluster.run_until(lambda: all(probe.is_over for probe in probes))
         yield from _unfulfilled(probes)
@@ -193,6 +198,17 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
 
 def _was_busy(probe: Order) -> bool:
     return isinstance(probe.declined, Quote) and probe.declined.reason in BUSY
+
+
+def _retesting_s(cluster: Cluster, way: tuple[str, str], probe: Order) -> float:
+    """How long the link may take to be tested, if that is why it refused the probe."""
+    if not (isinstance(probe.declined, Quote) and probe.declined.reason is Reason.LINK_NOISY):
+        return 0
+    link = cluster.links[link_name(*way)]
+    pairs_per_s = link.emitters * link.calibration.emitter_rate
+    faults = (r for r in cluster.history if isinstance(r, records.Fault))
+    on_link = (fault for fault in faults if fault.target in (link.name, "*"))
+    return max((retesting_ns(fault, pairs_per_s) for fault in on_link), default=0) / SECOND
 
 
 def _unfulfilled(probes: list[Order]) -> Iterator[Failure]:
