@@ -15,9 +15,9 @@ def cluster():
     return Cluster([link()], ("raw", "other"), seed=1)
 
 
-def order(client, peer, **changes):
+def order(client, peer, id="o", **changes):
     fields = {"peer": peer, "receiver": "raw", "submitted": client.cluster.loop.now}
-    return client.line("order", id="o", terms=terms(**changes), **fields)
+    return client.line("order", id=id, terms=terms(**changes), **fields)
 
 
 @pytest.mark.parametrize("node", "ab")
@@ -31,11 +31,14 @@ def test_a_cancel_that_crosses_the_refusal_succeeds(cluster, node, reason):
     assert (refused["quote"]["reason"], answer) == (reason, {"type": "ok", "ref": 1})
 
 
-def test_a_cancel_after_a_refusal_does_not_wait_for_a_silent_lead(cluster):
+@pytest.mark.parametrize(("id", "answer"), [("raw-1", "ok"), ("o", "busy")])
+def test_a_cancel_after_a_refusal_does_not_wait_for_a_silent_lead(cluster, id, answer):
+    """Another client may have used an ID that does not start with this client's."""
     client = RawClient(cluster, "b", "raw")
     cluster.inject("pause", "a", for_s=60)
-    assert client.answer_to(order(client, "a"))["quote"]["reason"] == "link_down"
-    assert client.answer_to(client.line("cancel", ref=1, order="b/raw/o"))["type"] == "ok"
+    assert client.answer_to(order(client, "a", id))["quote"]["reason"] == "link_down"
+    told = client.answer_to(client.line("cancel", ref=1, order=f"b/raw/{id}"))
+    assert told.get("code", told["type"]) == answer
 
 
 def test_only_those_who_may_see_a_refusal_learn_of_it_by_cancelling(cluster):

@@ -108,6 +108,7 @@ def test_refusals_for_a_link_that_is_down_leave_nothing_waiting(cluster):
     seen = app.watch()
     for _ in range(45):
         run_to_end(cluster, *(app.order("b", ONE_PAIR) for _ in range(100)))
+    cluster.run(0.001)  # The last refusals' verdicts are answered at once.
     assert app.session.settled and not any(type(each) is events.Disconnected for each in seen)
 
 

@@ -25,6 +25,7 @@ from entlink.link.history.succession import Succession
 from entlink.link.host import Applications, Host
 from entlink.link.old_disks import OldDisks
 from entlink.link.order import LinkOrder
+from entlink.link.peer_word import PeerWord
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
@@ -111,6 +112,7 @@ class End:
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession)
+        self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
         self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
@@ -172,6 +174,7 @@ class End:
             peer.Synced: self._on_synced,
             peer.DiskState: self.disks.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
+            peer.Echo: self.peer_word.peer_says,
             station.FailedOrderHashes: self.old_disks.station_says,
             station.Totals: self.old_disks.station_counted,
             records.Acked: self._on_acked,

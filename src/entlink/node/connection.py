@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import msgspec
 
 from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
+from entlink.model.names import flow_of
 from entlink.model.time import SECOND
 from entlink.upgrade import first_release
 from entlink.wire.client_clock import ClientClock
@@ -50,6 +51,8 @@ class ClientConnection:
         self.closed = False
         self.rejected = False
         """Whether it was this node that closed it."""
+        self.awaits_link = False
+        """Whether it has asked about an order on a link that this node does not know of."""
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
@@ -78,6 +81,17 @@ class ClientConnection:
             _log.warning("dropped a client of %s as %s: %s", self.app or "nobody", error.code, why)
         self.send(error)
         self.closed = self.rejected = True
+
+    def may_place(self, node: str, name: str) -> bool:
+        """Whether an order of this name would be one that its application placed at this node."""
+        return flow_of(name) == f"{node}/{self.app}"
+
+    def is_first_with(self, name: str, submitted: int) -> bool:
+        """Whether no node can have seen this order's ID before this connection brought it.
+
+        No other client uses an ID that starts with this one's.
+        """
+        return submitted >= self.greeted_at and f"/{self.client}-" in name
 
     def ping(self, now: int) -> None:
         if not self.pinged:

@@ -71,6 +71,21 @@ class ServedLink:
         is_unsure = name in end.fences.inherited or end.book.is_damaged(name)
         return unanswered or is_unsure or not end.replica.caught_up
 
+    def lacks_word(self, since: int) -> bool:
+        """Whether an order that this end lacks may have existed at that time all the same.
+
+        A removed link may have no peer to ask, and admits no orders that this end could miss.
+        """
+        end = self.end
+        if end.config.is_removed:
+            return not end.replica.caught_up
+        return not (end.peer_word.is_since(since) and end.book.is_whole)
+
+    def may_get_word(self, now: int) -> bool:
+        """Whether that is likely to change within a round trip."""
+        end = self.end
+        return end.peer_word.can_come(now) and end.book.is_whole
+
     # What its end tells it
 
     def answered(self, name: str, quote: Quote, now: int) -> None:
@@ -116,6 +131,7 @@ class ServedLink:
 
     def caught_up(self, now: int) -> None:
         self.placing.ask_again(now)
+        self.end.peer_word.ask_if_due(now)
         if not self.verdicts.listening_since:
             self.verdicts.listening_since = self.receiving.listening_since = now
         self.removal.caught_up(now)

@@ -11,6 +11,7 @@ from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
 from entlink.wire.channel import Channel
+from entlink.wire.client_messages import Error
 
 
 class NodeLinks:
@@ -101,6 +102,9 @@ class NodeLinks:
             end.configure(ends.pop(name, unlisted), now)
         for new in ends.values():
             self._add(new)
+        for connection in self._clients.connections.values() if ends else ():
+            if connection.awaits_link:  # A client repeats its requests when it reconnects.
+                connection.reject(Error("busy", "this node has a new link: connect again"))
 
     def _add_removed(self, name: str) -> ServedLink:
         (peer,) = {*ends_of(name)} - {self._host.node}

@@ -68,6 +68,14 @@ class QubitsHeld(Struct, frozen=True, array_like=True, tag=35):
     """Until the last of those holds ends."""
 
 
+class Echo(Struct, frozen=True, array_like=True, tag=39):
+    """A question that the other end sends back, after every fact that it has sent so far."""
+
+    asked_at: int
+    """The time on the clock of the end that asks."""
+    is_answer: bool = False
+
+
 # To the lead
 
 
@@ -231,6 +239,7 @@ PeerMessage = (
     | Synced
     | DiskState
     | QubitsHeld
+    | Echo
     | Notice
     | FromLead
 )

@@ -2,7 +2,7 @@
 
 from entlink.link import stages
 from entlink.link.order import LinkOrder
-from entlink.model.names import flow_of, link_name, origin_of
+from entlink.model.names import link_name, origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
 from entlink.node.clients import Clients
@@ -26,6 +26,16 @@ def link_of(
     return links.of_order(name)
 
 
+def link_for(
+    links: NodeLinks, node: str, connection: ClientConnection, request: Ack | Cancel
+) -> ServedLink | None:
+    """The same, unless the connection's earlier requests about the order wait for some link."""
+    may_wait = links.parking.orders and request.order not in connection.reading
+    if may_wait and (link := links.parking.link_of(request.order, connection)):
+        return links.use(link.end.link)
+    return link_of(links, node, connection, request)
+
+
 def look_up(
     links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
 ) -> Status | Error:
@@ -43,7 +53,7 @@ def look_up(
 
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
     caught_up = [link for link in possible if link.end.replica.caught_up]
-    if operator or flow_of(name) == f"{node}/{connection.app}":
+    if operator or connection.may_place(node, name):
         for link in caught_up:
             asked = link.placing.asked.get(name)
             if (refused := link.tally.refusal_of(name)) and not (asked and asked.connection):

@@ -40,6 +40,7 @@ class Ordering:
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         deadline = min(request.submitted, request.now) + request.terms.deadline_ns
         is_removed = link.end.config.is_removed
+        is_new = connection.is_first_with(name, request.submitted)
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on and link.is_caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, deadline, now)
@@ -50,11 +51,11 @@ class Ordering:
         elif _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif name not in link.placing.asked and connection.clock.at_least(now) >= deadline:
-            link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now)
-        elif name not in link.placing.asked and is_removed and _is_new(request, connection):
-            link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now)
+            link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, final=is_new)
+        elif name not in link.placing.asked and is_removed and is_new:
+            link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, final=True)
         elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
-            link.tally.refuse(connection, ticket, quote, now)
+            link.tally.refuse(connection, ticket, quote, now, final=is_new)
         else:
             asking = _request(link, connection, ticket, deadline, connection.client, now)
             asking = replace(asking, submitted=request.submitted, lifeline=request.lifeline)
@@ -93,12 +94,6 @@ def _objection(link: ServedLink, ticket: Ticket, now: int) -> Quote | None:
         return refusal(reason)
     wait_ns = 0 if end.leads else end.host.load.wait_ns(flow_of(ticket.name), ticket.weight, 0, now)
     return too_busy(wait_ns) if wait_ns else None
-
-
-def _is_new(request: client.Order, connection: ClientConnection) -> bool:
-    """No other client has used an ID that starts with this one's, so no disk can know better."""
-    is_own = request.id.startswith(f"{connection.client}-")
-    return is_own and request.submitted >= connection.greeted_at
 
 
 def _may_have_been_forgotten(

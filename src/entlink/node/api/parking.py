@@ -11,7 +11,8 @@ from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
 
-_Request = client.Order | client.Ack | client.Resume | client.LetGo | client.Verdict | client.Cancel
+_AboutAnOrder = client.Ack | client.Resume | client.LetGo | client.Verdict | client.Cancel
+_Request = client.Order | _AboutAnOrder
 _OVERHEAD_BYTES = 512
 _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
 """Of one application, for each kind of request."""
@@ -25,6 +26,10 @@ class _Link(Protocol):
 
     def must_wait(self, name: str) -> bool: ...
 
+    def lacks_word(self, since: int) -> bool: ...
+
+    def may_get_word(self, now: int) -> bool: ...
+
 
 L = TypeVar("L", bound=_Link)
 
@@ -33,6 +38,9 @@ class _Parked(NamedTuple):
     connection: ClientConnection
     request: _Request
     size: int
+    arrived: int
+    needs_word: bool
+    """Whether its answer would rest on the order's absence, which the peer must confirm."""
 
 
 class _Queue:
@@ -74,7 +82,7 @@ class _Queue:
         if sender and (others := [each for each in waiting if each.connection is not sender]):
             self.by_order[name] = others
         taken = [each for each in waiting if sender in (None, each.connection)]
-        for connection, _, size in taken:
+        for connection, _, size, *_ in taken:
             self.by_connection[connection].pop(name, None)
             self.counts[connection] -= 1
             self.bytes[connection.app] -= size
@@ -84,19 +92,36 @@ class _Queue:
 
 
 class Parking(Generic[L]):
-    handle: Callable[[ClientConnection, client.Request, int], None]
+    handle: Callable[[ClientConnection, _Request, int, int], None]
+    """It is given the present time, and the time at which the request first arrived."""
 
     def __init__(self, is_operator: Callable[[ClientConnection], bool]) -> None:
         self.orders: dict[L, _Queue] = {}
         self._is_operator = is_operator
 
-    def park(self, name: str, link: L, connection: ClientConnection, request: _Request) -> None:
-        queue = self.orders.get(link) or self.orders.setdefault(link, _Queue())
-        queue.add(name, _Parked(connection, request, len(json.encode(request)) + _OVERHEAD_BYTES))
-        if isinstance(request, client.Cancel | client.Verdict):
+    def park(
+        self, name: str, link: L, connection: ClientConnection, request: _Request, arrived: int
+    ) -> None:
+        """Keep the request until the link can answer for an order of this name."""
+        if isinstance(request, client.Cancel | client.Verdict) and link.must_wait(name):
             order = link.end.book.open.get(name)
             if order and (order.app == connection.app or self._is_operator(connection)):
                 order.is_unwanted = True
+        self._add(name, link, _Parked(connection, request, _size(request), arrived, False))
+
+    def await_word(
+        self, link: L, connection: ClientConnection, request: _AboutAnOrder, arrived: int, now: int
+    ) -> None:
+        """Keep the request until the peer has answered a question that was sent after it came."""
+        if not connection.closed:  # Otherwise nobody is left to hear the answer.
+            link.end.peer_word.want(arrived, now)
+            parked = _Parked(connection, request, _size(request), arrived, True)
+            self._add(request.order, link, parked)
+
+    def _add(self, name: str, link: L, parked: _Parked) -> None:
+        connection = parked.connection
+        queue = self.orders.get(link) or self.orders.setdefault(link, _Queue())
+        queue.add(name, parked)
         if queue.counts[connection] > MAX_PARKED or queue.bytes[connection.app] > MAX_PARKED_BYTES:
             connection.reject(client.Error("busy", "too many requests are waiting for one link"))
 
@@ -111,20 +136,20 @@ class Parking(Generic[L]):
         """Handle the requests that were waiting for this link, if they need wait no longer."""
         if (queue := self.orders.get(link)) is None or not link.is_caught_up:
             return
-        for name, (connection, request, _) in queue.take_last_words(link):
+        for name, (connection, request, _, arrived, _) in queue.take_last_words(link):
             connection.reading[name] = link.end.link  # Another link may have an order of that name.
-            self.handle(connection, request, now)
-        for name in list(queue.by_order):
-            if not link.must_wait(name):
+            self.handle(connection, request, now, arrived)
+        for name, waiting in list(queue.by_order.items()):
+            if not (link.must_wait(name) or _all_await_word(waiting, link, now)):
                 self.retry(link, name, now)
         if not (queue.by_order or queue.last_words):
             self.orders.pop(link, None)
 
     def retry(self, link: L, name: str, now: int) -> None:
         """Handle those about one order again. Any that must still wait are parked anew."""
-        for connection, request, _ in self.orders[link].take(name) if link in self.orders else ():
-            if not connection.closed:  # A reload may have taken its application away.
-                self.handle(connection, request, now)
+        for parked in self.orders[link].take(name) if link in self.orders else ():
+            if not parked.connection.closed:  # A reload may have taken its application away.
+                self.handle(parked.connection, parked.request, now, parked.arrived)
 
     def last_words_of(
         self, connection: ClientConnection
@@ -147,6 +172,21 @@ class Parking(Generic[L]):
                     if _outlasts_its_client(parked.request) and not connection.rejected:
                         queue.keep_last_word(name, parked)
         return awaited
+
+
+def _size(request: _Request) -> int:
+    return len(json.encode(request)) + _OVERHEAD_BYTES
+
+
+def _all_await_word(waiting: list[_Parked], link: _Link, now: int) -> bool:
+    """Whether the first request of each connection does. A cancel waits only while it can come."""
+    first = {parked.connection: parked for parked in reversed(waiting)}
+    return all(
+        parked.needs_word
+        and link.lacks_word(parked.arrived)
+        and (type(parked.request) is not client.Cancel or link.may_get_word(now))
+        for parked in first.values()
+    )
 
 
 def _outlasts_its_client(request: _Request) -> bool:

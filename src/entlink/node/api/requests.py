@@ -2,22 +2,23 @@
 
 from collections.abc import Callable, Iterable
 from functools import partial
-from typing import Any
 
 from entlink.link.order import LinkOrder
-from entlink.model.names import flow_of, link_name, order_name, origin_of
+from entlink.model.names import link_name, order_name, origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
 from entlink.node.api import reports
+from entlink.node.api.absences import Absences, is_about, made_no_order
+from entlink.node.api.cancels import Cancels
 from entlink.node.api.console import Console
-from entlink.node.api.look_up import link_of, look_up, open_orders
+from entlink.node.api.look_up import link_for, look_up, open_orders
 from entlink.node.api.ordering import Ordering
 from entlink.node.api.syncs import Syncs
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
-from entlink.node.service import seat, statements
+from entlink.node.service import statements
 from entlink.node.service.claims import Claim
 from entlink.wire import client_messages as client
 from entlink.wire.records import RECEIVER, REQUESTER
@@ -31,10 +32,11 @@ class Requests:
         self._links = links
         self._clients = clients
         self._parking = links.parking
-        self._parking.handle = self.handle
+        self._parking.handle = self._handle_again
+        self._absences = Absences(links, self._node)
         self._ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
-        self._handlers: dict[type, Callable[[ClientConnection, Any, int], None]] = {
+        self._handlers: dict[type, Callable[..., None]] = {
             client.Order: self._order,
             client.Ack: self._follow_up,
             client.Verdict: self._follow_up,
@@ -43,7 +45,7 @@ class Requests:
             client.Release: self._release,
             client.Operate: self._operate,
             client.Pong: self._pong,
-            client.Cancel: self._cancel,
+            client.Cancel: Cancels(links, clients, self._absences).handle,
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
@@ -63,6 +65,11 @@ class Requests:
             self.hang_up(replaced, now)
         if connection.app:  # its pong also says more of its clock than a `hello` that waited
             self._clients.lags.opened(connection, now)
+
+    def _handle_again(
+        self, connection: ClientConnection, request: client.Request, now: int, arrived: int
+    ) -> None:
+        self._handlers[type(request)](connection, request, now, arrived)
 
     def hang_up(self, connection: ClientConnection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
@@ -91,7 +98,7 @@ class Requests:
             if (order := link.end.book.open.get(name)) is None:
                 continue
             is_cancelled = any(
-                isinstance(request, client.Cancel) and _is_about(order, request)
+                isinstance(request, client.Cancel) and is_about(order, request)
                 for request in requests
             )
             if is_cancelled and (
@@ -129,7 +136,13 @@ class Requests:
         removed = [link.end.config.peer for link in self._links.removed if link.end.book.open]
         connection.send(client.Links(request.ref, neighbours, removed))
 
-    def _order(self, connection: ClientConnection, request: client.Order, now: int) -> None:
+    def _order(
+        self,
+        connection: ClientConnection,
+        request: client.Order,
+        now: int,
+        arrived: int | None = None,
+    ) -> None:
         objection = request.terms.objection or _objection_to(request.bases)
         if not _is_valid(connection, objection, None):
             return
@@ -143,23 +156,30 @@ class Requests:
             link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)
         ):
             # It may have been admitted before.
-            self._parking.park(name, link, connection, request)
+            self._parking.park(name, link, connection, request, arrived or now)
         else:
             self._ordering.place(name, link, connection, request, now)
 
-    def _follow_up(self, connection: ClientConnection, request: _AboutPairs, now: int) -> None:
+    def _follow_up(
+        self,
+        connection: ClientConnection,
+        request: _AboutPairs,
+        now: int,
+        arrived: int | None = None,
+    ) -> None:
         name = request.order
         if isinstance(request, client.Ack):
-            link = self._link_of(connection, request)
+            link = link_for(self._links, self._node, connection, request)
         else:
             link = self._links.use(link_name(self._node, request.peer))
-        if link and self._must_park(connection, name, link):
-            self._parking.park(name, link, connection, request)
+        if link and self._must_park(connection, request, link):
+            self._parking.park(name, link, connection, request, arrived or now)
             return
 
         order = link.end.book.find(name) if link else None
         if link is None or order is None or not _may(connection, order, request):
-            _answer_unknown(link, connection, request)
+            if isinstance(request, client.Resume | client.Verdict):
+                self._absences.answer(connection, request, arrived or now, now)
             return
         match request:
             case client.Ack():
@@ -169,71 +189,30 @@ class Requests:
             case client.LetGo():  # A client that has since come back says what still holds.
                 if self._clients.find(connection.app, connection.client) in (None, connection):
                     link.claims.let_go(order, connection, request, now)
+            case client.Resume() if (
+                statements.knows_more(link.end.link, connection.client, request, order)
+                and link.lacks_word(arrived or now)
+                and not connection.closed
+            ):  # The answer would be `unknown`, but it may be this node that is out of date.
+                self._parking.await_word(link, connection, request, arrived or now, now)
             case client.Resume():
                 holds = request.take_over or order.record.holder == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:
                     link.restate(order, request.deadline, connection.clock, now)
                 link.claims.resume(order, Claim(connection, request), now)
 
-    def _cancel(self, connection: ClientConnection, request: client.Cancel, now: int) -> None:
-        """`ok` says that the order will not go on, which is also true of one that was refused."""
-        name, ref = request.order, request.ref
-        operator = self._clients.is_operator(connection)
-        own = self._placed_by(connection, name)
-        link = self._link_of(connection, request)
-        if link is None and (own or operator):
-            link = self._link_asked_for(name)
-        incoming_on = self._links.use(link_name(self._node, origin_of(name)))
-        if link is None and incoming_on and not incoming_on.end.replica.caught_up:
-            link = incoming_on  # this disk may have lost the order
-        if link and link.must_wait(name):
-            asked = link.placing.asked.get(name)
-            if asked and asked.connection is None and (own or operator):
-                connection.send(client.Ok(ref))  # refused, and cancelled if it turns out admitted
-            else:
-                self._parking.park(name, link, connection, request)
-            return
-
-        order = link.end.book.find(name) if link else None
-        if link and order and (operator or order.app == connection.app):
-            if not _is_about(order, request):  # The order that it means is long over.
-                connection.send(client.Ok(ref))
-            elif request.if_abandoned and not seat.is_abandoned(
-                connection.client, request.gone, order, link.holders.status(order, now)
-            ):
-                connection.send(client.Error("busy", "its holder is there, or may be back", ref))
-            else:
-                _cancel(link, order, connection, ref, now)
-        elif not own and not (operator and link):
-            connection.send(client.Error("invalid", "there is no such order here", ref))
-        elif link or all(each.end.replica.caught_up for each in self._links):
-            connection.send(client.Ok(ref))
-        else:
-            connection.send(client.Error("busy", "it may be on a link that is catching up", ref))
-
-    def _must_park(self, connection: ClientConnection, name: str, link: ServedLink) -> bool:
+    def _must_park(
+        self, connection: ClientConnection, request: _AboutPairs, link: ServedLink
+    ) -> bool:
         """Only what could be its own order waits, and never overtakes its earlier requests."""
+        name = request.order
         if self._parking.orders and self._parking.link_of(name, connection) is link:
             return True
         if not link.must_wait(name):
             return False
-        return origin_of(name) == link.end.config.peer or self._placed_by(connection, name)
-
-    def _placed_by(self, connection: ClientConnection, name: str) -> bool:
-        return flow_of(name) == f"{self._node}/{connection.app}"
-
-    def _link_of(
-        self, connection: ClientConnection, request: client.Ack | client.Cancel
-    ) -> ServedLink | None:
-        may_wait = self._parking.orders and request.order not in connection.reading
-        if may_wait and (link := self._parking.link_of(request.order, connection)):
-            return self._links.use(link.end.link)
-        return link_of(self._links, self._node, connection, request)
-
-    def _link_asked_for(self, name: str) -> ServedLink | None:
-        """The link that has yet to answer this order, or else one that has refused it."""
-        refused_on = (link for link in self._links if link.tally.refusal_of(name))
-        return self._links.asked_on(name) or next(refused_on, None)
+        if isinstance(request, client.Verdict) and made_no_order(link, connection, request):
+            return False
+        return origin_of(name) == link.end.config.peer or connection.may_place(self._node, name)
 
     def _pong(self, connection: ClientConnection, _: client.Pong, now: int) -> None:
         """Hand-overs may have been waiting for it, but only if it was asked for."""
@@ -307,24 +286,6 @@ def _is_offered(link: ServedLink, connection: ClientConnection, order: LinkOrder
     return not link.readers.is_unannounced(order, connection)
 
 
-def _cancel(
-    link: ServedLink, order: LinkOrder, connection: ClientConnection, ref: int, now: int
-) -> None:
-    """No restart or lost disk undoes a cancel that was answered `ok`."""
-    end = link.end
-
-    def has_ended(order: LinkOrder) -> bool:
-        is_safe = order.record.ended and end.replica.is_safe(order)
-        return is_safe or bool(end.replica.safe_verdict(order)) or order.name not in end.book.open
-
-    def answer(in_time: bool, _: int) -> None:
-        trouble = f"node {end.config.peer} has yet to record the cancel: ask again"
-        connection.send(client.Ok(ref) if in_time else client.Error("busy", trouble, ref))
-
-    end.cancel(order, Reason.CANCELLED, now)
-    link.waits.add(order, connection, has_ended, answer, now)
-
-
 def _links_of(pairs: Iterable[str]) -> dict[str, None]:
     return dict.fromkeys([pair.partition("/")[0] for pair in pairs])
 
@@ -349,33 +310,12 @@ def _is_valid(connection: ClientConnection, objection: str | None, ref: int | No
     return False
 
 
-def _is_about(
-    order: LinkOrder, request: client.Ack | client.Resume | client.Verdict | client.Cancel
-) -> bool:
-    return request.opened in (0, order.record.opened)
-
-
 def _may(connection: ClientConnection, order: LinkOrder, request: _AboutPairs) -> bool:
     own, record = order.app == connection.app, order.record
     if not isinstance(request, client.LetGo):
-        own &= _is_about(order, request)
+        own &= is_about(order, request)
     if isinstance(request, client.Verdict) and order.side == REQUESTER:
         return own and (request.client or connection.client) in (record.holder, *record.replaced)
     if isinstance(request, client.Resume) and request.submitted is not None:
         return own and statements.is_placing(record, connection.client, request.submitted)
     return own
-
-
-def _answer_unknown(
-    link: ServedLink | None, connection: ClientConnection, request: _AboutPairs
-) -> None:
-    """Another application's order gets the same answers as one that does not exist."""
-    match request:
-        case client.Resume() if not (link and link.last_words.recall(connection, request)):
-            is_old = link and 0 < request.opened <= link.end.book.marks.forgotten_through
-            reason = Reason.FORGOTTEN if is_old else None
-            connection.send(
-                client.Status(request.order, "unknown", None, reason, claim=request.claim)
-            )
-        case client.Verdict():
-            connection.send(client.Recorded(request.order))

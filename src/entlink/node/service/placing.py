@@ -32,6 +32,8 @@ class _Asked:
     """On the client's clock."""
     is_in_line: bool = False
     """Whether a follower has yet to send it."""
+    is_new: bool = False
+    """Whether no earlier request can have used the order's ID."""
 
 
 def is_same_order(one: Ticket, other: Ticket) -> bool:
@@ -60,13 +62,13 @@ class Placing:
         now: int,
     ) -> None:
         end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
+        asked.is_new = connection.is_first_with(ticket.name, request.submitted or 0)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
         elif earlier and not (earlier.connection and _is_retry(request, earlier.request)):
             # The first request's fate is not yet known, and this one may be made again.
-            is_repeat = not _is_retry(request, earlier.request)
-            connection.send(Refused(ticket.name, refusal(Reason.LINK_DOWN), final=is_repeat))
+            connection.send(Refused(ticket.name, refusal(Reason.LINK_DOWN)))
         elif not earlier and (
             len(self.asked) >= MAX_OPEN_PER_LINK or self._by_flow[flow] >= MAX_OPEN_PER_APPLICATION
         ):
@@ -83,6 +85,13 @@ class Placing:
             else:
                 asked.is_in_line = True
                 end.host.turns.put_off(end.link, flow, request, self._ask_late, now)
+
+    def is_asking(self, name: str, client: str, submitted: int) -> bool:
+        """Whether the lead may yet admit the order that this client submitted at that time."""
+        asked = self.asked.get(name)
+        return bool(
+            asked and (asked.request.holder, asked.request.submitted) == (client, submitted)
+        )
 
     def _ask_late(self, request: Request, is_too_late: bool, now: int) -> None:
         name = request.ticket.name
@@ -161,6 +170,7 @@ class Placing:
         if asked.connection is None:
             return
         if asked.ref is None:
+            final &= asked.is_new
             self._tally.refuse(asked.connection, asked.request.ticket, quote, now, final=final)
         else:
             asked.connection.send(Quoted(asked.ref, quote))

@@ -287,7 +287,7 @@ class Readers:
             replica.publish(Decided(order.name, verdict), Pace.LATER)
         recorded = replica.state is SERVING and order.name not in replica.unsafe_verdicts
         if recorded or order.name not in self._end.book.open:
-            self._tally.refuse(connection, order.record.ticket, refusal(reason), now, final=False)
+            self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
             self._unlink(order.name)
 
     def _send_period(self, order: LinkOrder, reader: _Reader, now: int) -> None:

@@ -27,6 +27,8 @@ class Refusal(NamedTuple):
     client: str
     at: int
     """On that client's clock: after it sent the order, and before it could hear the answer."""
+    is_final: bool
+    """Whether no order can have this name, on any node."""
 
 
 class SetbackSeries:
@@ -60,9 +62,9 @@ class Tally:
         quote: Quote,
         now: int,
         *,
-        final: bool = True,
+        final: bool = False,
     ) -> None:
-        """It is `final` unless the order may have been admitted."""
+        """The refusal is `final` if no order of this name can have been admitted."""
         answer = Refused(ticket.name, quote, final and quote.reason is Reason.LINK_DOWN)
         connection.send(answer)
         self.answered(quote, now)
@@ -72,7 +74,7 @@ class Tally:
         refused_at = connection.clock.at_least(now + US)
         if (flow := flow_of(ticket.name)) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
-        refusal = Refusal(ticket.terms, answer, connection.client, refused_at)
+        refusal = Refusal(ticket.terms, answer, connection.client, refused_at, final)
         self._refusals[flow].put(ticket.name, refusal, now)
 
     def refusal_of(self, name: str) -> Refusal | None:

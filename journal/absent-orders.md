@@ -1,0 +1,40 @@
+# When a node may say that an order does not exist
+
+## The problem
+
+Three answers decide an outcome from an order's absence. `unknown` to a `resume` makes a holder say `failed`. `recorded` makes it stop
+repeating its verdict. `ok` to a `cancel` promises that the order will not go on. A node gave them as soon as it had caught up once, and at
+once for a link that it did not know. Model-run testing showed [two ways](bugs/node-out-of-date-fails-running-order.md) in which such an order
+was then fulfilled.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Answer only while the peer has been heard lately. | Rejected without building. A process can be frozen between the check and the answer, and a thawed one first reads old datagrams. |
+| Ask the peer about each name. | Not built. It needs a message for each request, and tells no more: the channel keeps its order, so any answer comes behind the peer's facts. |
+| Ask for an echo, after the request came. | Chosen. One is under way at a time on a link, and it serves every request that was waiting when it left. It uses no clock but the asker's own. |
+
+An answer from absence now takes one more round trip between the nodes. An order that the node has asks for no echo, and the budgets
+of tests/virtual/test_budgets.py did not move.
+
+## What had to be kept
+
+- **Refusals on a dead link.** A refusal of an ID that another client may have used is no longer `final`, so its client sends a verdict. If
+  those waited for the peer, 4,096 of them would [break the connection](bugs/refusals-break-connection.md). But a verdict names its request by `submitted`.
+  A request that was first sent on this connection has reached no other node, so its refusal here is all that there is to know, and
+  the verdict is answered at once.
+- **Secrecy.** Another application's order waits for the echo too. Otherwise the wait would show which names exist.
+- **Clients of earlier releases** ignore `catching_up` as an answer to `resume`, and do not ask again. So a `resume` waits in the node, and does not
+  get that answer. For a link that the node lacks there is nowhere to wait, so the node hangs up when it gets a new link.
+- **A cancel is not kept waiting** for a silent peer. It gets `busy` after the channel's 100 ms.
+
+## Wrong guesses
+
+The first design covered only orders that the node lacks. But a node that has an old copy of an order also says `unknown`, to a client that has seen
+more pairs than that copy has. That answer now waits too.
+
+## What stays
+
+A cancel that names no peer cannot ask a neighbour that the node has never heard of. A node with the old file and a node of a network that never
+had the link are the same in every respect, and the second must be able to answer `ok`.

@@ -1,0 +1,94 @@
+"""Answers that decide an outcome from an order's absence.
+
+They are `unknown` to a `resume`, `recorded` to a `verdict`, and `ok` to a `cancel`. This node may
+be out of date, so each needs its peer's word from after the request came: see `link/peer_word.py`.
+Another application's order gets the same answers as one that does not exist.
+"""
+
+from entlink.link.order import LinkOrder
+from entlink.model.names import link_name, origin_of
+from entlink.model.orders import Reason
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
+from entlink.wire.client_messages import Ack, Cancel, Error, Ok, Recorded, Resume, Status, Verdict
+
+
+class Absences:
+    def __init__(self, links: NodeLinks, node: str) -> None:
+        self._links = links
+        self._node = node
+
+    def answer(
+        self, connection: ClientConnection, request: Resume | Verdict, arrived: int, now: int
+    ) -> None:
+        name, link = request.order, self._links.get(link_name(self._node, request.peer))
+        if link and isinstance(request, Resume) and link.last_words.recall(connection, request):
+            return
+        may_be_own = origin_of(name) == request.peer or connection.may_place(self._node, name)
+        if may_be_own and not made_no_order(link, connection, request):
+            if link is None:  # This node's network file may be older than the link.
+                connection.awaits_link = True
+                if isinstance(request, Resume):
+                    connection.send(Status(name, "catching_up", claim=request.claim))
+                return
+            if link.lacks_word(arrived):
+                self._links.parking.await_word(link, connection, request, arrived, now)
+                return
+        if isinstance(request, Verdict):
+            connection.send(Recorded(name))
+            return
+        is_old = link and 0 < request.opened <= link.end.book.marks.forgotten_through
+        reason = Reason.FORGOTTEN if is_old else None
+        connection.send(Status(name, "unknown", None, reason, claim=request.claim))
+
+    def answer_cancel(
+        self, connection: ClientConnection, request: Cancel, arrived: int, now: int
+    ) -> None:
+        """Ask the peer that the request or a refusal names, or else every peer."""
+        name, ref, links = request.order, request.ref, self._links
+        named = refused_on(links, name)
+        if named and (refusal := named.tally.refusal_of(name)) and refusal.is_final:
+            connection.send(Ok(ref))
+            return
+        if request.peer and not (named := links.get(link_name(self._node, request.peer))):
+            connection.send(unasked([request.peer], ref))
+            return
+        unsure = [link for link in ([named] if named else links) if link.lacks_word(arrived)]
+        awaited = [link for link in unsure if link.may_get_word(now)]
+        for link in awaited:
+            links.stirred[link] = None
+            link.end.peer_word.want(arrived, now)
+        if awaited:
+            links.parking.await_word(awaited[0], connection, request, arrived, now)
+        else:
+            peers = [link.end.config.peer for link in unsure]
+            connection.send(unasked(peers, ref) if peers else Ok(ref))
+
+
+def is_about(order: LinkOrder, request: Ack | Resume | Verdict | Cancel) -> bool:
+    """Whether the request means this order, and not an earlier or later one of its name."""
+    return request.opened in (0, order.record.opened)
+
+
+def made_no_order(
+    link: ServedLink | None, connection: ClientConnection, request: Resume | Verdict
+) -> bool:
+    """Whether the request is about an `order` that this process alone was sent, and refused."""
+    name, submitted = request.order, request.submitted
+    is_relayed = isinstance(request, Verdict) and request.client not in (None, connection.client)
+    if submitted is None or submitted < connection.greeted_at or is_relayed:
+        return False
+    if link is None:
+        return True
+    order = link.end.book.find(name)
+    is_admitted = order and order.app == connection.app and order.record.submitted == submitted
+    return not (is_admitted or link.placing.is_asking(name, connection.client, submitted))
+
+
+def refused_on(links: NodeLinks, name: str) -> ServedLink | None:
+    return next((link for link in links if link.tally.refusal_of(name)), None)
+
+
+def unasked(peers: list[str], ref: int) -> Error:
+    return Error("busy", f"this node has no such order, but cannot ask {' or '.join(peers)}", ref)

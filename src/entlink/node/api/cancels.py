@@ -1,0 +1,75 @@
+"""Requests to cancel an order. `ok` says that the order will not go on, after any fault."""
+
+from entlink.link.order import LinkOrder
+from entlink.model.names import link_name, origin_of
+from entlink.model.orders import Reason
+from entlink.node.api.absences import Absences, is_about, refused_on, unasked
+from entlink.node.api.look_up import link_for
+from entlink.node.clients import Clients
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
+from entlink.node.service.seat import is_abandoned
+from entlink.wire.client_messages import Cancel, Error, Ok
+
+
+class Cancels:
+    def __init__(self, links: NodeLinks, clients: Clients, absences: Absences) -> None:
+        self._absences = absences
+        self._node = clients.config.name
+        self._links = links
+        self._clients = clients
+
+    def handle(
+        self, connection: ClientConnection, request: Cancel, now: int, arrived: int | None = None
+    ) -> None:
+        name, ref, links = request.order, request.ref, self._links
+        is_own = connection.may_place(self._node, name)
+        is_operator = self._clients.is_operator(connection)
+        link = link_for(links, self._node, connection, request)
+        if link is None and (is_own or is_operator):
+            link = links.asked_on(name) or refused_on(links, name)
+        incoming_on = links.use(link_name(self._node, origin_of(name)))
+        if link is None and incoming_on and not incoming_on.end.replica.caught_up:
+            link = incoming_on  # This disk may have lost the order.
+        if link and link.must_wait(name):
+            asked = link.placing.asked.get(name)
+            if not (asked and asked.connection is None and (is_own or is_operator)):
+                links.parking.park(name, link, connection, request, arrived or now)
+            elif asked.is_new:  # It was refused, and is cancelled if it turns out to be admitted.
+                connection.send(Ok(ref))
+            else:
+                connection.send(unasked([link.end.config.peer], ref))
+            return
+
+        order = link.end.book.find(name) if link else None
+        is_visible = order and (is_operator or order.app == connection.app)
+        if link and order and is_visible and is_about(order, request):
+            if request.if_abandoned and not is_abandoned(
+                connection.client, request.gone, order, link.holders.status(order, now)
+            ):
+                connection.send(Error("busy", "its holder is there, or may be back", ref))
+            else:
+                _cancel(link, order, connection, ref, now)
+        elif is_own or is_visible or (is_operator and link):
+            self._absences.answer_cancel(connection, request, arrived or now, now)
+        else:
+            connection.send(Error("invalid", "there is no such order here", ref))
+
+
+def _cancel(
+    link: ServedLink, order: LinkOrder, connection: ClientConnection, ref: int, now: int
+) -> None:
+    """No restart or lost disk undoes a cancel that was answered `ok`."""
+    end = link.end
+
+    def has_ended(order: LinkOrder) -> bool:
+        is_safe = order.record.ended and end.replica.is_safe(order)
+        return is_safe or bool(end.replica.safe_verdict(order)) or order.name not in end.book.open
+
+    def answer(in_time: bool, _: int) -> None:
+        trouble = f"node {end.config.peer} has yet to record the cancel: ask again"
+        connection.send(Ok(ref) if in_time else Error("busy", trouble, ref))
+
+    end.cancel(order, Reason.CANCELLED, now)
+    link.waits.add(order, connection, has_ended, answer, now)
