@@ -74,8 +74,8 @@ class CatchUp:
         self._is_synced = self._merged_here = self._merged_there = False
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
-        if book.link in (unread := book.unread_links):  # An earlier release recorded no bound.
-            after, unread[book.link] = 0, min(unread[book.link], marks.filed_through)
+        if book.link in book.unread_links:
+            after = 0
         is_restored = book.lacks.is_restored or not marks.epoch
         marks = replace(marks, filed_through=after)
         self._mine = Summary(marks, restarted, since_cold_ns, is_restored, may_serve)
