@@ -3,6 +3,7 @@
 import pytest
 
 from entlink.cli import main
+from entlink.lab.conformance import programs
 from entlink.lab.conformance.checks import CHECKS
 from entlink.lab.conformance.service import orders_for
 from entlink.lab.virtual.cluster import Cluster
@@ -41,6 +42,11 @@ MISTAKES = {
     "uncounted": ("counts", "`attempts` gives no rate"),
     "underexpecting": ("counts", "`attempts` makes the link seem"),
     "no_expiring": ("expire", "gave no test pairs"),
+    "left_handed_processor": ("turns are", "qubits turned about"),
+    "controls_swapped": ("CNOT", "trials of CNOT gave the wrong bit"),
+    "kept_in_z": ("between programs", "second measurements gave the wrong bit"),
+    "gone_ignored": ("empty slot", "met an empty slot, and another, gave [0, 0]"),
+    "measured_as_moved": ("moved half", "moved pairs measured in X gave the wrong bit"),
     "crashing": ("heralded Bell state", "station.1 failed: ZeroDivisionError"),
     "incomplete": ("start", "its Instrument lacks abandoned, attempts, claim"),
     "unplugged": ("start", "cannot open the device of a:b: KeyError: 'port' ("),
@@ -51,7 +57,15 @@ MISTAKES = {
 def test_a_sound_driver_passes(driver, links_csv, capsys):
     status, output = main(["driver", "check", driver, links_csv]), capsys.readouterr().out
     assert status == 0, output
-    assert output.count("ok    ") == len(CHECKS) + 2
+    assert output.count("ok    ") == len(CHECKS) + 2 + len(programs.CHECKS) * (
+        driver == "simulator"
+    )
+
+
+def test_a_plug_ins_processor_gets_the_programs(install, links_csv, capsys):
+    install("faulty", faulty="tests.support.faulty_drivers:measured_as_moved")
+    assert main(["driver", "check", "faulty", links_csv, "--only", "a processor"]) == 0
+    assert capsys.readouterr().out.count("ok    ") == len(programs.CHECKS)
 
 
 @pytest.mark.parametrize("mistake", MISTAKES)

@@ -85,7 +85,7 @@ def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_ord
     assert use(cluster.layout, "simulator") == 0
     supervisor.reload()
     supervisor.wait_ready()
-    assert supervisor.pids().keys() == {"station.0", "station.2", "a", "b", "c"}
+    assert supervisor.pids().keys() == {"station.0", "station.2", "processor.0", "a", "b", "c"}
     sense(cluster, 3)
 
 
@@ -105,7 +105,7 @@ def test_a_removed_link_takes_its_devices_and_a_new_one_is_simulated(layout):
     changes.add_links(layout, {("a", "c"): FAST, ("a", "d"): FAST})
     assert load_network(layout).links["a:d"].station == "station.0"
     changes.remove_link(layout, "a:b")
-    assert [*load_network(layout).hardware] == ["station.0"]
+    assert [*load_network(layout).hardware] == ["station.0", "processor.0"]
     assert not layout.secrets("device.0").exists()
     assert "device" not in layout.network_file.read_text()
 
@@ -116,7 +116,11 @@ def test_a_removed_link_takes_its_devices_and_a_new_one_is_simulated(layout):
         (None, [], "no driver 'lab' is installed; there are simulator, tabletop"),
         ("no_such_module", [], "from no_such_module: ModuleNotFoundError: No module named"),
         ("json", [], "'lab' has neither open_station nor open_device in json"),
-        ("tabletop", ["--devices", "simulator"], "plays a whole link, not a device alone"),
+        (
+            "tabletop",
+            ["--devices", "simulator"],
+            "plays a whole link or a processor, not a device alone",
+        ),
     ],
 )
 def test_a_missing_or_broken_driver_changes_nothing(
@@ -134,7 +138,7 @@ def test_the_list_shows_a_clash_of_names(install, capsys):
     install("other", tabletop="json")
     assert main(["driver", "list"]) == 0
     _, simulator, tabletop = capsys.readouterr().out.splitlines()
-    assert simulator.split() == ["simulator", "link"]
+    assert simulator.split() == ["simulator", "link,", "processor"]
     assert "json and tabletop are both installed" in tabletop
 
 

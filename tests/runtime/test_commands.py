@@ -71,7 +71,7 @@ def test_up_leaves_nothing_behind_not_even_a_paused_node(layout, spawn, end, sta
     up = spawn("up", "links.csv", *APPS)
     await_ready(up)
     running = locks.running(layout)
-    assert running.keys() == {"a", "b", "station.0", "supervisor.all"}
+    assert running.keys() == {"a", "b", "station.0", "processor.0", "supervisor.all"}
     processes = [pidfd_open(pid) for pid in running.values()]
     os.kill(running["b"], signal.SIGSTOP)
     end(up, layout)
@@ -253,7 +253,7 @@ def test_a_stopped_node_stays_stopped_however_it_is_run(layout, spawn):
     up.wait()
     up = spawn("up")
     await_ready(up)
-    assert locks.running(layout).keys() == {"a", "station.0", "supervisor.all"}
+    assert locks.running(layout).keys() == {"a", "station.0", "processor.0", "supervisor.all"}
     up.terminate()
     up.wait()
     alone = spawn("node", "b")

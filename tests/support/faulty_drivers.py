@@ -9,8 +9,11 @@ from tabletop.station import Station
 
 from entlink.hardware.device import (
     Begin,
+    Done,
     Keep,
     Kept,
+    Measure,
+    Move,
     Operate,
     Release,
     Rotate,
@@ -19,7 +22,11 @@ from entlink.hardware.device import (
     Sampled,
     Streams,
 )
+from entlink.hardware.processor import Control, Execute, Read, Turn
+from entlink.model.physics import X, Z
 from entlink.model.time import MS, SECOND
+from entlink.simulator.processor.driver import SimulatedProcessor
+from entlink.simulator.processor.register import Register
 
 
 def station(**members):
@@ -169,3 +176,40 @@ no_expiring = misreading(Sample, lambda command: replace(command, expiring=0))
 crashing = station(claim=lambda *_: 1 / 0)
 incomplete = SimpleNamespace(open_station=Device.__base__, open_device=Device)
 unplugged = device(__init__=lambda *_: {}["port"])
+
+
+class _RegisterOfBits(Register):
+    """Its parcel is a bit, which is all that a half brings along."""
+
+    def take(self, place, sealed, now):
+        self.states.add(place, sealed[0])
+        return True
+
+
+def _operate_with_moves(self, table, command, now):
+    moves = [index for index, action in enumerate(command.actions) if isinstance(action, Move)]
+    actions = [Measure(a.half, Z) if isinstance(a, Move) else a for a in command.actions]
+    results = Device._operate(self, table, replace(command, actions=actions), now).results
+    return Done(command.operation, results, {index: bytes([results[index]]) for index in moves})
+
+
+def processor(kind=(), misread=None):
+    """It is a processor of its own at each node, which misreads steps of one kind."""
+
+    class Processor(SimulatedProcessor):
+        def obey(self, command, now):
+            if isinstance(command, Execute):
+                steps = [misread(s) if isinstance(s, kind) else s for s in command.steps]
+                command = replace(command, steps=steps)
+            super().obey(command, now)
+
+    driver = device(_operate=_operate_with_moves)
+    driver.open_processor = lambda site: Processor(_RegisterOfBits.seeded(site.node.encode()))
+    return driver
+
+
+measured_as_moved = processor()
+left_handed_processor = processor(Turn, lambda s: replace(s, angle=-s.angle) if s.axis == X else s)
+controls_swapped = processor(Control, lambda step: replace(step, slots=step.slots[::-1]))
+kept_in_z = processor(Read, lambda step: replace(step, basis=Z) if step.keep else step)
+gone_ignored = processor(Control, lambda step: Turn(step.slots[:1], Z, 0))

@@ -9,6 +9,6 @@ def edit_hosts(layout, hosts):
     """Change each part's `host` in the text of the file, and give it a port that is free there."""
     network = json.loads(layout.network_file.read_text())
     for part, host in hosts.items():
-        entry = (network["nodes"] | network["stations"])[part]
+        entry = (network["nodes"] | network["stations"] | network["processors"])[part]
         entry.update(host=host, port=next(addresses.free_ports(host)))
     layout.network_file.write_text(json.dumps(network))

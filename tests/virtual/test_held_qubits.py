@@ -8,7 +8,8 @@ from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Span, Timing
-from entlink.link.hardware.operations import MAX_WAITING, REMEMBERED
+from entlink.link.hardware.operations import MAX_WAITING
+from entlink.link.hardware.repeats import REMEMBERED
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
 from entlink.model.physics import Z

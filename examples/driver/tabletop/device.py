@@ -5,13 +5,14 @@ from typing import Literal
 
 from entlink.hardware.device import (
     REMEMBERED_OPERATIONS,
+    Action,
     Begin,
     Discard,
     Done,
     FromDevice,
     Keep,
     Kept,
-    Measure,
+    Move,
     Occupied,
     Operate,
     Release,
@@ -113,7 +114,8 @@ class Device(Instrument):
                 del done[next(iter(done))]
         return done[key]
 
-    def _act(self, table: Table, action: Rotate | Measure, now: int) -> int | None:
+    def _act(self, table: Table, action: Action, now: int) -> int | None:
+        assert not isinstance(action, Move), "a driver without a processor is sent no moves"
         if action.half not in table.ends[self._end].timers:
             return None
         if isinstance(action, Rotate):

@@ -26,7 +26,7 @@ COMMANDS = {
         "init": "write a network's files from a links.csv",
         "up": "start a whole network, or one host's share of it",
         "node": "run one node",
-        "station": "run the process of one station or one device",
+        "station": "run the process of one station, device or processor",
         "export": "copy the files that one host needs",
     },
     "Watch a running network": {
@@ -40,6 +40,7 @@ COMMANDS = {
         "link": "list, add or remove links",
         "app": "list, add or remove applications",
         "driver": "list hardware drivers, put a link on one, or test one",
+        "processor": "show or set up the processors, which apply gates",
         "remove": "remove a node and its links",
         "move": "put nodes or stations on another host, or empty a host",
         "vouch": "let a link that waits after a move serve again",

@@ -30,19 +30,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for action in (use, check):
         action.add_argument("driver", metavar="DRIVER", help="of the station and the devices")
         action.add_argument("--devices", metavar="DRIVER", help="another one for the devices")
-        action.add_argument(
-            "--option",
-            action="append",
-            type=_option,
-            default=[],
-            metavar="KEY=VALUE",
-            help="for the drivers; the value is JSON, or else text; repeatable",
-        )
+        add_driver_options(action)
     use.add_argument("link", metavar="A:B")
     add_directory(use)
     check.add_argument("links", type=Path, metavar="LINKS_CSV", help="the hardware's calibration")
     check.add_argument("--link", metavar="A:B", help="which of its rows (default: the first)")
     check.add_argument("--only", default="", metavar="WORDS", help="the checks with these words")
+
+
+def add_driver_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--option",
+        action="append",
+        type=_option,
+        default=[],
+        metavar="KEY=VALUE",
+        help="for the drivers; the value is JSON, or else text; repeatable",
+    )
 
 
 def run(args: argparse.Namespace) -> int:

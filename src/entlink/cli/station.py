@@ -1,4 +1,4 @@
-"""Run the process of one station or one device, with its driver, in the foreground.
+"""Run the process of one station, device or processor, with its driver, in the foreground.
 
 It needs DIR/network.json and DIR/secrets/NAME.json, and logs to standard error. SIGTERM stops
 it, and SIGHUP reloads those files.

@@ -17,9 +17,11 @@ from entlink.cli import init
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
 from entlink.model.names import link_name
+from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import NotReady, PartFailed
+from entlink.runtime.errors import NetworkError, NotReady, PartFailed
 from entlink.runtime.parts import locks
 from entlink.runtime.supervisor import Supervisor
 
@@ -116,4 +118,17 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
         )
     if (pid := locks.holder(layout, locks.supervisor_name(args.host))) is not None:
         raise CommandError(f"{args.dir} is already running, under {locks.process(pid)}")
+    if not network.processors:
+        _add_processors(layout, network)
     return layout
+
+
+def _add_processors(layout: Layout, network: Network) -> None:
+    """A network from before 0.4.0 gets them unasked, unless other machines need the new files."""
+    if len({part.host for part in network.parts.values()}) > 1:
+        print("The nodes have no processors until `entlink processor add`.", file=sys.stderr)
+        return
+    try:
+        changes.add_processors(layout)
+    except (NetworkError, OSError) as error:
+        print(f"The nodes have no processors: {error}", file=sys.stderr)

@@ -7,6 +7,7 @@ from typing import Any, Concatenate, ParamSpec, Self
 
 from entlink.client.calls import orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
+from entlink.client.calls.programs import AsyncProgram
 from entlink.client.connection import Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import InvalidRequest
@@ -103,6 +104,10 @@ class AsyncClient(BaseClient):
         super().__init__(credential, timeout_s, on_event)
         self._never_detached: set[AsyncOrder[Any]] = set()
         """Orders that no later client could carry on with."""
+
+    def program(self) -> AsyncProgram:
+        """Collect operations on the node's processor in `async with`, and send them as one."""
+        return AsyncProgram(self, self._run)
 
     async def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""

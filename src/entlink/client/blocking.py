@@ -18,6 +18,7 @@ from weakref import WeakSet
 
 from entlink.client.calls import orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
+from entlink.client.calls.programs import Program
 from entlink.client.connection import LINGER_S, Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
@@ -132,6 +133,10 @@ class Client(BaseClient):
         """Set by the first call to `close`."""
         self._is_telling = False
         """Whether `on_event` is running."""
+
+    def program(self) -> Program:
+        """Collect operations on the node's processor in `with`, and send them as one request."""
+        return Program(self, self._run)
 
     def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from entlink.model.orders import Quote, Reason
+from entlink.model.processor import Limit
 from entlink.wire.client_messages import Error, Status
 
 
@@ -19,6 +20,28 @@ class InvalidRequest(EntlinkError, ValueError):
 
 class CredentialError(InvalidRequest):
     """The credential is missing or unreadable."""
+
+
+class OverLimit(InvalidRequest):
+    """A program would pass this `limit` of the processor, and was refused."""
+
+    def __init__(self, message: str, limit: Limit) -> None:
+        super().__init__(message, limit)
+        self.limit = limit
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class QubitGone(EntlinkError):
+    """A program found these `qubits` gone. Its operations on the others were done."""
+
+    def __init__(self, qubits: list[str]) -> None:
+        super().__init__(qubits)
+        self.qubits = qubits
+
+    def __str__(self) -> str:
+        return f"these qubits are gone: {', '.join(self.qubits)}"
 
 
 class ClientClosed(EntlinkError):

@@ -3,6 +3,7 @@
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
+from entlink.client.calls.programs import AsyncProgram, Program, Qubit
 from entlink.client.credential import Credential
 from entlink.client.errors import (
     ClientClosed,
@@ -14,7 +15,9 @@ from entlink.client.errors import (
     NodeBusy,
     NodeUnreachable,
     NoOrder,
+    OverLimit,
     ProtocolError,
+    QubitGone,
     Refused,
     Unanswered,
 )
@@ -27,10 +30,11 @@ from entlink.system.clock import now_ns
 from entlink.wire.client_messages import Measurement, Neighbour, Rotation, Status
 
 __all__ = [
-    "AsyncClient", "AsyncOrder", "Basis", "Bell", "Block", "BlockingOrder", "Calibration", "Cause",
-    "Client", "ClientClosed", "CounterOffer", "Credential", "CredentialError", "Cursor", "Denied",
-    "EntlinkError", "HeldElsewhere", "InvalidRequest", "Lost", "MeasuredBlock", "MeasuredPair",
-    "Measurement", "Neighbour", "NoOrder", "NodeBusy", "NodeUnreachable", "Outcome",
-    "ProtocolError", "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock",
-    "StoredPair", "Terms", "Unanswered", "Unrecorded", "X", "Y", "Z", "now_ns",
+    "AsyncClient", "AsyncOrder", "AsyncProgram", "Basis", "Bell", "Block", "BlockingOrder",
+    "Calibration", "Cause", "Client", "ClientClosed", "CounterOffer", "Credential",
+    "CredentialError", "Cursor", "Denied", "EntlinkError", "HeldElsewhere", "InvalidRequest",
+    "Lost", "MeasuredBlock", "MeasuredPair", "Measurement", "Neighbour", "NoOrder", "NodeBusy",
+    "NodeUnreachable", "Outcome", "OverLimit", "Program", "ProtocolError", "Qubit", "QubitGone",
+    "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair", "Terms",
+    "Unanswered", "Unrecorded", "X", "Y", "Z", "now_ns",
 ]  # fmt: skip

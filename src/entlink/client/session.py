@@ -352,7 +352,7 @@ class Session:
                 self._route(message, now)
             case (
                 wire.Ok() | wire.Error() | wire.Quoted() | wire.Status() | wire.Results()
-                | wire.Orders() | wire.Links() | wire.Report()
+                | wire.Orders() | wire.Links() | wire.Report() | wire.ProgramResults()
             ):  # fmt: skip
                 self._receive_answer(message, now)
 

@@ -120,6 +120,20 @@ class Measure(Struct, frozen=True, array_like=True, tag=2):
     basis: Basis
 
 
+class Move(Struct, frozen=True, array_like=True, tag=3):
+    """Move a stored half to this slot of the node's processor, which frees its qubit.
+
+    It is sent only to a device whose driver is also that of the processor.
+    """
+
+    half: int
+    run: int
+    slot: int
+
+
+Action = Rotate | Measure | Move
+
+
 class Operate(Struct, frozen=True, array_like=True, tag=7):
     """An application's actions, in order. A repeated `operation` is answered, not done again.
 
@@ -128,16 +142,21 @@ class Operate(Struct, frozen=True, array_like=True, tag=7):
     """
 
     operation: int
-    actions: list[Rotate | Measure]
+    actions: list[Action]
     corrections: dict[int, int] = {}
     """By half, the Pauli operator to apply first, as the bits of the Bell label that it flips."""
 
 
-class Done(Struct, frozen=True, array_like=True, tag=8):
-    """One result for each action: the bit, 0 for a rotation, or None if the half was gone."""
+class Done(Struct, frozen=True, array_like=True, omit_defaults=True, tag=8):
+    """One result for each action: a measured bit, or else 0, or None if the half was gone."""
 
     operation: int
     results: list[int | None]
+    parcels: dict[int, bytes] = {}
+    """By an action's index, it has what the processor needs to take the half.
+
+    A simulator also gives one in place of a bit that only the processor can draw.
+    """
 
 
 class Outcomes(Struct, frozen=True, array_like=True, tag=9):

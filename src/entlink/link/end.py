@@ -141,6 +141,7 @@ class End:
             self._commands,
             self.clock,
             self.alarms,
+            host.processor,
             int.from_bytes(random_bytes(7)),  # clear of an earlier process's operations
             corrects=self.leads,
         )

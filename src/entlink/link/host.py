@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.log import SharedLog
 from entlink.link.load import Load
@@ -35,6 +36,7 @@ class Host:
     link_of_order: dict[str, str]
     """For every open order."""
     random_bytes: Callable[[int], bytes]
+    processor: Processor
     draining: bool = False
     end_kept_drain: Callable[[], str | None] = lambda: None
     """Have the next start admit orders. Returns why it could not."""

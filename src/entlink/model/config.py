@@ -1,12 +1,13 @@
 """What one node, station or device needs to know about the network."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 from entlink.model.incarnations import UNMOVED, LinkParties, Parties
 from entlink.model.names import link_name
 from entlink.model.physics import Calibration
+from entlink.model.processor import ProcessorSettings
 
 Address = tuple[str, int]
 
@@ -70,6 +71,23 @@ class Application(Struct, frozen=True):
         return min(max(self.weight, 1e-7), 1e7)
 
 
+class ProcessorEnd(Struct, frozen=True):
+    """A processor as its node sees it."""
+
+    address: Address
+    secrets: tuple[bytes, ...]
+    settings: ProcessorSettings
+    links: frozenset[str]
+    """The devices of these links can move halves to it."""
+
+
+class ServedNode(NamedTuple):
+    """A node as its processor sees it."""
+
+    address: Address
+    secrets: tuple[bytes, ...]
+
+
 class NodeConfig(Struct, frozen=True):
     name: str
     links: tuple[LinkEnd, ...]
@@ -83,6 +101,7 @@ class NodeConfig(Struct, frozen=True):
     """Connections of all applications together."""
     starts_drained: bool = False
     removed_links: tuple[LinkEnd, ...] = ()
+    processor: ProcessorEnd | None = None
 
 
 class StationConfig(Struct, frozen=True):
@@ -95,6 +114,8 @@ class StationConfig(Struct, frozen=True):
     parties: tuple[Parties, Parties] = UNMOVED, UNMOVED
     has_moved: bool = False
     """Whether the link has had this station on another host."""
+    parcel_secrets: tuple[bytes, ...] = ()
+    """A simulator shares these with that of the processors."""
 
     @property
     def link(self) -> str:

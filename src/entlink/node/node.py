@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from entlink.link.hardware.processor import Processor
 from entlink.link.history.log import SharedLog
 from entlink.link.host import Host
 from entlink.link.load import Load
@@ -21,6 +22,7 @@ from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
+from entlink.node.programs.service import Programs
 from entlink.storage.interface import DiskError, Ledger
 from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
@@ -55,11 +57,14 @@ class Node:
         self.load = load = Load()
         self._log = SharedLog(ledger, load, now)
         settings = config.name, config.policy, config.reserve
-        self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes)
+        self._processor = processor = Processor(config.name, random_bytes)
+        processor.configure(config.processor, now)
+        self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
         self._host.draining = config.starts_drained
         self._links = NodeLinks(self._host, clients)
         console = Console(self._links, clients, self._host, now)
-        self._requests = Requests(self._links, clients, console)
+        programs = Programs(processor, self._links, clients)
+        self._requests = Requests(self._links, clients, console, programs)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._timers_at = self._timers_set_at = self._disk_done_at = now
         self._syncing: list[ServedLink] = []
@@ -96,6 +101,8 @@ class Node:
                 return refusal.notice
             if link.end.unnoted:
                 self._heralded = link
+        else:
+            self._processor.receive(data, now)
         return None
 
     def client_connected(self, connection: int, now: int) -> None:
@@ -147,6 +154,8 @@ class Node:
         if now >= (disk_at := log.due_at(now)):
             disk_at = self._use_the_disk(output, now)
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at, self.load.stalls.look_at)
+        if self._processor.channel:
+            own_at = min(own_at, self._processor.transmit(output.commands, now))
         output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
         self._timers_set_at = now
         if turns.unarmed or turns.new:
@@ -181,6 +190,7 @@ class Node:
         config = msgspec.structs.replace(config, retention_s=self._clients.config.retention_s)
         self._clients.reconfigure(config)
         self._links.configure(config, now)
+        self._processor.configure(config.processor, now)
         for link in self._links:
             if link.end.replica.caught_up:  # The others do it with their housekeeping.
                 link.holders.cancel_for_removed_applications(now)
@@ -264,6 +274,8 @@ class Node:
             self._keep_house(now)
         if now >= self._clients.wake_at:
             self._clients.advance(now)
+        if now >= self._processor.tick_at:
+            self._processor.tick(now)
 
     def _report(self, error: DiskError, now: int) -> None:
         self._log.report(error, now)

@@ -9,10 +9,12 @@ from types import MappingProxyType
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
+from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.runtime.config import addresses, files, incarnations, placement
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
+    PROCESSOR_PREFIX,
     STATION_PREFIX,
     ApplicationEntry,
     HardwareEntry,
@@ -46,6 +48,7 @@ def create_network(
     own_station: Iterable[str] = (),
     policy: str = DEFAULT_POLICY,
     retention_s: float = DEFAULT_RETENTION_S,
+    processor: ProcessorSettings = DEFAULT_PROCESSOR,
 ) -> Layout:
     """Write the network file, the secrets and the credentials.
 
@@ -64,6 +67,7 @@ def create_network(
         own_station=own_station,
         policy=policy,
         retention_s=retention_s,
+        processor=processor,
     )
     _move_ports(network, base_port)
     directory.mkdir(parents=True, exist_ok=True)
@@ -96,6 +100,7 @@ def plan_network(
     own_station: Iterable[str] = (),
     policy: str = DEFAULT_POLICY,
     retention_s: float = DEFAULT_RETENTION_S,
+    processor: ProcessorSettings = DEFAULT_PROCESSOR,
 ) -> Network:
     """The same placement without any I/O. Each host's ports are numbered from 1."""
     calibrations = {link_name(*ends): calibration for ends, calibration in links.items()}
@@ -110,6 +115,7 @@ def plan_network(
 
     for name, host in placement.place(calibrations, hosts).items():
         network.nodes[name] = new_node(host, next(ports[host]), tls)
+        network.nodes[name].processor = processor
     for name, apps in applications.items():
         for app in apps:
             add_application(network, name, app, weights.get(app, 1.0))
@@ -122,6 +128,7 @@ def plan_network(
             station = f"{STATION_PREFIX}{len(network.stations)}"
             network.stations[station] = HardwareEntry(host, next(ports[host]))
             network.links.update({link: LinkEntry(station, calibrations[link]) for link in group})
+    network.processors[f"{PROCESSOR_PREFIX}0"] = HardwareEntry(hosts[0], next(ports[hosts[0]]))
     network.links = dict(sorted(network.links.items()))
     check_network(network)
     return network

@@ -10,6 +10,7 @@ from entlink.hardware.device import (
     Done,
     Keep,
     Kept,
+    Move,
     Occupied,
     Operate,
     Release,
@@ -20,6 +21,7 @@ from entlink.hardware.device import (
 )
 from entlink.model.config import StationConfig
 from entlink.simulator.nature import Nature
+from entlink.simulator.parcels import NONCE_BYTES, Parcel, seal
 from entlink.simulator.store import MAX_OPERATIONS, MAX_RESULTS, Operations
 from entlink.wire.channel import Channel, Pace, device_channel_name
 from entlink.wire.datagram import Route
@@ -37,7 +39,9 @@ class Device:
         random_bytes: Callable[[int], bytes],
     ) -> None:
         node = config.ends[end]
+        self.config = config
         self._end = end
+        self._random_bytes = random_bytes
         self._nature = nature
         self._operations = operations
         self._results_held = sum(map(len, operations.values()))
@@ -64,7 +68,7 @@ class Device:
                 case Rule():
                     nature.set_rule(end, command, now)
                 case Operate():
-                    self.channel.send(Done(command.operation, self._operate(command, now)))
+                    self.channel.send(self._operate(command, now))
                 case Streams():
                     nature.set_streams(end, command, now)
                 case Discard():
@@ -84,18 +88,32 @@ class Device:
             self._nature.keep(self._end, halves, command.until, now)
             self.channel.send(Kept(halves[0], has_all), Pace.TWICE)
 
-    def _operate(self, command: Operate, now: int) -> list[int | None]:
+    def _operate(self, command: Operate, now: int) -> Done:
+        """A parcel is not remembered, so the half of one that must be sent again is gone."""
+        parcels: dict[int, bytes] = {}
         if not command.actions:
-            return []
+            return Done(command.operation, [])
         # A restarted node may use a number again, but never on the same half.
         key = (command.operation, command.actions[0].half)
         operations = self._operations
         if (results := operations.get(key)) is None:
-            results = self._nature.operate(self._end, command, now)
+            results = []
+            for index, result in enumerate(self._nature.operate(self._end, command, now)):
+                if isinstance(result, Parcel):
+                    parcels[index] = self._seal(result)
+                    results.append(0 if isinstance(command.actions[index], Move) else None)
+                else:
+                    results.append(result)
             # What did nothing will do nothing again, so it need not be remembered.
             if command.corrections or any(result is not None for result in results):
                 operations[key] = results
                 self._results_held += len(results)
             while len(operations) > MAX_OPERATIONS or self._results_held > MAX_RESULTS:
                 self._results_held -= len(operations.pop(next(iter(operations))))
-        return results
+        return Done(command.operation, results, parcels)
+
+    def _seal(self, parcel: Parcel) -> bytes:
+        """Without a secret it is empty, and the half is gone."""
+        if not (secrets := self.config.parcel_secrets):
+            return b""
+        return seal(parcel, self.config.link, secrets[0], self._random_bytes(NONCE_BYTES))

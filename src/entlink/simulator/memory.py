@@ -6,10 +6,11 @@ from random import Random
 
 from msgspec import Struct
 
-from entlink.hardware.device import Measure, Rotate
+from entlink.hardware.device import Action, Move, Rotate
 from entlink.model.physics import Calibration, werner_fidelity
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
 from entlink.simulator import werner
+from entlink.simulator.parcels import Parcel, Place
 from entlink.simulator.truth import TruthWriter
 from entlink.simulator.werner import Frame, Vector
 
@@ -22,6 +23,7 @@ class Half(Struct, array_like=True, omit_defaults=True, gc=False):
     frame: Frame | None = None
     found_along: Vector | None = None
     """Where its measurement left it pointing, in terms of the unrotated half."""
+    moved_to: Place | None = None
 
 
 class Pair(Struct, array_like=True, gc=False):
@@ -129,11 +131,18 @@ class Memory:
             self.pairs[half].bell ^= pauli & 3
             self.changed = True
 
-    def act(self, end: int, action: Rotate | Measure, now: int) -> int | None:
-        """The bit, or 0 for a rotation. None if the half is gone or an angle is not a number."""
+    def act(self, end: int, action: Action, now: int) -> int | Parcel | None:
+        """Returns the bit, 0 for a rotation, or None if the half is gone or an angle is no number.
+
+        A half that is moved leaves in a parcel. So does one that is measured after its partner has.
+        """
         if action.half not in self.timers[end]:
             return None
-        half = self.pairs[action.half].halves[end]
+        halves = self.pairs[action.half].halves
+        half = halves[end]
+        if isinstance(action, Move):
+            half.moved_to = action.run, action.slot
+            return self._leave(end, action.half, now)
         frame = half.frame or werner.UNROTATED
         if isinstance(action, Rotate):
             if not math.isfinite(action.angle):
@@ -143,11 +152,29 @@ class Memory:
             return 0
         if not werner.is_axis(action.basis):
             return None
+        if halves[1 - end].moved_to:
+            return self._leave(end, action.half, now)
         x, y, z = axis = werner.axis_of(action.basis, frame)
         bit = int(self._random.random() >= self._chance_of_zero(action.half, end, axis, now))
         half.found_along = (-x, -y, -z) if bit else axis
         self.release(end, [action.half], True, now)
         return bit
+
+    def _leave(self, end: int, at: int, now: int) -> Parcel:
+        """Only the lead corrects the label, so its parcel carries that, unless it has none."""
+        pair, link = self.pairs[at], self._calibration
+        own, other = pair.halves[end], pair.halves[1 - end]
+        pauli, stored_ns = 0 if end else pair.bell, now - at
+        name, fresh = own.moved_to, werner.visibility(pair.fidelity or link.fidelity)
+        if other.moved_to:
+            name, fresh = other.moved_to, 1.0
+        elif other.ended_at is not None:
+            name, pauli, stored_ns = None, pair.bell, stored_ns + other.ended_at - at
+            fresh *= other.found_along is not None
+        decayed = fresh * math.exp(-stored_ns / (2 * link.decay_ms * MS))
+        parcel = Parcel(name, other.found_along, pauli, own.frame, decayed)
+        self.release(end, [at], True, now)
+        return parcel
 
     def _chance_of_zero(self, at: int, end: int, axis: Vector, now: int) -> float:
         """Decay commutes with rotations, so all of it can be applied at the second measurement."""

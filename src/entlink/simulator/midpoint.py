@@ -177,6 +177,7 @@ class Midpoint:
             )
         self._config = config
         for end, device in enumerate(self._devices):
+            device.config = config
             for channel in (device.channel, self._station.channels[end]):
                 channel.readdress(config.addresses[end], config.secrets[end], config.parties[end])
 

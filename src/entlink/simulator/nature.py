@@ -29,6 +29,7 @@ from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import NEVER, SECOND
 from entlink.simulator.measuring import Measuring
 from entlink.simulator.memory import Half, Memory, Pair, Timers
+from entlink.simulator.parcels import Parcel
 from entlink.simulator.sampling import Sampling
 from entlink.simulator.successes import Successes, settled, settling_ns
 from entlink.simulator.truth import TruthWriter
@@ -211,7 +212,7 @@ class Nature:
     def discard(self, end: int, before: int, now: int) -> None:
         self.release(end, [at for at in self.memory.unkept[end] if at <= before], False, now)
 
-    def operate(self, end: int, command: Operate, now: int) -> list[int | None]:
+    def operate(self, end: int, command: Operate, now: int) -> list[int | Parcel | None]:
         for half, pauli in command.corrections.items():
             self.memory.correct(end, half, pauli)
         results = [self.memory.act(end, action, now) for action in command.actions]

@@ -36,6 +36,7 @@ __all__ = [
     "channel_id",
     "device_channel_name",
     "peer_channel_name",
+    "processor_channel_name",
     "station_channel_name",
 ]
 
@@ -67,6 +68,10 @@ def station_channel_name(link: str, node: str) -> str:
 
 def device_channel_name(link: str, node: str) -> str:
     return f"device/{link}/{node}"
+
+
+def processor_channel_name(node: str) -> str:
+    return f"processor/{node}"
 
 
 class Channel(SealedStream):

@@ -11,6 +11,8 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Cause, Lost, Quote, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Measurements, X, Z
+from entlink.model.processor import Limit, Matrix
+from entlink.wire.program_messages import Operation
 
 VERSION = 1
 MAX_REQUEST_BYTES = 64 * 1024
@@ -237,6 +239,12 @@ class Operate(_Question):
     """Wait until this long after the latest of these pairs' heralds, on the link's clock."""
 
 
+class RunProgram(_Question):
+    """Work on qubits in the node's processor. Repeating a `ref` after a reconnection is safe."""
+
+    operations: Annotated[list[Operation], Meta(min_length=1)]
+
+
 class Release(_Request):
     pairs: list[str]
 
@@ -259,7 +267,7 @@ class Drain(_Question):
 
 Request = (
     Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
-    | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync
+    | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram
 )  # fmt: skip
 
 
@@ -288,9 +296,13 @@ class Ok(_Event):
 class Error(_Event):
     """With no `ref`, the node closes the connection after this line."""
 
-    code: Literal["malformed", "too_large", "version", "denied", "too_fast", "busy", "invalid"]
+    code: Literal[
+        "malformed", "too_large", "version", "denied", "too_fast", "busy", "invalid", "over_limit"
+    ]
     message: str
     ref: int | None = None
+    limit: Limit | None = None
+    """With `over_limit`, it names the one that a program would pass."""
 
 
 class Acknowledged(_Event):
@@ -499,6 +511,13 @@ class Results(_Event):
     results: list[int | None]
 
 
+class ProgramResults(_Event):
+    """For each operation: a bit, a state's matrix, or else 0; or null if its qubits are gone."""
+
+    ref: int
+    results: list[int | Matrix | None]
+
+
 LinkState = Literal["idle", "busy", "overloaded", "noisy", "dark", "catching_up", "down"]
 
 
@@ -615,5 +634,5 @@ class Report(_Event):
 Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
     | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
-    | Links | Report | Period
+    | Links | Report | Period | ProgramResults
 )  # fmt: skip

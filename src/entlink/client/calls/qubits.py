@@ -59,7 +59,7 @@ def measure(
     With `phi_plus` at both ends, unrotated pairs give the outcomes of Φ+, in any bases.
     `after_ms` is as in `operate`.
     """
-    held = _held(client, pairs)
+    held = held_pairs(client, pairs)
     bases = [basis] * len(held) if isinstance(basis, Basis) else list(basis)
     if len(bases) != len(held):
         raise InvalidRequest(f"{len(bases)} bases were given for {len(held)} pairs")
@@ -73,7 +73,7 @@ def measure(
 def rotate(client: BaseClient, /, pairs: Pairs, axis: Axis, angle: float) -> Steps[bool]:
     """Turn each qubit by `angle` radians. False if any had already been reclaimed."""
     results = yield from operate(
-        client, [wire.Rotation(p.id, axis, angle) for p in _held(client, pairs)]
+        client, [wire.Rotation(p.id, axis, angle) for p in held_pairs(client, pairs)]
     )
     return None not in results
 
@@ -87,12 +87,12 @@ def correct(client: BaseClient, /, pairs: Pairs) -> Steps[bool]:
         wire.Rotation(pair.id, CORRECTION[pair.bell], math.pi)
         if pair.at_requester and pair.bell in CORRECTION
         else wire.Rotation(pair.id, "z", 0.0)
-        for pair in _held(client, pairs)
+        for pair in held_pairs(client, pairs)
     ]
     return None not in (yield from operate(client, turns))
 
 
-def _held(client: BaseClient, pairs: Pairs) -> list[StoredPair]:
+def held_pairs(client: BaseClient, pairs: Pairs) -> list[StoredPair]:
     listed = client._own_pairs(pairs)
     for pair in listed:
         if pair.lost:

@@ -5,7 +5,7 @@ from contextlib import suppress
 from typing import Any
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.errors import NodeBusy, NodeUnreachable, ProtocolError, error_for
+from entlink.client.errors import NodeBusy, NodeUnreachable, OverLimit, ProtocolError, error_for
 from entlink.client.questions import Question
 from entlink.client.reader import Steps, T
 from entlink.model.time import NEVER, SECOND
@@ -34,7 +34,7 @@ def answer_to(
         del client._answers[ref]
         client.session.forget(ref)
     if isinstance(answer, wire.Error):
-        raise error_for(answer)
+        raise OverLimit(answer.message, answer.limit) if answer.limit else error_for(answer)
     if not isinstance(answer, expected):
         raise ProtocolError(f"the node answered with {type(answer).__name__}")
     return answer

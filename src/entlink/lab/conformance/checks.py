@@ -30,7 +30,7 @@ _SLACK_NS = 20 * MS
 _TIMER_NS = 400 * MS
 _DOUBT = 0.01
 """A station that is told of this loss of fidelity takes samples at once."""
-_TURNS: tuple[tuple[Literal["x", "y", "z"], Basis, Basis], ...] = (
+TURNS: tuple[tuple[Literal["x", "y", "z"], Basis, Basis], ...] = (
     ("x", Y, Z),
     ("y", Z, X),
     ("z", X, Y),
@@ -166,7 +166,7 @@ def _sets(probe: DriverProbe) -> None:
 @_check("rotations are right-handed")
 def _rotations(probe: DriverProbe) -> None:
     for end in BOTH:
-        for axis, before, after in _TURNS:
+        for axis, before, after in TURNS:
             readings = []
             for _ in range(_PAIRS // 4):
                 half, bell = probe.stored()

@@ -254,7 +254,7 @@ class DriverProbe:
     def operate(
         self,
         end: int,
-        actions: list[device.Rotate | device.Measure],
+        actions: list[device.Action],
         corrections: dict[int, int] | None = None,
         *,
         twice: bool = False,

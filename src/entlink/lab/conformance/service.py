@@ -41,13 +41,13 @@ async def _order(layout: Layout, link: str, terms: Terms) -> None:
         AsyncClient(layout.credential(follower, APP)) as far,
     ):
         await far.accept(f"{lead}/{APP}")
-        placed = await _admitted(near, follower, terms)
+        placed = await admitted(near, follower, terms)
         outcome, _ = await asyncio.gather(_read(near, placed), _read(far, await far.receive()))
     if not outcome.fulfilled:
         raise Nonconforming(f"a {terms.mode} order failed: {outcome.reason}")
 
 
-async def _admitted(client: AsyncClient, peer: str, terms: Terms) -> AsyncOrder[Any]:
+async def admitted(client: AsyncClient, peer: str, terms: Terms) -> AsyncOrder[Any]:
     """A busy machine refuses for a while, which is no fault of the driver."""
     for _ in range(_RETRIES):
         try:

@@ -1,20 +1,23 @@
-"""Applications' rotations and measurements of held qubits. Each is done at most once.
+"""Applications' rotations, measurements and moves of held qubits. Each is done at most once.
 
 Every application has its own places and its own memory of results, so none can crowd another out.
-A hold notes which of its operations have left that memory. If one of those may be coming again,
-nobody knows whether it was done, and the hold's qubits are gone.
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
 
 from msgspec import msgpack
 
-from entlink.hardware.device import Done, Measure, Operate, Rotate
+from entlink.hardware.device import Done, Measure, Move, Operate, Rotate
+from entlink.hardware.processor import Executed, Read, Step, Take
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.commands import Commands
+from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold, Qubits
+from entlink.link.hardware.repeats import Asked, Repeats, Send
 from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.time import MS
 from entlink.wire import client_messages as client
@@ -22,40 +25,40 @@ from entlink.wire.clock import RemoteClock
 
 MAX_WAITING = 32
 """Of one application, for the device; and as many for their instant."""
-REMEMBERED = 1024
-"""Of one application."""
 _NO_HALF = -1
 _LONGEST_HELD_NS = int(2 * MAX_HOLD_MS * MS)
 """Well past any hold, so that an operation which is repeated after this finds no qubits."""
 
-Results = list[int | None]
+
+class Moving(NamedTuple):
+    """A half on its way to this slot of the processor."""
+
+    pair: str
+    run: int
+    slot: int
+
+
+Action = client.Rotation | client.Measurement | Moving
 
 
 @dataclass(slots=True, eq=False)
 class _Operation:
-    """One request's rotations and measurements."""
+    """One request's actions on this link."""
 
     app: str
-    digest: int
-    """Of the actions that were asked for."""
-    asked_at: int
-    actions: list[client.Rotation | client.Measurement]
+    actions: Sequence[Action]
     holds: set[Hold]
-    """Both are emptied once it is done."""
-    forgotten_refs: list[dict[str, range]]
-    """Those of its holds."""
-    answer: Callable[[Results], None]
-    results: Results | None = None
+    conclude: Callable[[Done, int], None]
 
 
 @dataclass(slots=True)
 class _Account:
     """One application's operations."""
 
-    recent: dict[tuple[str, int], _Operation] = field(default_factory=dict)
-    """By client and `ref`, oldest first."""
+    repeats: Repeats = field(default_factory=Repeats)
     timed: set[_Operation] = field(default_factory=set)
     started: int = 0
+    """These wait for the device, or for the processor."""
 
 
 class Operations:
@@ -65,6 +68,7 @@ class Operations:
         commands: Commands,
         clock: RemoteClock,
         alarms: Alarms,
+        processor: Processor,
         first_number: int,
         *,
         corrects: bool,
@@ -73,40 +77,34 @@ class Operations:
         self._commands = commands
         self._clock = clock
         self._alarms = alarms
+        self._processor = processor
         self._corrects = corrects
         self._last_number = first_number
         self._started: dict[int, _Operation] = {}
         self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
 
     def operate(
-        self,
-        key: tuple[str, str, int],
-        request: client.Operate,
-        answer: Callable[[Results], None],
-        now: int,
-    ) -> client.Error | None:
+        self, key: tuple[str, str, int], request: client.Operate, send: Send, now: int
+    ) -> None:
         """`key` is (application, client, ref): a repeat is answered, not done again."""
-        (app, asker, ref), digest = key, hash(msgpack.encode((request.actions, request.after_ms)))
+        app, asker, ref = key
         account = self._accounts[app]
-        if earlier := account.recent.get((asker, ref)):
-            if earlier.digest != digest:
-                return client.Error("invalid", "this `ref` was used for other actions", ref)
-            earlier.answer = answer
-            if earlier.results is not None:
-                answer(earlier.results)
-            return None
+        asked = Asked(hash(msgpack.encode((request.actions, request.after_ms))), now, send)
+        if account.repeats.answer_if_repeat(asker, ref, asked):
+            return
         if not (holds := self._holds_for(key, request, now)):
-            answer([None] * len(request.actions))
-            return None
+            send(client.Results(ref, [None] * len(request.actions)))
+            return
         if any(request.after_ms > hold.order.record.ticket.terms.hold_ms for hold in holds):
-            return client.Error("invalid", "`after_ms` is longer than the order's `hold_ms`", ref)
+            send(client.Error("invalid", "`after_ms` is longer than the order's `hold_ms`", ref))
+            return
         if (len(account.timed) if request.after_ms else account.started) >= MAX_WAITING:
-            return client.Error("busy", "this application has too many actions waiting", ref)
-        notes = [hold.forgotten_refs for hold in holds]
-        operation = _Operation(app, digest, now, request.actions, holds, notes, answer)
-        account.recent[asker, ref] = operation
-        if len(account.recent) > REMEMBERED:
-            self._forget_oldest(account)
+            send(client.Error("busy", "this application has too many actions waiting", ref))
+            return
+        asked.notes = [hold.forgotten_refs for hold in holds]
+        account.repeats.add(asker, ref, asked)
+        answer = partial(self._answer, app, request, asked)
+        operation = _Operation(app, request.actions, holds, answer)
         if request.after_ms:
             after_ns, heralded = int(request.after_ms * MS), max(h.herald.bound_at for h in holds)
             at = min(self._clock.local_after(heralded + after_ns), now + after_ns)
@@ -114,35 +112,82 @@ class Operations:
             self._alarms[self._start, operation] = at
         else:
             self._start(operation, now)
-        return None
+
+    def has_room(self, app: str) -> bool:
+        return self._accounts[app].started < MAX_WAITING
+
+    def move(
+        self,
+        app: str,
+        actions: Sequence[client.Rotation | Moving],
+        moved: Callable[[dict[str, bytes], int], None],
+        now: int,
+    ) -> None:
+        """`moved` is later given the parcel of each pair whose half has left, and the time."""
+
+        def conclude(done: Done, now: int) -> None:
+            parcels = {
+                action.pair: done.parcels.get(index, b"")
+                for index, (action, result) in enumerate(zip(actions, done.results, strict=False))
+                if isinstance(action, Moving) and result is not None
+            }
+            moved(parcels, now)
+
+        holds = {hold for action in actions if (hold := self._qubits.hold_of(app, action.pair))}
+        self._start(_Operation(app, actions, holds, conclude), now)
 
     def done(self, done: Done, now: int) -> None:
         self._commands.answered(done.operation)
         if operation := self._started.pop(done.operation, None):
             self._accounts[operation.app].started -= 1
-            measured = [a.pair for a in operation.actions if isinstance(a, client.Measurement)]
-            self._qubits.forget(operation.app, measured, now)
-            _finish(operation, done.results)
+            ended = [a.pair for a in operation.actions if not isinstance(a, client.Rotation)]
+            self._qubits.forget(operation.app, ended, now)
+            operation.conclude(done, now)
 
     def fail_all(self, now: int) -> None:
         """The link is being removed, so the device's answers will not come. Their qubits go."""
-        timed = [operation for account in self._accounts.values() for operation in account.timed]
-        for operation in (*self._started.values(), *timed):
+        failed, self._started = [*self._started.values()], {}
+        for operation in failed:
+            self._accounts[operation.app].started -= 1
+        for account in self._accounts.values():  # Its results stay, as the link may be back.
+            failed += account.timed
+            account.timed.clear()
+        for operation in failed:
             self._alarms.pop((self._start, operation), None)
             self._qubits.release(operation.app, [a.pair for a in operation.actions], now)
-            _finish(operation, [None] * len(operation.actions))
-        self._started.clear()
-        for account in self._accounts.values():  # Its results stay, as the link may be back.
-            account.timed.clear()
-            account.started = 0
+            operation.conclude(Done(0, [None] * len(operation.actions)), now)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
-        before = now - max(retention_ns, _LONGEST_HELD_NS)
         for app, account in list(self._accounts.items()):
-            while account.recent and next(iter(account.recent.values())).asked_at < before:
-                self._forget_oldest(account)
-            if not (account.recent or account.timed or account.started):
+            account.repeats.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
+            if not (account.repeats or account.timed or account.started):
                 del self._accounts[app]
+
+    def _answer(
+        self, app: str, request: client.Operate, asked: Asked, done: Done, now: int
+    ) -> None:
+        """A simulated half whose partner has been moved is measured where that one is."""
+        results, account = done.results, self._accounts[app]
+        if not done.parcels:
+            asked.finish(client.Results(request.ref, results))
+            return
+        takes: list[Step] = []
+        reads: dict[int, Step] = {}
+        for index, action in enumerate(request.actions):
+            if index in done.parcels and isinstance(action, client.Measurement):
+                takes.append(Take(slots := (self._processor.new_slot(),), done.parcels[index]))
+                reads[index] = Read(slots, action.basis)
+
+        def measured(executed: Executed | None, _: int) -> None:
+            account.started -= 1
+            for index, bit in zip(
+                reads, executed.results[len(takes) :] if executed else (), strict=False
+            ):
+                results[index] = bit if isinstance(bit, int) else None
+            asked.finish(client.Results(request.ref, results))
+
+        account.started += 1
+        self._processor.execute(app, [*takes, *reads.values()], measured, now)
 
     def _holds_for(self, key: tuple[str, str, int], request: client.Operate, now: int) -> set[Hold]:
         """Those that it acts on, less any on which it may have been done and forgotten."""
@@ -157,12 +202,6 @@ class Operations:
                 holds.add(hold)
         return holds
 
-    def _forget_oldest(self, account: _Account) -> None:
-        asker, ref = key = next(iter(account.recent))
-        for forgotten in account.recent.pop(key).forgotten_refs:
-            refs = forgotten.get(asker, range(ref, ref + 1))
-            forgotten[asker] = range(min(refs.start, ref), max(refs.stop, ref + 1))
-
     def _start(self, operation: _Operation, now: int) -> None:
         account = self._accounts[operation.app]
         account.timed.discard(operation)
@@ -172,8 +211,10 @@ class Operations:
             half = self._half_for(action.pair, operation, command)
             if isinstance(action, client.Rotation):
                 command.actions.append(Rotate(half, action.axis, action.angle))
-            else:
+            elif isinstance(action, client.Measurement):
                 command.actions.append(Measure(half, action.basis))
+            else:
+                command.actions.append(Move(half, action.run, action.slot))
         account.started += 1
         self._started[command.operation] = operation
         self._commands.operate(command)
@@ -190,8 +231,3 @@ class Operations:
             command.corrections[half] = hold.herald.bells[index] ^ granted
             hold.corrected |= {half}
         return half
-
-
-def _finish(operation: _Operation, results: Results) -> None:
-    operation.actions, operation.holds, operation.results = [], set(), results
-    operation.answer(results)

@@ -18,6 +18,7 @@ from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
+from entlink.node.programs.service import Programs
 from entlink.node.service import statements
 from entlink.node.service.claims import Claim
 from entlink.wire import client_messages as client
@@ -27,7 +28,9 @@ _AboutPairs = client.Ack | client.Resume | client.LetGo | client.Verdict
 
 
 class Requests:
-    def __init__(self, links: NodeLinks, clients: Clients, console: Console) -> None:
+    def __init__(
+        self, links: NodeLinks, clients: Clients, console: Console, programs: Programs
+    ) -> None:
         self._node = clients.config.name
         self._links = links
         self._clients = clients
@@ -44,6 +47,7 @@ class Requests:
             client.LetGo: self._follow_up,
             client.Release: self._release,
             client.Operate: self._operate,
+            client.RunProgram: programs.handle,
             client.Pong: self._pong,
             client.Cancel: Cancels(links, clients, self._absences).handle,
             client.Sync: self._sync,
@@ -273,13 +277,9 @@ class Requests:
             if link:  # What is called gone must be gone, should the link be back.
                 link.end.qubits.release(connection.app, [a.pair for a in request.actions], now)
             connection.send(client.Results(ref, [None] * len(request.actions)))
-        elif error := link.end.operations.operate(
-            (connection.app, connection.client, ref),
-            request,
-            lambda results: connection.send(client.Results(ref, results)),
-            now,
-        ):
-            connection.send(error)
+        else:
+            key = connection.app, connection.client, ref
+            link.end.operations.operate(key, request, connection.send, now)
 
 
 def _is_offered(link: ServedLink, connection: ClientConnection, order: LinkOrder) -> bool:

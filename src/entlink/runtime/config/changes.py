@@ -15,8 +15,11 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+import msgspec
+
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
+from entlink.model.processor import ProcessorSettings
 from entlink.runtime import setup
 from entlink.runtime.config import addresses, files, incarnations, placement, upkeep
 from entlink.runtime.config.addresses import Endpoint
@@ -26,6 +29,7 @@ from entlink.runtime.config.network import (
     DEFAULT_DRIVER,
     DEVICE_PREFIX,
     OPERATOR,
+    PROCESSOR_PREFIX,
     STATION_PREFIX,
     HardwareEntry,
     LinkEntry,
@@ -114,6 +118,40 @@ def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
         }
         network.links[link] = LinkEntry(station, old.calibration, devices, old.founders)
         _remove_unused(network, old)
+        return _save(layout, network, left)
+
+
+def add_processors(layout: Layout) -> list[str]:
+    """Give a network the part that simulates its nodes' processors, if it lacks that."""
+    with _editing(layout) as (network, left):
+        _add_processors(network)
+        return _save(layout, network, left)
+
+
+def set_processors(layout: Layout, nodes: Iterable[str], changed: dict[str, Any]) -> list[str]:
+    """Change these settings at `nodes`, or at every node."""
+    with _editing(layout) as (network, left):
+        for entry in map(network.node, nodes or network.nodes):
+            settings = msgspec.structs.asdict(entry.processor) | changed
+            try:
+                entry.processor = msgspec.convert(settings, ProcessorSettings)
+            except msgspec.ValidationError as error:
+                raise NetworkError(str(error).replace("$.", "")) from None
+        return _save(layout, network, left)
+
+
+def use_processor(layout: Layout, node: str, driver: str, options: dict[str, Any]) -> list[str]:
+    """Give a node's processor a part of its own beside the node, or put it on the simulator."""
+    with _editing(layout) as (network, left):
+        entry = network.node(node)
+        if driver != DEFAULT_DRIVER:
+            part = _new_hardware(network, PROCESSOR_PREFIX, entry.host, driver, options)
+        elif options:
+            raise NetworkError(f"the driver {driver!r} has no option {min(options)!r}")
+        else:
+            part = ""
+            _add_processors(network)
+        entry.processor_part = part
         return _save(layout, network, left)
 
 
@@ -248,6 +286,7 @@ def _add_link(
             check_unmistakable("node", end, network.nodes)
             at = _new_endpoint(network, placed[end])
             network.nodes[end] = setup.new_node(at.host, at.port, neighbour.tls)
+            network.nodes[end].processor = neighbour.processor
     station = _station_with_room(network, network.nodes[ends_of(name)[0]].host)
     network.links[name] = LinkEntry(station, calibration)
 
@@ -276,6 +315,12 @@ def _remove_unused(network: Network, former: LinkEntry) -> None:
             del network.devices[device]
 
 
+def _add_processors(network: Network) -> None:
+    if not network.simulated_processors:
+        host = next(iter(network.nodes.values())).host
+        _new_hardware(network, PROCESSOR_PREFIX, host, DEFAULT_DRIVER, {})
+
+
 def _add_application(
     network: Network, app: str, nodes: Iterable[str], weight: float | None
 ) -> None:
@@ -291,6 +336,8 @@ def _add_application(
 
 
 def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
+    used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
+    network.processors = {part: at for part, at in network.processors.items() if part in used}
     check_network(network)
     before = load_network(layout)
     _note_first_incarnations(network, before)
@@ -345,7 +392,8 @@ def _station_with_room(network: Network, host: str) -> str:
 def _new_hardware(
     network: Network, prefix: str, host: str, driver: str, options: dict[str, Any]
 ) -> str:
-    entries = network.stations if prefix == STATION_PREFIX else network.devices
+    others = network.devices if prefix == DEVICE_PREFIX else network.processors
+    entries = network.stations if prefix == STATION_PREFIX else others
     names = (f"{prefix}{number}" for number in itertools.count())
     name = next(name for name in names if name not in entries)
     entries[name] = HardwareEntry(host, _new_endpoint(network, host).port, driver, options)

@@ -19,6 +19,7 @@ from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.config.processors import parcel_key, processor_end
 from entlink.runtime.errors import NetworkError
 
 Locate = Callable[[Endpoint], Address]
@@ -38,7 +39,7 @@ class Keyring(files.Versioned):
     """Each tuple has one value, or two during a rotation: the first is used, both are accepted."""
 
     shared: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012 (msgspec copies defaults)
-    """By `peer_key`, `removed_key`, `station_key` or `device_key`."""
+    """By `peer_key`, `removed_key`, `station_key`, `device_key`, or a key of processors.py."""
     token_digests: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012
     """By application."""
     identities: tuple[Identity, ...] = ()
@@ -75,7 +76,11 @@ def as_written(endpoint: Endpoint) -> Address:
 def hosts_of_links(network: Network) -> set[str]:
     """Where the parts of its links are."""
     parts = network.parts
-    return {parts[end].host for link in network.removed_links for end in ends_of(link)} | {
+    others = [
+        *network.processors,
+        *(end for link in network.removed_links for end in ends_of(link)),
+    ]
+    return {parts[part].host for part in others} | {
         parts[part].host
         for name, link in network.links.items()
         for part in (*ends_of(name), link.station, *link.devices.values())
@@ -113,7 +118,10 @@ def node_config(
     }
     settings = network.policy, min(network.retention_s, MAX_RETENTION_S), network.reserve
     removed = tuple(_removed_links(network, name, keyring, locate))
-    return NodeConfig(name, tuple(links), applications, *settings, removed_links=removed)
+    processor = processor_end(network, name, keyring.shared, locate)
+    return NodeConfig(
+        name, tuple(links), applications, *settings, removed_links=removed, processor=processor
+    )
 
 
 def _removed_links(
@@ -158,9 +166,12 @@ def station_configs(
                 Parties(own, network.incarnation(lead)),
                 Parties(own, network.incarnation(follower)),
             )
+            parcels = keyring.shared.get(parcel_key(link), ())
             ends, has_moved = (lead, follower), own.number > entry.station_since
             configs.append(
-                StationConfig(ends, entry.calibration, addresses, secrets, parties, has_moved)
+                StationConfig(
+                    ends, entry.calibration, addresses, secrets, parties, has_moved, parcels
+                )
             )
     return configs
 

@@ -11,6 +11,7 @@ from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.incarnations import Incarnation
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
 from entlink.model.physics import Calibration
+from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.policy import policies
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint, family_of, is_host, is_loopback
@@ -20,6 +21,7 @@ OPERATOR = "operator"
 """The application that every node has for its operator."""
 STATION_PREFIX = "station."
 DEVICE_PREFIX = "device."
+PROCESSOR_PREFIX = "processor."
 """No node's name has a dot."""
 DEFAULT_DRIVER = "simulator"
 UNREADY_STATES = ("down", "catching_up")
@@ -38,10 +40,13 @@ class NodeEntry(Endpoint, omit_defaults=True):
     applications: dict[str, ApplicationEntry]
     workers: int | None = None
     """Ignored. A stored file may have it."""
+    processor: ProcessorSettings = DEFAULT_PROCESSOR
+    processor_part: str = ""
+    """Without one, its processor is simulated."""
 
 
 class HardwareEntry(Endpoint, omit_defaults=True):
-    """A station's process or a device's."""
+    """A station's process, a device's or a processor's."""
 
     driver: str = DEFAULT_DRIVER
     options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies defaults)
@@ -66,6 +71,7 @@ class NetworkSettings(files.Versioned, kw_only=True):
     retention_s: Annotated[float, Meta(gt=0)]
     stations: dict[str, HardwareEntry]
     devices: dict[str, HardwareEntry] = {}  # noqa: RUF012
+    processors: dict[str, HardwareEntry] = {}  # noqa: RUF012
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
@@ -81,6 +87,11 @@ class NetworkSettings(files.Versioned, kw_only=True):
         lead, follower = ends_of(link)
         return self.incarnation(lead).number, self.incarnation(follower).number
 
+    @property
+    def simulated_processors(self) -> str | None:
+        """One part simulates them all. A network from before 0.4.0 may lack it."""
+        return next((n for n, at in self.processors.items() if at.driver == DEFAULT_DRIVER), None)
+
     def owner_of_disk(self, node: str) -> str:
         return f"{self.id}/{node}" if self.id else ""
 
@@ -91,11 +102,11 @@ class Network(NetworkSettings, kw_only=True):
 
     @property
     def hardware(self) -> dict[str, HardwareEntry]:
-        return self.stations | self.devices
+        return self.stations | self.devices | self.processors
 
     @property
     def parts(self) -> dict[str, Endpoint]:
-        return {**self.stations, **self.devices, **self.nodes}
+        return {**self.hardware, **self.nodes}
 
     @property
     def removed_links(self) -> list[str]:
@@ -127,7 +138,7 @@ class Network(NetworkSettings, kw_only=True):
 
     def part_for(self, target: str) -> str:
         """The process that runs a part, or the station of a link written `a:b` in either order."""
-        if target in self.nodes or target in self.stations or target in self.devices:
+        if target in self.parts:
             return target
         a, _, b = target.partition(":")
         if link := self.links.get(link_name(a, b)):
@@ -136,8 +147,8 @@ class Network(NetworkSettings, kw_only=True):
 
 
 def is_hardware(part: str) -> bool:
-    """Whether it is a station or a device, and so runs a driver."""
-    return part.startswith((STATION_PREFIX, DEVICE_PREFIX))
+    """Whether it is a station, a device or a processor, and so runs a driver."""
+    return part.startswith((STATION_PREFIX, DEVICE_PREFIX, PROCESSOR_PREFIX))
 
 
 def check_name(kind: str, name: str) -> None:
@@ -166,6 +177,7 @@ def check_network(network: Network) -> None:
     attempt(_check_node, network.nodes)
     attempt(partial(_check_hardware, STATION_PREFIX), network.stations)
     attempt(partial(_check_hardware, DEVICE_PREFIX), network.devices)
+    attempt(_check_processor, network.processors)
     attempt(_check_link, network.links)
     attempt(_check_link_name, network.removals)
     if problems:
@@ -182,6 +194,15 @@ def _check_node(network: Network, name: str) -> None:
     check_name("node", name)
     for app in network.nodes[name].applications:
         check_name("application", app)
+    if (part := network.nodes[name].processor_part) and part not in network.processors:
+        raise NetworkError(f"node {name!r} has the unknown processor {part!r}")
+
+
+def _check_processor(network: Network, name: str) -> None:
+    _check_hardware(PROCESSOR_PREFIX, network, name)
+    first = network.simulated_processors
+    if network.processors[name].driver == DEFAULT_DRIVER and name != first:
+        raise NetworkError(f"one part simulates all processors, so {name} cannot join {first}")
 
 
 def _check_hardware(prefix: str, _network: Network, name: str) -> None:

@@ -110,7 +110,7 @@ def save_network(layout: Layout, network: Network) -> None:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
-        if field in ("devices", "id", "removals", "incarnations") and not value:
+        if field in ("devices", "processors", "id", "removals", "incarnations") and not value:
             continue  # An earlier release can then read the file.
         if isinstance(value, dict):
             entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())

@@ -25,6 +25,7 @@ from entlink.runtime.config.keyring import (
 )
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.config.processors import processor_keys
 
 SECRET_BYTES = 32
 
@@ -60,7 +61,8 @@ def shared_keys(network: Network) -> list[tuple[str, str, str]]:
         keys.append((peer_key(link), *ends_of(link)))
         keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
         keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
-    return keys + [(removed_key(link), *ends_of(link)) for link in network.removed_links]
+    keys += [(removed_key(link), *ends_of(link)) for link in network.removed_links]
+    return keys + processor_keys(network)
 
 
 def issue_secrets(

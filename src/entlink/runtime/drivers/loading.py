@@ -14,7 +14,12 @@ from entlink.runtime.errors import NetworkError
 GROUP = "entlink.drivers"
 _BUILT_IN = {DEFAULT_DRIVER: "entlink.simulator.driver"}
 """Found without a search of the installed packages, which would slow every start."""
-_PLAYS = {"link": "a whole link", "station": "a station alone", "device": "a device alone"}
+_PLAYS = {
+    "link": "a whole link",
+    "station": "a station alone",
+    "device": "a device alone",
+    "processor": "a processor",
+}
 
 
 def installed() -> dict[str, set[str]]:

@@ -17,7 +17,7 @@ from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import PROCESSOR_PREFIX, is_hardware
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import HARDWARE_ACTIONS, Timeline
 from entlink.runtime.io.impairment import Impairment
@@ -119,6 +119,10 @@ class _Part:
     def _make_host(self, loop: Loop) -> CoreHost:
         layout, name = self._layout, self._name
         # Imported here, because a node must not pay for the simulator.
+        if name.startswith(PROCESSOR_PREFIX):
+            from entlink.runtime.parts.processor_host import ProcessorHost
+
+            return ProcessorHost(loop, layout, name)
         if is_hardware(name):
             from entlink.runtime.parts.station_host import StationHost
 

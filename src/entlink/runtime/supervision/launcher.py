@@ -21,6 +21,7 @@ from entlink.runtime.supervision.fleet import Fleet
 
 PRELOADED = (
     "entlink.runtime.parts.node_host",
+    "entlink.runtime.parts.processor_host",
     "entlink.runtime.parts.station_host",
     "entlink.simulator.driver",
     "encodings.idna",

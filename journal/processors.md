@@ -1,0 +1,65 @@
+# A processor at each node
+
+A stored half could only be rotated, measured or released, so nobody could swap, teleport or distil. Gates need qubits of
+several links in one state. Only 8% of the metro's adjacent links share a simulator's process, so that state must cross
+processes and machines, and must not touch orders, records or recovery.
+
+A move is therefore a third action of `Operate`. It ends a half as a measurement does, so corrections, repeats, the truth
+and the audit did not change. One *register*, in a process of its own, holds every node's processor qubits.
+
+## Where the state lives
+
+| Option | Result |
+|---|---|
+| In the process of one of the two links | A state would have to migrate at each swap, and a 12-qubit gate would delay that process's heralds. |
+| A register for each node | A swap joins qubits of any nodes, so the registers would need a distributed transaction for each gate. |
+| One register inside `station.0` | It needs no new port, but a busy processor would delay orders. |
+| One register in its own process (chosen) | It is one core and one point of failure for programs, and none for orders. |
+
+## How a half gets there
+
+The first design had each link's simulator send the half to the register itself. The device then had to wait for the register
+whenever a half was measured after its partner had moved. That needed a channel from every link, a rule to save before sending,
+and a 200 ms limit on the register's silence, or waiting operations would fill the device's 32 shared places. A swap took six
+hops.
+
+Instead the device answers at once, with a sealed *parcel*, and the node passes that on with the program. A swap takes four
+hops, and no link's process knows that a register exists. A parcel can hold the other end's outcome, so it is sealed under a
+secret that only the two simulators have. The cost is that a parcel does not decay on its way. That is usually 0.1 ms, and a
+move that takes over 1 s counts as gone.
+
+A pair's two parcels pass through different nodes, so they can come in either order. Both name the slot of the first half to
+leave, and whichever comes first creates Φ+. A parcel that finds no partner must not create a pair if that partner may have
+been used. So it does only if the slot's run still goes on, and no unclaimed half with a slot as high has been dropped. No clock
+reading crosses.
+
+A test sums over every branch of chance in 200 random interleavings of corrections, rotations, moves and measurements. The
+outcomes match those of the same pair left in its link to 10⁻¹². With a restart of the register among them, each interleaving
+matches or is gone.
+
+## Once or gone
+
+Nothing is ever sent to a processor twice. Each session of the channel is a *run* with no qubits, and whatever a lost
+session leaves in doubt is gone. A client's repeat is answered from the node's memory, as for `operate`.
+
+Marking only the qubits of a forgotten program was not enough. A repeated `new` could bring back, as |0⟩, a qubit that had
+since been used and lost. So an application's account also notes its forgotten programs that allocate.
+
+## Refusing a program whole
+
+The node checks every limit before it moves a half, but only the register knows how large a state has grown at other nodes.
+Asking first would add a round trip to each swap, and the answer could be stale by the time of the gates. So the register
+checks again, and may refuse when the halves have already left their links. A moved qubit is named by its pair's ID, and
+moving it again does nothing, so the same program can still be repeated.
+
+## Costing nothing
+
+A listener without a session announces itself four times a second, which would wake every node for ever. So both ends create
+the channel only at the first program, and drop it when idle. While it is open its keep-alive is 200 ms and not 10 s, or the
+first program after a restart of the register would lose its halves.
+
+## No NumPy
+
+A prototype used NumPy, which is only an optional extra. The engine is plain lists: it brings a qubit to the front with
+`itertools.compress`, and then works on the two halves of the list. A gate on 12 qubits is slow enough that
+programs run in slices, and applications take turns. A program waits only for another that has one of its states.

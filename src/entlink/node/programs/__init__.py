@@ -1,0 +1,1 @@
+"""Applications' programs: their checks, their qubits, and their way to the processor."""

@@ -1,0 +1,79 @@
+"""What a node knows of one application's qubits in the processor, and of its programs."""
+
+from dataclasses import dataclass, field
+
+from entlink.link.hardware.repeats import Asked, ForgottenRefs, Repeats
+from entlink.wire.program_messages import MoveQubit, NewQubit, Operation, qubits_of
+
+
+@dataclass(slots=True, eq=False)
+class Qubit:
+    slot: int
+    client: str = ""
+    used_at: int = 0
+    """Both are those of the last program that named it."""
+    forgotten_refs: ForgottenRefs = field(default_factory=dict)
+
+
+@dataclass(slots=True, eq=False)
+class Program:
+    """It is waiting, then moving its halves, and then executing."""
+
+    app: str
+    client: str
+    ref: int
+    operations: list[Operation]
+    asked: Asked
+    names: dict[str, None] = field(init=False)
+    """These are all the qubits that it names, in order."""
+    allocates: bool = field(init=False)
+    brings_in: bool = field(init=False)
+    """It allocates or moves, and so may need room."""
+    is_in_doubt: bool = False
+    """It may have been done before, and so its qubits are to be gone."""
+    qubits: dict[str, Qubit] = field(default_factory=dict)
+    """Once it has started, each name has a slot. That of a qubit which is gone stays empty."""
+    room: int = 0
+    """So many qubits are set aside for it."""
+    started_at: int = 0
+    moving_on: set[str] = field(default_factory=set)
+    """These links have yet to answer."""
+    parcels: dict[str, bytes] = field(default_factory=dict)
+    """It has an entry for each half that has been moved."""
+
+    def __post_init__(self) -> None:
+        self.names = dict.fromkeys(name for each in self.operations for name in qubits_of(each))
+        kinds = {*map(type, self.operations)}
+        self.allocates = NewQubit in kinds
+        self.brings_in = self.allocates or MoveQubit in kinds
+
+    @property
+    def slots(self) -> dict[str, int]:
+        return {name: qubit.slot for name, qubit in self.qubits.items()}
+
+
+@dataclass(slots=True)
+class Account:
+    qubits: dict[str, Qubit] = field(default_factory=dict)
+    waiting: list[Program] = field(default_factory=list)
+    started: list[Program] = field(default_factory=list)
+    """No two of them name the same qubit."""
+    repeats: Repeats = field(default_factory=Repeats)
+    forgotten_refs: ForgottenRefs = field(default_factory=dict)
+    """These are of programs that allocate, whose repeat could bring back a qubit that is gone."""
+    asked_at: int = 0
+
+    @property
+    def used(self) -> int:
+        return len(self.qubits) + sum(program.room for program in self.started)
+
+    def may_have_done(self, program: Program) -> bool:
+        """Returns whether it could be the repeat of a program that is no longer remembered."""
+        notes = [self.qubits[name].forgotten_refs for name in program.names if name in self.qubits]
+        notes += [self.forgotten_refs] * program.allocates
+        return any(program.ref in refs.get(program.client, ()) for refs in notes)
+
+    def idle_qubits(self) -> dict[str, Qubit]:
+        """Those that no program names, least recently used first."""
+        named = {name for program in (*self.started, *self.waiting) for name in program.names}
+        return {name: qubit for name, qubit in self.qubits.items() if name not in named}

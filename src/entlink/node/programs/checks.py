@@ -1,0 +1,64 @@
+"""Why a program is refused before any of it is done."""
+
+from collections.abc import Collection, Sequence
+
+from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, MAX_SHOWN_STATES, Limit
+from entlink.wire import client_messages as client
+from entlink.wire.program_messages import (
+    MoveQubit,
+    NewQubit,
+    Operation,
+    ReadState,
+    frees,
+    qubits_of,
+)
+
+_LIMITS: dict[Limit, str] = {
+    "operations": "a program has at most {} operations",
+    "qubits": "the processor has {} qubits, and too few of them are free",
+    "qubits_per_application": "an application has at most {} qubits in the processor",
+    "entangled": "at most {} qubits share a state, counting those at other nodes",
+    "state": f"a program reads at most {MAX_SHOWN_STATES} states, each of at most {{}} qubits",
+}
+
+
+def over_limit(limit: Limit, allowed: int | None, ref: int) -> client.Error:
+    return client.Error("over_limit", _LIMITS[limit].format(allowed), ref, limit)
+
+
+def objection(program: client.RunProgram) -> client.Error | None:
+    """Returns what is wrong with a program, whatever the processor holds."""
+    operations, ref = program.operations, program.ref
+    if len(operations) > MAX_OPERATIONS:
+        return over_limit("operations", MAX_OPERATIONS, ref)
+    shown = [len(each.qubits) for each in operations if isinstance(each, ReadState)]
+    if len(shown) > MAX_SHOWN_STATES or max(shown, default=0) > MAX_SHOWN_QUBITS:
+        return over_limit("state", MAX_SHOWN_QUBITS, ref)
+    named, freed = set[str](), set[str]()
+    for number, operation in enumerate(operations):
+        qubits, why = qubits_of(operation), ""
+        if len({*qubits}) < len(qubits):
+            why = "names one qubit twice"
+        elif not freed.isdisjoint(qubits):
+            why = "names a qubit that the program has measured or released"
+        elif isinstance(operation, MoveQubit | NewQubit) and operation.qubit in named:
+            why = "brings in a qubit that the program has already named"
+        if why:
+            return client.Error("invalid", f"operation {number} {why}", ref)
+        named.update(qubits)
+        if frees(operation):
+            freed.update(qubits)
+    return None
+
+
+def room_for(operations: Sequence[Operation], held: Collection[str], moved: Collection[str]) -> int:
+    """Returns the most qubits that a program needs at once, beyond those that are `held`."""
+    made = {each.qubit for each in operations if isinstance(each, NewQubit)}
+    needed = most = len(moved)
+    for operation in operations:
+        name = qubits_of(operation)[0]
+        if isinstance(operation, NewQubit):
+            most = max(most, needed := needed + 1)
+        elif frees(operation) and (name in held or name in moved or name in made):
+            needed -= 1
+    return most

@@ -1,0 +1,313 @@
+"""Runs applications' programs on the node's processor. Each operation is done at most once.
+
+A program waits for earlier ones that name its qubits. It is then checked against the limits, its
+halves are moved on their links, and its steps go to the processor in one message.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import partial
+
+from msgspec import msgpack
+
+from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take, limit_passed
+from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
+from entlink.link.hardware.repeats import Asked
+from entlink.model.config import ProcessorEnd
+from entlink.model.processor import MAX_SHOWN_QUBITS, Limit
+from entlink.model.time import NEVER, SECOND
+from entlink.node.clients import Clients
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.links import NodeLinks
+from entlink.node.programs import checks
+from entlink.node.programs.accounts import Account, Program, Qubit
+from entlink.node.programs.steps import actions_for, step_for
+from entlink.wire import client_messages as client
+from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees, qubits_of
+
+MAX_WAITING = 128
+MAX_STARTED = 16
+"""Both count the programs of one application."""
+MAX_NOTED_CLIENTS = 4096
+MOVE_WITHIN_NS = SECOND
+"""A half whose device has not answered by then is gone."""
+
+_Moves = dict[ServedLink, list[MoveQubit]]
+
+
+class Programs:
+    def __init__(self, processor: Processor, links: NodeLinks, clients: Clients) -> None:
+        self._processor = processor
+        self._links = links
+        self._clients = clients
+        self._accounts: defaultdict[str, Account] = defaultdict(Account)
+        processor.on_change = self._review
+
+    def handle(self, connection: ClientConnection, request: client.RunProgram, now: int) -> None:
+        if error := checks.objection(request):
+            connection.send(error)
+            return
+        app, asker, ref = connection.app, connection.client, request.ref
+        account, operations = self._accounts[app], request.operations
+        asked = Asked(hash(msgpack.encode(operations)), now, connection.send)
+        if account.repeats.answer_if_repeat(asker, ref, asked):
+            return
+        if self._processor.config is None:
+            why = "this node has no processor: its operator can run `entlink processor add`"
+            connection.send(client.Error("invalid", why, ref))
+            return
+        if len(account.waiting) >= MAX_WAITING:
+            connection.send(client.Error("busy", "this application has too many programs", ref))
+            return
+        program = Program(app, asker, ref, operations, asked)
+        program.is_in_doubt = account.may_have_done(program)
+        account.asked_at = now
+        account.repeats.add(asker, ref, asked)
+        if len(noted := account.forgotten_refs) > MAX_NOTED_CLIENTS:
+            del noted[next(iter(noted))]
+        account.waiting.append(program)
+        self._processor.use(now)
+        self._start_waiting(account, now)
+
+    def _review(self, now: int) -> None:
+        """A run has begun or ended, or some time has passed."""
+        for app, account in list(self._accounts.items()):
+            config = self._processor.config
+            if config and self._processor.ready:
+                self._keep_time(app, account, now - int(config.settings.hold_s * SECOND), now)
+            else:
+                account.qubits.clear()
+                for program in list(account.started):
+                    self._finish(program, [None] * len(program.operations), now)
+            self._start_waiting(account, now)
+            self._refuse_overdue(account, now if config else NEVER)
+            if account.qubits or account.waiting or account.started:
+                self._processor.use(now)
+            elif self._processor.channel is None and now - account.asked_at >= IDLE_NS:
+                del self._accounts[app]  # No repeat can find a qubit to act on.
+
+    def _keep_time(self, app: str, account: Account, unused_since: int, now: int) -> None:
+        idle = account.idle_qubits()
+        self._reclaim(app, [name for name in idle if idle[name].used_at <= unused_since], now)
+        for program in list(account.started):
+            if program.moving_on and now - program.started_at >= MOVE_WITHIN_NS:
+                self._execute(program, now)
+
+    # Waiting
+
+    def _start_waiting(self, account: Account, now: int) -> None:
+        config, ready = self._processor.config, self._processor.ready
+        if not (account.waiting and config and ready):
+            return
+        named = {name for program in account.started for name in program.names}
+        has_room = True
+        for program in list(account.waiting):
+            if len(account.started) >= MAX_STARTED:
+                return
+            if (has_room or not program.brings_in) and named.isdisjoint(program.names):
+                has_room &= self._try_to_start(program, config, ready, now)
+            if program.asked.answer is None:
+                named.update(program.names)
+
+    def _refuse_overdue(self, account: Account, now: int) -> None:
+        why = (
+            "earlier programs have yet to end" if self._processor.ready else "no processor answers"
+        )
+        for program in [each for each in account.waiting if now - each.asked.at >= PATIENCE_NS]:
+            self._refuse(program, client.Error("busy", why, program.ref))
+
+    def _try_to_start(self, program: Program, config: ProcessorEnd, ready: Ready, now: int) -> bool:
+        """Returns False if it must wait, for room that other programs may soon make."""
+        account = self._accounts[program.app]
+        held = {name: account.qubits[name] for name in program.names if name in account.qubits}
+        moves = self._moves_of(program, held)
+        if program.is_in_doubt:
+            self._reclaim(program.app, held, now)
+            for link, halves in moves.items():
+                self._release(link, program.app, halves, now)
+            account.waiting.remove(program)
+            program.asked.finish(
+                client.ProgramResults(program.ref, [None] * len(program.operations))
+            )
+            return True
+        moved = {move.qubit for halves in moves.values() for move in halves}
+        program.qubits = {
+            name: held.get(name) or Qubit(self._processor.new_slot()) for name in program.names
+        }
+        program.room = checks.room_for(program.operations, held, moved)
+        error = self._objection(program, moves, config, ready)
+        if error := error or _too_entangled(program, moved, ready):
+            self._refuse(program, error)
+            return True
+        if not all(link.end.operations.has_room(program.app) for link in moves):
+            return False
+        if limit := self._lack_of_room(program, config, now):
+            rivals = self._accounts.values() if limit == "qubits" else [account]
+            allowed = getattr(config.settings, limit)
+            if program.room <= allowed and any(rival.started for rival in rivals):
+                return False
+            self._refuse(program, checks.over_limit(limit, allowed, program.ref))
+        else:
+            self._start(program, moves, ready.run, now)
+        return True
+
+    def _moves_of(self, program: Program, held: dict[str, Qubit]) -> _Moves:
+        """Returns its moves of halves that the application still has in a link."""
+        moves: _Moves = {}
+        for each in program.operations:
+            if isinstance(each, MoveQubit) and each.qubit not in held:
+                link = self._links.get(each.qubit.partition("/")[0])
+                if link and link.end.qubits.hold_of(program.app, each.qubit):
+                    moves.setdefault(link, []).append(each)
+        return moves
+
+    def _objection(
+        self, program: Program, moves: _Moves, config: ProcessorEnd, ready: Ready
+    ) -> client.Error | None:
+        ref, held = program.ref, self._accounts[program.app].qubits
+        for operation in program.operations:
+            if isinstance(operation, NewQubit) and operation.qubit in held:
+                return client.Error("invalid", f"there already is a qubit {operation.qubit!r}", ref)
+            if isinstance(operation, ReadState):
+                if not config.settings.show_states:
+                    why = "states are hidden: see `entlink processor set --show-states`"
+                    return client.Error("denied", why, ref)
+                if not ready.shows_states:
+                    return client.Error("denied", "this processor cannot show a state", ref)
+        for end in (link.end for link in moves):
+            if end.link not in config.links and not end.config.is_removed:
+                why = f"the hardware of link {end.link} cannot move halves to this node's processor"
+                return client.Error("invalid", why, ref)
+        return None
+
+    def _lack_of_room(self, program: Program, config: ProcessorEnd, now: int) -> Limit | None:
+        """The qubits of the application's own departed clients make way, if that is enough."""
+        if not program.room:
+            return None
+        app, settings = program.app, config.settings
+        account = self._accounts[app]
+        over_quota = account.used + program.room - settings.qubits_per_application
+        over_size = (
+            sum(each.used for each in self._accounts.values()) + program.room - settings.qubits
+        )
+        if (lacking := max(over_quota, over_size)) <= 0:
+            return None
+        idle = account.idle_qubits()
+        left = [name for name in idle if self._clients.find(app, idle[name].client) is None]
+        if len(left) < lacking:
+            return "qubits_per_application" if over_quota > over_size else "qubits"
+        self._reclaim(app, left[:lacking], now)
+        return None
+
+    def _refuse(self, program: Program, error: client.Error) -> None:
+        account = self._accounts[program.app]
+        account.waiting.remove(program)
+        account.repeats.withdraw(program.client, program.ref)
+        program.asked.finish(error)
+
+    # Moving and executing
+
+    def _start(self, program: Program, moves: _Moves, run: int, now: int) -> None:
+        account = self._accounts[program.app]
+        account.waiting.remove(program)
+        account.started.append(program)
+        program.started_at = now
+        program.asked.notes = [qubit.forgotten_refs for qubit in program.qubits.values()]
+        program.asked.notes += [account.forgotten_refs] * program.allocates
+        for link, halves in moves.items():
+            if link.end.config.is_removed:
+                self._release(link, program.app, halves, now)
+                continue
+            program.moving_on.add(name := link.end.link)
+            self._links.use(name)
+            actions = actions_for(halves, run, program.slots)
+            link.end.operations.move(program.app, actions, partial(self._moved, program, name), now)
+        if not program.moving_on:
+            self._execute(program, now)
+
+    def _moved(self, program: Program, link: str, parcels: dict[str, bytes], now: int) -> None:
+        if link in program.moving_on:
+            program.moving_on.remove(link)
+            if (
+                now - program.started_at < MOVE_WITHIN_NS
+            ):  # A parcel does not decay, as a half does.
+                program.parcels |= parcels
+            if not program.moving_on:
+                self._execute(program, now)
+
+    def _execute(self, program: Program, now: int) -> None:
+        program.moving_on.clear()
+        takes = [Take((program.qubits[pair].slot,), each) for pair, each in program.parcels.items()]
+        steps = [*takes, *_steps_of(program)]
+        self._processor.execute(program.app, steps, partial(self._executed, program), now)
+
+    def _executed(self, program: Program, executed: Executed | None, now: int) -> None:
+        if executed is None or not (ready := self._processor.ready):
+            return  # `_review` has dealt with the end of the run.
+        account, results = self._accounts[program.app], iter(executed.results)
+        for pair in program.parcels:
+            if next(results) is not None:
+                account.qubits[pair] = program.qubits[pair]
+        if executed.passed:
+            self._end(program, now)
+            account.repeats.withdraw(program.client, program.ref)
+            program.asked.finish(_over_state_limit(executed.passed, ready, program.ref))
+        else:
+            answers: list[Result] = []
+            for operation in program.operations:
+                names = qubits_of(operation)
+                if isinstance(operation, MoveQubit):
+                    answers.append(0 if operation.qubit in account.qubits else None)
+                    continue
+                answers.append(result := next(results))
+                if result is None or frees(operation):
+                    for name in names:
+                        account.qubits.pop(name, None)
+                elif isinstance(operation, NewQubit):
+                    account.qubits[operation.qubit] = program.qubits[operation.qubit]
+            self._finish(program, answers, now)
+        for each in self._accounts.values():
+            self._start_waiting(each, now)
+
+    def _finish(self, program: Program, results: list[Result], now: int) -> None:
+        self._end(program, now)
+        program.asked.finish(client.ProgramResults(program.ref, results))
+
+    def _end(self, program: Program, now: int) -> None:
+        account = self._accounts[program.app]
+        account.started.remove(program)
+        program.moving_on.clear()
+        for name in program.names:
+            if qubit := account.qubits.pop(name, None):
+                qubit.client, qubit.used_at = program.client, now
+                account.qubits[name] = qubit
+
+    def _release(self, link: ServedLink, app: str, halves: list[MoveQubit], now: int) -> None:
+        """A half that is called gone must be gone."""
+        self._links.use(link.end.link)
+        link.end.qubits.release(app, [each.qubit for each in halves], now)
+
+    def _reclaim(self, app: str, names: Iterable[str], now: int) -> None:
+        qubits = self._accounts[app].qubits
+        if steps := list[Step](Free((qubits.pop(name).slot,)) for name in names):
+            self._processor.execute(app, steps, lambda _executed, _now: None, now)
+
+
+def _steps_of(program: Program) -> list[Step]:
+    slots = program.slots
+    return [step for each in program.operations if (step := step_for(each, slots))]
+
+
+def _too_entangled(program: Program, moved: set[str], ready: Ready) -> client.Error | None:
+    """A half counts with its partner. Only the processor knows of any others in a qubit's state."""
+    if ready.max_entangled is None:
+        return None
+    sizes = {slot: 1 + (name in moved) for name, slot in program.slots.items()}
+    limit = limit_passed(_steps_of(program), lambda slot: (slot, sizes[slot]), ready.max_entangled)
+    return _over_state_limit(limit, ready, program.ref) if limit else None
+
+
+def _over_state_limit(limit: Limit, ready: Ready, ref: int) -> client.Error:
+    allowed = MAX_SHOWN_QUBITS if limit == "state" else ready.max_entangled
+    return checks.over_limit(limit, allowed, ref)

@@ -1,0 +1,92 @@
+"""A processor's process: the drivers of its nodes' processors behind one socket."""
+
+import os
+
+from entlink.hardware.processor import ProcessorDriver, ProcessorSite
+from entlink.runtime.config.addresses import listening_address
+from entlink.runtime.config.incarnations import check_is_current
+from entlink.runtime.config.keyring import as_written, load_keyring
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import DEFAULT_DRIVER, HardwareEntry, Network
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.processors import parcel_secrets, served_by
+from entlink.runtime.drivers.loading import Driver
+from entlink.runtime.drivers.processors import Processors
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.faults import Timeline
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.udp import UdpPort
+from entlink.runtime.linux import now_ns
+from entlink.runtime.parts.desk import DeskAnswer
+from entlink.runtime.parts.name_book import NameBook
+from entlink.simulator.processor.register import Register
+
+
+class ProcessorHost:
+    def __init__(self, loop: Loop, layout: Layout, name: str) -> None:
+        self._layout = layout
+        self._name = name
+        self._entry = self._read_files(None)
+        self._register = Register.seeded(os.urandom(16))
+        self._processors = Processors(self._open, os.urandom)
+        self._names = NameBook(loop, self._entry.host, self._configure)
+        self.udp = UdpPort(loop, listening_address(self._entry), self._processors.datagram_received)
+        self._take_on()
+
+    def turn(self) -> int:
+        now = now_ns()
+        self.udp.send(self._processors.advance(now), now)
+        return min(self._processors.wake_at, self.udp.wake_at)
+
+    def reload(self) -> None:
+        entry = self._read_files(self._network)
+        self._take_on()
+        if entry != self._entry:
+            raise NetworkError(f"its own entry is new, which needs `entlink restart {self._name}`")
+
+    def report(self) -> DeskAnswer:
+        return DeskAnswer()
+
+    def new_trouble(self) -> str | None:
+        return None
+
+    def rest(self) -> None:
+        """It has no disk."""
+
+    def follow(self, timeline: Timeline) -> None:
+        """No injected fault is its own to apply."""
+
+    def unready_links(self) -> list[str]:
+        return []
+
+    def stop(self) -> None:
+        self._processors.configure({})
+
+    abandon = stop
+
+    def _read_files(self, old: Network | None) -> HardwareEntry:
+        network, keyring = load_network(self._layout), load_keyring(self._layout, self._name)
+        if self._name not in network.hardware:
+            raise NetworkError(f"{self._layout.network_file} has no processor {self._name!r}")
+        check_is_current(self._layout, network, self._name, old)
+        self._network, self._keyring = network, keyring
+        return network.hardware[self._name]
+
+    def _take_on(self) -> None:
+        self._configure()
+        served = served_by(self._network, self._name, self._keyring.shared, as_written)
+        self._names.look_up({each.address[0] for each in served.values()})
+
+    def _configure(self) -> None:
+        network, shared = self._network, self._keyring.shared
+        self._register.parcel_secrets = parcel_secrets(network, shared)
+        self._processors.configure(served_by(network, self._name, shared, self._names))
+
+    def _open(self, node: str) -> ProcessorDriver:
+        name = self._entry.driver
+        site = ProcessorSite(node, self._entry.options, self._layout.driver_files(name))
+        shared = [self._register] if name == DEFAULT_DRIVER else []
+        opened: ProcessorDriver = Driver(name).open(
+            "processor", node, ProcessorDriver, site, *shared
+        )
+        return opened

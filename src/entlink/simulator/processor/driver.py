@@ -1,0 +1,174 @@
+"""One node's simulated processor. Its applications take turns, in slices of a program."""
+
+import math
+from collections import deque
+from collections.abc import Hashable, Iterator, Sequence
+from dataclasses import dataclass
+
+from entlink.hardware.processor import (
+    Control,
+    Execute,
+    Executed,
+    FromProcessor,
+    New,
+    Read,
+    Ready,
+    Reset,
+    Result,
+    Show,
+    Step,
+    Take,
+    ToProcessor,
+    Turn,
+    limit_passed,
+)
+from entlink.model.processor import Matrix, ProcessorSettings
+from entlink.model.time import MS, NEVER
+from entlink.simulator.parcels import Place
+from entlink.simulator.processor import gates
+from entlink.simulator.processor.register import Register
+from entlink.simulator.processor.states import MAX_ENTANGLED
+
+_SLICE = 2048
+"""A turn ends once its steps have touched this many amplitudes, which takes about 0.3 ms."""
+_STEP_COST = 32
+"""A step takes at least as long as this many amplitudes do."""
+
+
+@dataclass(slots=True)
+class _Job:
+    program: Execute
+    results: list[Result]
+    places: set[Place]
+    has_begun: bool = False
+
+
+class SimulatedProcessor:
+    def __init__(self, register: Register) -> None:
+        self._register = register
+        self._states = register.states
+        self._run = 0
+        self._settings = ProcessorSettings()
+        self._decayed_until: dict[Place, int] = {}
+        """It has an entry for each of this processor's qubits."""
+        self._queues: dict[str, deque[_Job]] = {}
+        """They are listed by application."""
+        self._replies: list[FromProcessor] = []
+
+    def obey(self, command: ToProcessor, now: int) -> None:
+        if isinstance(command, Reset):
+            self.close()
+            self._register.drop_unclaimed(now)
+            self._run, self._settings = command.run, command.settings
+            self._register.begin(command.run)
+            self._replies.append(Ready(command.run, MAX_ENTANGLED, shows_states=True))
+            return
+        taken = [self._take(step, now) for step in command.steps if isinstance(step, Take)]
+        places = {(self._run, slot) for step in command.steps for slot in step.slots}
+        self._queues.setdefault(command.app, deque()).append(_Job(command, taken, places))
+
+    def poll(self, now: int) -> int:
+        for app, queue in list(self._queues.items()):
+            spent = 0
+            for cost in self._work(queue, now):
+                if (spent := spent + cost) >= _SLICE:
+                    break
+            if not queue:
+                del self._queues[app]
+        return now + 1 if self._queues else NEVER
+
+    def replies(self) -> list[FromProcessor]:
+        replies, self._replies = self._replies, []
+        return replies
+
+    def close(self) -> None:
+        self._register.end(self._run)
+        for queue in self._queues.values():
+            self._register.in_use -= queue[0].places
+        self._queues.clear()
+        self._discard([*self._decayed_until])
+
+    def _take(self, step: Take, now: int) -> Result:
+        if not self._register.take(place := (self._run, step.slots[0]), step.parcel, now):
+            return None
+        self._decayed_until[place] = now
+        return 0
+
+    def _work(self, queue: deque[_Job], now: int) -> Iterator[int]:
+        """Yields the cost of each step. The caller may stop after any."""
+        beside, in_use = self._states.beside, self._register.in_use
+        while queue:
+            job, passed = queue[0], None
+            steps = job.program.steps
+            if not job.has_begun:
+                # No other program may enlarge a state between this check and the last step.
+                if not all(in_use.isdisjoint(beside(place)) for place in job.places):
+                    return
+                passed = limit_passed(steps, self._state_of, MAX_ENTANGLED)
+                in_use |= job.places
+                job.has_begun = True
+            while not passed and len(job.results) < len(steps):
+                step = steps[len(job.results)]
+                places = [(self._run, slot) for slot in step.slots]
+                job.results.append(self._do(step, places, now))
+                yield _STEP_COST + (1 << max(len(beside(place)) for place in places))
+            in_use -= queue.popleft().places
+            self._replies.append(Executed(self._run, job.program.number, job.results, passed))
+
+    def _state_of(self, slot: int) -> tuple[Hashable, int]:
+        qubits = self._states.beside(place := (self._run, slot)) or [place]
+        return qubits[0], len(qubits)
+
+    def _do(self, step: Step, places: list[Place], now: int) -> Result:
+        states, settings, place = self._states, self._settings, places[0]
+        if isinstance(step, New):
+            states.add(place)
+            self._decayed_until[place] = now
+            return 0
+        if not all(each in states for each in places):
+            self._discard(places)
+            return None
+        for each in places:
+            self._decay(each, now)
+        match step:
+            case Turn():
+                states.apply(place, gates.turn(step.axis, step.angle))
+                states.depolarise(places, settings.one_qubit_error)
+            case Control():
+                states.control(place, places[1], flips=step.flips)
+                states.depolarise(places, settings.two_qubit_error)
+            case Read():
+                return self._read(step, place)
+            case Show():
+                return self._show(places, whole=step.whole)
+            case _:
+                self._discard(places)
+        return 0
+
+    def _decay(self, place: Place, now: int) -> None:
+        """Depolarising commutes with all that happens to other qubits, so it can wait until now."""
+        if decay_ms := self._settings.decay_ms:
+            chance = -math.expm1((self._decayed_until[place] - now) / (2 * decay_ms * MS))
+            self._states.depolarise([place], chance)
+        self._decayed_until[place] = now
+
+    def _read(self, step: Read, place: Place) -> int:
+        from_z = gates.from_z(step.basis)
+        self._states.apply(place, gates.inverse(from_z))
+        bit = self._states.measure(place)
+        if step.keep:
+            self._states.add(place, bit)
+            self._states.apply(place, from_z)
+        else:
+            del self._decayed_until[place]
+        return bit
+
+    def _show(self, places: Sequence[Place], *, whole: bool) -> Matrix:
+        others = [each for place in places for each in self._states.beside(place) if whole]
+        rows = self._states.density([*dict.fromkeys([*places, *others])])
+        return [[(float(entry.real), float(entry.imag)) for entry in row] for row in rows]
+
+    def _discard(self, places: Sequence[Place]) -> None:
+        for place in places:
+            if self._decayed_until.pop(place, None) is not None:
+                self._states.measure(place)

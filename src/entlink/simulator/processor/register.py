@@ -1,0 +1,91 @@
+"""The register: all simulated processors' qubits, and the halves that are still in their links.
+
+The first of a pair's parcels to arrive creates both qubits. The second claims the one that is left.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Hashable, Mapping
+from random import Random
+from typing import NamedTuple, Self
+
+from entlink.model.orders import MAX_HOLD_MS
+from entlink.model.physics import Basis
+from entlink.model.time import MS
+from entlink.simulator.parcels import Parcel, Place, unseal
+from entlink.simulator.processor import gates
+from entlink.simulator.processor.states import Draw, States
+
+MAX_UNCLAIMED = 1 << 16
+UNCLAIMED_NS = 2 * MAX_HOLD_MS * MS
+"""No link holds a half for this long."""
+
+
+class _OtherHalf(NamedTuple):
+    pair: Place
+
+
+class Register:
+    """A processor's qubit is named by its `Place`."""
+
+    def __init__(self, draw: Draw) -> None:
+        self.states = States(draw)
+        self.parcel_secrets: Mapping[str, tuple[bytes, ...]] = {}
+        """They are listed by link."""
+        self.in_use: set[Hashable] = set()
+        """These are the qubits of programs that have begun, and have not ended."""
+        self._unclaimed = OrderedDict[Place, int]()
+        """It has the time at which each pair was created, oldest first."""
+        self._dropped_through: dict[int, int] = {}
+        """For each run that goes on, no pair with a higher slot has lost its unclaimed half."""
+
+    @classmethod
+    def seeded(cls, seed: bytes) -> Self:
+        choices = Random(seed).choices
+        return cls(lambda chances: choices(range(len(chances)), chances)[0])
+
+    def begin(self, run: int) -> None:
+        self._dropped_through[run] = 0
+
+    def end(self, run: int) -> None:
+        self._dropped_through.pop(run, None)
+
+    def take(self, place: Place, sealed: bytes, now: int) -> bool:
+        """Returns whether the half is now in that place. If not, it is gone."""
+        self.drop_unclaimed(now)
+        parcel = unseal(sealed, self.parcel_secrets)
+        if parcel is None or not self._find_half(place, parcel, now):
+            return False
+        self.states.apply(place, gates.PAULIS[parcel.pauli])
+        if parcel.frame:
+            self.states.apply(place, gates.of_frame(parcel.frame))
+        self.states.depolarise([place], 1 - parcel.visibility)
+        return True
+
+    def drop_unclaimed(self, now: int) -> None:
+        unclaimed = self._unclaimed
+        while unclaimed and (
+            len(unclaimed) >= MAX_UNCLAIMED or next(iter(unclaimed.values())) + UNCLAIMED_NS <= now
+        ):
+            (run, slot), _ = unclaimed.popitem(last=False)
+            self.states.measure(_OtherHalf((run, slot)))
+            if run in self._dropped_through:
+                self._dropped_through[run] = max(self._dropped_through[run], slot)
+
+    def _find_half(self, place: Place, parcel: Parcel, now: int) -> bool:
+        if parcel.pair is None:
+            self.states.add(place)
+            if parcel.partner_along:
+                x, y, z = parcel.partner_along  # In Φ+, this half then points along (x, −y, z).
+                along = Basis(math.atan2(math.hypot(x, y), z), math.atan2(-y, x))
+                self.states.apply(place, gates.from_z(along))
+            return True
+        run, slot = parcel.pair
+        if self._unclaimed.pop(parcel.pair, None) is not None:
+            self.states.rename(_OtherHalf(parcel.pair), place)
+        elif slot > self._dropped_through.get(run, slot):
+            self.states.add_pair(place, _OtherHalf(parcel.pair))
+            self._unclaimed[parcel.pair] = now
+        else:  # The other half may have been used, in a state that this register no longer has.
+            return False
+        return True
