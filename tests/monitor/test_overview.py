@@ -45,6 +45,22 @@ def test_a_link_that_does_not_serve_always_says_why():
         assert (overview.links[0].why is None) == (overview.health == "ok")
 
 
+@pytest.mark.parametrize(
+    ("field", "value", "why"),
+    [
+        ("disagreements", {"peer": "wire_version"}, "b and a speak different wire versions"),
+        ("disagreements", {"station": "own_files_old"}, "the station has moved, and b has older"),
+        ("disagreements", {"peer": "its_files_old"}, "b has moved, and a has older files"),
+        ("awaits_operator", True, "run `entlink vouch a:b`"),
+    ],
+)
+def test_a_link_that_needs_an_operator_is_down_and_says_what_to_do(field, value, why):
+    readings = both("idle", "catching_up")
+    setattr(readings["b"].links[0], field, value)
+    (link,) = assess(PAIR, readings).links
+    assert link.state == "down" and why in link.why
+
+
 def test_a_silent_node_takes_its_links_down_whatever_its_neighbour_believes():
     overview = assess(PAIR, both("busy", "busy") | {"b": NoAnswer("gone")})
     assert (overview.links[0].state, overview.links[0].why) == ("down", "b does not answer")

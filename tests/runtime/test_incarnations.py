@@ -1,6 +1,7 @@
 """Which edits give a part a new incarnation, and which links then have founders."""
 
 import random
+import shutil
 
 import pytest
 
@@ -8,6 +9,7 @@ from entlink.model.incarnations import Replaced
 from entlink.runtime.config import changes, incarnations
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.keyring import link_parties, load_keyring, station_configs
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.placement import exposed_links
 from entlink.runtime.errors import NetworkError
@@ -72,6 +74,32 @@ def test_a_host_that_is_edited_by_hand_gives_one_new_incarnation(unused, evidenc
     edit_hosts(unused, {"a": THREE})
     assert load_network(export(unused, THREE)).incarnations == {"a": 1}
     assert (numbers(unused), founded(unused)) == ({"a": 1}, {"b:c"})
+
+
+def test_a_copy_of_the_first_folder_does_not_number_a_move_again(layout, tmp_path):
+    layout.whereabouts.unlink()
+    copy = Layout(shutil.copytree(layout.directory, tmp_path / "copy"))
+    edit_hosts(layout, {"a": THREE})
+    assert numbers(layout) == {"a": 1}
+    shutil.copy(layout.network_file, copy.network_file)
+    assert numbers(copy) == {"a": 1}
+
+
+def test_a_folder_that_an_earlier_release_exported_without_a_mark_numbers_nothing(layout):
+    exported = export(layout, ONE)
+    shutil.rmtree(exported.host_mark(ONE).parent)
+    edit_hosts(exported, {"a": THREE})
+    assert numbers(exported) == {}
+
+
+def test_a_name_that_returns_counts_on_from_its_last_incarnation(layout):
+    changes.move_parts(layout, {"c": THREE})
+    changes.remove_node(layout, "c")
+    changes.add_links(layout, {("b", "c"): FAST}, FOUR)
+    assert (load_network(layout).incarnations, founded(layout)) == ({"c": 1}, {"a:b", "b:c"})
+    layout.node_disk("c").mkdir(parents=True)
+    edit_hosts(layout, {"c": THREE})
+    assert numbers(layout) == {"c": 2}
 
 
 def test_a_file_that_is_put_back_in_the_first_folder_is_a_move_back(layout):

@@ -139,8 +139,9 @@ def test_disks_that_were_left_behind_do_not_revive_an_order_that_has_failed_sinc
         cluster.moves.vouch("a:b")
         cluster.run(2)
         assert order.outcome.state == "failed"
-    heir = cluster.app("a").order("b", key(2_000, 600_000), id="key")
-    assert run_to_end(cluster, heir) != ["fulfilled"]
+    revived = cluster.nodes["a"].node.links.get("a:b").end.book.find(order.name)
+    assert revived.record.failure is Reason.HISTORY_LOST
+    assert end_report(cluster, "a", "b").open_orders == 0
 
 
 @either_end

@@ -18,7 +18,7 @@ from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
-from entlink.cli.reload import reload_here
+from entlink.cli.reload import MAX_NAMED, reload_here
 from entlink.model.names import ends_of
 from entlink.monitor.probe import DEFAULT_TIMEOUT_S, NodeProbe, Reading, ask_each
 from entlink.runtime.config import changes, incarnations, placement
@@ -79,9 +79,10 @@ def run(args: argparse.Namespace) -> int:
         "Hand out the new credentials of the nodes that move."
     )
     if waiting:
+        links = " ".join(waiting) if len(waiting) <= MAX_NAMED else "--all"
         print(
             "Some links wait until you see that their former hosts stay off, and run "
-            f"`entlink vouch {' '.join(waiting)}`."
+            f"`entlink vouch {links}`."
         )
     reload_here(layout)
     return 0

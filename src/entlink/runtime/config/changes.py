@@ -214,7 +214,7 @@ def move_parts(layout: Layout, hosts: Mapping[str, str], have_run: Iterable[str]
     with _editing(layout) as (network, left):
         check_moves(network, hosts)
         have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network)}
-        earlier = {part: network.parts[part].host for part in hosts.keys() & have_run}
+        earlier = incarnations.present_stays(network, hosts.keys() & have_run)
         for part, host in hosts.items():
             _move(network, part, host)
         _save_secrets(layout, network, network)  # a node that needs TLS there gets a certificate
@@ -345,6 +345,7 @@ def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
+        incarnations.renumber(layout, network, {})  # which records parts that come or go
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
 
 

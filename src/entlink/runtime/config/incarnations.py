@@ -5,6 +5,7 @@ exported, so it sees a `host` that has been edited, by `entlink move` or by hand
 only obeys its network file.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 from msgspec import Struct
@@ -47,20 +48,21 @@ def begin(layout: Layout) -> None:
     files.remove(layout.successors())
 
 
-def renumber(layout: Layout, network: Network, earlier: dict[str, str]) -> list[str]:
-    """Save `network` with a new incarnation for each part that has changed hosts, and name those.
+def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None:
+    """Save `network` with a new incarnation for each part that has changed hosts.
 
-    `earlier` has the hosts of parts that may have run without being exported. A file that was put
+    `earlier` has the stays of parts that may have run without being exported. A file that was put
     back never lowers a number. The network file is written first, so a repeat changes nothing more.
     """
     if layout.is_exported:
-        return []
+        return
     known, parts = _load(layout, network), network.parts
     stays = {part: stay for part, stay in known.stays.items() if part in parts}
-    for part, host in earlier.items():
+    for part, stay in earlier.items():
         is_recorded = part in stays and layout.whereabouts.exists()
-        if not is_recorded and machine(host) != machine(parts[part].host):
-            stays[part] = Stay(host, network.incarnation(part).number)
+        if not is_recorded and machine(stay.host) != machine(parts[part].host):
+            stays[part] = stay
+    stays = present_stays(network, network.incarnations.keys() & parts.keys()) | stays
     moved = [part for part in stays if machine(stays[part].host) != machine(parts[part].host)]
     former_hosts = sorted({*known.former_hosts, *(stays[part].host for part in moved)})
     numbers = dict(network.incarnations)
@@ -73,35 +75,40 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, str]) -> list[
         save_network(layout, network)
     if moved or stays != known.stays:
         files.write_private({layout.whereabouts: Whereabouts(stays, former_hosts)})
-    return moved
 
 
 def note_export(layout: Layout, network: Network, parts: list[str]) -> None:
     """From now on these parts may run where this folder cannot see them."""
     if not layout.is_exported:
         known = _load(layout, network)
-        stays = known.stays | _present_stays(network, parts)
+        stays = known.stays | present_stays(network, parts)
         if stays != known.stays or not layout.whereabouts.exists():
             files.write_private({layout.whereabouts: Whereabouts(stays, known.former_hosts)})
 
 
-def hosts_by_credentials(layout: Layout, network: Network) -> dict[str, str]:
-    """Where the nodes that may have run were, when their credentials were last written."""
-    hosts = {}
+def stays_by_credentials(layout: Layout, network: Network) -> dict[str, Stay]:
+    """Where the nodes that may have run were, when their credentials were last written.
+
+    Each counts as a first stay, so a move that another folder has numbered is not counted twice.
+    """
+    is_of_earlier_release = not layout.whereabouts.exists()
+    if is_of_earlier_release and not layout.parts_with_secrets() >= network.parts.keys():
+        return {}  # It was exported by a release that did not mark such folders.
+    stays = {}
     for node in network.nodes:
-        if has_run_here(layout, node) or not layout.whereabouts.exists():
+        if is_of_earlier_release or _has_run_here(layout, node):
             with suppress(CredentialError):
-                hosts[node] = Credential.load(layout.credential(node, OPERATOR)).host
-    return hosts
+                stays[node] = Stay(Credential.load(layout.credential(node, OPERATOR)).host, 0)
+    return stays
 
 
-def has_run_here(layout: Layout, part: str) -> bool:
+def _has_run_here(layout: Layout, part: str) -> bool:
     return layout.node_disk(part).exists() or layout.lock(part).exists()
 
 
 def parts_that_may_have_run(layout: Layout, network: Network) -> set[str]:
     stays = _load(layout, network).stays
-    return {part for part in network.parts if part in stays or has_run_here(layout, part)}
+    return {part for part in network.parts if part in stays or _has_run_here(layout, part)}
 
 
 def former_hosts(layout: Layout, network: Network) -> list[str]:
@@ -111,12 +118,14 @@ def former_hosts(layout: Layout, network: Network) -> list[str]:
 def _load(layout: Layout, network: Network) -> Whereabouts:
     if layout.whereabouts.exists():
         return files.read(layout.whereabouts, Whereabouts)
-    return Whereabouts(_present_stays(network, list(network.parts)))
+    return Whereabouts(present_stays(network, network.parts))
 
 
-def _present_stays(network: Network, parts: list[str]) -> dict[str, Stay]:
+def present_stays(network: Network, parts: Iterable[str]) -> dict[str, Stay]:
     endpoints = network.parts
-    return {part: Stay(endpoints[part].host, network.incarnation(part).number) for part in parts}
+    return {
+        part: Stay(endpoints[part].host, network.incarnation(part).number) for part in sorted(parts)
+    }
 
 
 # On a part's own machine

@@ -95,7 +95,7 @@ def follow_addresses(layout: Layout, network: Network) -> list[str]:
 
     Returns the nodes whose credentials were rewritten.
     """
-    incarnations.renumber(layout, network, incarnations.hosts_by_credentials(layout, network))
+    incarnations.renumber(layout, network, incarnations.stays_by_credentials(layout, network))
     vault = Vault({}, {})
     for node, entry in network.nodes.items():
         with suppress(NetworkError):  # It is another machine's, or will complain itself.

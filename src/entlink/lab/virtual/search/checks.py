@@ -191,7 +191,7 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
     death_unseen = "kill_app" in actions and actions & NODE_KILLS
     if not (death_unseen or any(both_disks_lost(case.strikes, link) for link in cluster.links)):
         return max([now, *deadlines]) + VERDICT_GRACE_NS
-    if "power_cut_station" in actions:
+    if actions & {"power_cut_station", "move_station"}:
         deadlines += [now + request.terms.deadline_ns for request in case.requests]
     return max([now, *deadlines]) + SILENT_HOLDER_NS
 
