@@ -53,6 +53,19 @@ def test_it_leaves_what_concerns_a_link_that_is_behind(has_ended):
     assert left(script) == [("c/bob/1", 4)] and script.session.settled
 
 
+def test_no_later_sync_counts_for_such_a_link_unless_it_was_told_again():
+    first, second = saved(script := Script(), "c/bob/1", "c"), saved(script)
+    script.session.detach(first, script.now)
+    answer_sync(script, "c")
+    script.session.detach(second, script.now)
+    answer_sync(script)
+    assert left(script) == [("c/bob/1", 4)]
+    script.session.close(script.now)
+    ack, sync = script.sent()
+    script.say(wire.Ok(sync.ref))
+    assert (ack.order, ack.through, left(script)) == ("c/bob/1", 4, [])
+
+
 def test_it_gives_up_on_a_silent_node_and_forgets_nothing():
     saved(script := Script())
     script.disconnect()

@@ -218,6 +218,20 @@ def test_a_node_that_has_yet_to_catch_up_does_not_pass_for_having_recorded_anyth
     assert [report.ack.through for report in app.session.unrecorded(app.now())] == [400]
 
 
+def test_nor_does_one_that_dropped_an_acknowledgement_before_it_caught_up(cluster):
+    order = failed_unread(cluster, "a", "b", "b", key(400, 3000), 10_000)
+    die_for_good(cluster, "b")
+    cluster.inject("pause", "a", for_s=2)
+    restart(cluster, {"b": None})
+    cluster.run(1)
+    later = RawClient(cluster, "b", "app")
+    for ref, behind in (1, {"behind": ["a"]}), (2, {}):
+        later.send("ack", order=order.name, through=400, opened=order.opened)
+        cluster.run(3)
+        assert later.answer_to(later.line("sync", ref=ref)) == {"type": "ok", "ref": ref, **behind}
+    assert cluster.operator("b").ask(wire.LookUp, order=order.name).acknowledged[1] == 400
+
+
 def test_the_audit_finds_a_void_that_should_be_in_doubt(cluster, monkeypatch):
     monkeypatch.setattr(losses, "in_doubt", lambda *_: ())
     with_slow_saver(cluster, "a", "b", "a")

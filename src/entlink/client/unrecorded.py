@@ -48,9 +48,11 @@ class Reports:
         """Whether something has been said, or is yet to be, that no `sync` covers."""
         self._sync_ref: int | None = None  # This connection has yet to answer that `sync`.
         self._behind: tuple[str, ...] = ()  # The last `sync` did not cover the links to these.
-        self._kept: dict[int, Unrecorded] = {}  # These and the next two go by each report's `id`.
+        # These go by each report's `id`. A report whose link was behind is only in the first.
+        self._kept: dict[int, Unrecorded] = {}
         self._unsaid: dict[int, Unrecorded] = {}  # This connection has yet to be told of these.
-        self._syncing: list[Unrecorded] = []
+        self._said: dict[int, Unrecorded] = {}  # The next `sync` will cover these.
+        self._syncing: dict[int, Unrecorded] = {}
         self._out, self._orders, self._owner, self._client_id = out, orders, owner, client_id
 
     @property
@@ -63,7 +65,7 @@ class Reports:
     def keep(self, order: LiveOrder, now: int, *, with_ack: bool) -> None:
         """The session will not repeat this order to a new connection."""
         if report := self._report_of(order, with_ack=with_ack, with_verdict=False):
-            self._add(report)
+            self._add(report, self._said)
             if order.awaits is Awaits.STATUS:  # Its `resume` may still wait in a backlog.
                 self._say(report, now)
 
@@ -79,20 +81,20 @@ class Reports:
             for line in report.lines:
                 check(line)
         for report in reports:
-            self._add(report)
-            self._unsaid[id(report)] = report
+            self._add(report, self._unsaid)
         self.sync_if_due(now)
 
     def repeat(self, now: int) -> None:
         """Tell a new connection, which must also be asked to `sync` anew."""
         self.needs_sync = bool(self._kept) or not self.are_synced
-        self._sync_ref, self._syncing, self._unsaid = None, [], dict(self._kept)
+        self._sync_ref, self._syncing, self._said, self._unsaid = None, {}, {}, dict(self._kept)
         self._say_some(now)
 
     def close(self, now: int) -> None:
         """Make sure of every acknowledgement, and try again with links that were behind."""
         self.needs_sync |= any(order.has_acknowledged for order in self._followed(now))
-        self.hand_in([report for report in self._kept.values() if report.peer in self._behind], now)
+        under_way = self._said | self._syncing
+        self.hand_in([report for key, report in self._kept.items() if key not in under_way], now)
 
     def sync_if_due(self, now: int) -> None:
         """One `sync` is out at a time, and only after all that a new connection has to repeat."""
@@ -100,16 +102,15 @@ class Reports:
         if self.needs_sync and is_free:
             self._say_some(now)
             self._sync_ref, self.needs_sync = self._out.next_ref(), bool(self._unsaid)
-            self._syncing = [each for key, each in self._kept.items() if key not in self._unsaid]
+            self._syncing, self._said = self._said, {}
             self._out.send(wire.Sync(ref=self._sync_ref, now=now))
 
     def synced(self, ok: wire.Ok) -> None:
         if ok.ref == self._sync_ref:
-            for report in self._syncing:
+            for key, report in self._syncing.items():
                 if report.peer not in ok.behind:
-                    self._kept.pop(id(report), None)
-                    self._unsaid.pop(id(report), None)
-            self._sync_ref, self._syncing, self._behind = None, [], ok.behind
+                    self._forget(key)
+            self._sync_ref, self._syncing, self._behind = None, {}, ok.behind
 
     def unrecorded(self, now: int, *, is_closed: bool) -> list[Unrecorded]:
         """Only a closed client has asked its node about the orders that it still follows."""
@@ -139,16 +140,20 @@ class Reports:
         report = Unrecorded(order.name, order.peer, self._owner, ack, cancel, verdict)
         return report if report.lines else None
 
-    def _add(self, report: Unrecorded) -> None:
-        self._kept[id(report)], self.needs_sync = report, True
+    def _add(self, report: Unrecorded, table: dict[int, Unrecorded]) -> None:
+        self._kept[id(report)] = table[id(report)] = report
+        self.needs_sync = True
         if len(self._kept) > MAX_REPORTS:
-            del self._kept[oldest := next(iter(self._kept))]
-            self._unsaid.pop(oldest, None)
+            self._forget(next(iter(self._kept)))
+
+    def _forget(self, key: int) -> None:
+        for table in self._kept, self._unsaid, self._said:
+            table.pop(key, None)
 
     def _say_some(self, now: int) -> None:
-        for report in list(islice(self._unsaid.values(), REPORTS_PER_SYNC)):
+        for key in list(islice(self._unsaid, REPORTS_PER_SYNC)):
+            self._said[key] = report = self._unsaid.pop(key)
             self._say(report, now)
-            del self._unsaid[id(report)]
 
     def _say(self, report: Unrecorded, now: int) -> None:
         for line in report.lines:

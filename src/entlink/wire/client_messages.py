@@ -290,7 +290,7 @@ class Ping(_Event):
 class Ok(_Event):
     ref: int
     behind: tuple[str, ...] = ()
-    """After `sync`: the peers whose links are catching up. The disk may lack what concerns them."""
+    """After `sync`: the peers of links that are catching up, and could not save every line."""
 
 
 class Error(_Event):

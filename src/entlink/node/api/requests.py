@@ -1,6 +1,6 @@
 """Checks each request of a client, and takes it to the link that it concerns."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from entlink.link.order import LinkOrder
@@ -91,32 +91,41 @@ class Requests:
             link.claims.hung_up(connection, now)
 
     def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
-        self._save_last_words(connection, now)
-        waiting = {link for link, _, _ in self._parking.last_words_of(connection)}
-        behind = (link for link in self._links if link in waiting or not link.is_caught_up)
-        self._syncs.add(connection, request.ref, tuple(link.end.config.peer for link in behind))
+        self._syncs.add(connection, request.ref, self._save_last_words(connection, now))
 
-    def _save_last_words(self, connection: ClientConnection, now: int) -> None:
-        """They wait in memory for as long as the peer is away, and a restart would lose them."""
+    def _save_last_words(self, connection: ClientConnection, now: int) -> set[str]:
+        """They wait in memory for as long as the peer is away, and a restart would lose them.
+
+        Returns the peers of the links on which some could not be saved.
+        """
+        behind = set()
         for link, name, requests in list(self._parking.last_words_of(connection)):
-            if (order := link.end.book.open.get(name)) is None:
-                continue
-            is_cancelled = any(
-                isinstance(request, client.Cancel) and is_about(order, request)
-                for request in requests
-            )
-            if is_cancelled and (
-                order.app == connection.app or self._clients.is_operator(connection)
-            ):
-                link.end.note_cancelled(order)
-            for ack in requests:
-                if isinstance(ack, client.Ack | client.Resume) and not (
-                    _may(connection, order, ack)
-                    and link.progress.save_early(order, connection, ack, now)
-                ):
-                    break
+            order = link.end.book.open.get(name)
+            if order is None or not self._save_early(link, order, connection, requests, now):
+                behind.add(link.end.config.peer)
             self._links.stirred[link] = None
             self._links.log.hurry()
+        return behind
+
+    def _save_early(
+        self,
+        link: ServedLink,
+        order: LinkOrder,
+        connection: ClientConnection,
+        requests: Sequence[client.Request],
+        now: int,
+    ) -> bool:
+        """Returns whether the log now has all that these requests say."""
+        is_cancelled = any(isinstance(r, client.Cancel) and is_about(order, r) for r in requests)
+        if is_cancelled and (order.app == connection.app or self._clients.is_operator(connection)):
+            link.end.note_cancelled(order)
+        acks = [r for r in requests if isinstance(r, client.Ack | client.Resume)]
+        for ack in acks:
+            may = _may(connection, order, ack)
+            if not (may and link.progress.save_early(order, connection, ack, now)):
+                return False
+        has_verdict = any(isinstance(request, client.Verdict) for request in requests)
+        return not has_verdict and all(ack.through <= order.cursor.through for ack in acks)
 
     def _release(self, connection: ClientConnection, request: client.Release, now: int) -> None:
         for name in _links_of(request.pairs):
@@ -184,6 +193,9 @@ class Requests:
         if link is None or order is None or not _may(connection, order, request):
             if isinstance(request, client.Resume | client.Verdict):
                 self._absences.answer(connection, request, arrived or now, now)
+            elif isinstance(request, client.Ack):  # A link that is catching up may have its order.
+                catching_up = (e.end.config.peer for e in self._links if not e.is_caught_up)
+                self._syncs.note_dropped(connection, catching_up)
             return
         match request:
             case client.Ack():

@@ -1,5 +1,7 @@
 """Answers each `sync` once this node's disk has all that came before it."""
 
+from collections.abc import Iterable
+
 from entlink.link.history.log import SharedLog
 from entlink.node.connection import ClientConnection
 from entlink.wire.client_messages import Error, Ok
@@ -10,19 +12,28 @@ class Syncs:
         self._log = log
         self._syncing: dict[ClientConnection, Ok] = {}  # with their answers
         self._next: dict[ClientConnection, Ok] = {}
+        self._dropped: dict[ClientConnection, set[str]] = {}
         self._is_waiting = False
 
-    def add(self, connection: ClientConnection, ref: int, behind: tuple[str, ...]) -> None:
+    def note_dropped(self, connection: ClientConnection, peers: Iterable[str]) -> None:
+        """An `ack` that was dropped may have been for the links to these, as `sync` must say."""
+        if connection not in self._dropped:
+            self._dropped[connection] = set(peers)
+
+    def add(self, connection: ClientConnection, ref: int, behind: set[str]) -> None:
         if connection in self._syncing or connection in self._next:
             connection.send(Error("busy", "an earlier `sync` has yet to be answered", ref))
             return
-        self._next[connection] = Ok(ref, behind)
+        self._next[connection] = Ok(
+            ref, tuple(sorted(behind | self._dropped.pop(connection, set())))
+        )
         if not self._is_waiting:
             self._begin()
 
     def forget(self, connection: ClientConnection) -> None:
         self._syncing.pop(connection, None)
         self._next.pop(connection, None)
+        self._dropped.pop(connection, None)
 
     def _begin(self) -> None:
         self._syncing, self._next, self._is_waiting = self._next, {}, True
