@@ -4,7 +4,8 @@ python benchmarks/swaps.py [--chains 2] [--seconds 5]
 
 Each chain has two perfect links, simulated in different processes. A swap is one request at the
 middle node, which moves two delivered halves and makes a Bell measurement. Both far ends then
-measure in their links, and every parity is checked. Swaps are made one at a time in each chain.
+measure in their links, and every parity is checked. The rate includes making the pairs, and that
+check.
 """
 
 import argparse
@@ -32,38 +33,49 @@ async def one_set(middle: entlink.AsyncClient, far: entlink.AsyncClient) -> list
     async def read(order: entlink.AsyncOrder) -> list[entlink.StoredPair]:
         return [pair async for block in order for pair in block]
 
-    terms = {"min_fidelity": 0.9, "deadline_ms": 5000, "together": True, "hold_ms": 1000}
-    order = await middle.create_keep(far.credential.node, APP, pairs=SET, **terms)
-    return await asyncio.gather(read(order), read(await far.receive_keep()))
+    terms = {"min_fidelity": 0.9, "deadline_ms": 5000, "together": True, "hold_ms": 5000}
+    while True:
+        with suppress(entlink.Refused):
+            order = await middle.create_keep(far.credential.node, APP, pairs=SET, **terms)
+            near, there = await asyncio.gather(read(order), read(await far.receive_keep()))
+            if len(near) == len(there) == SET and not any(pair.lost for pair in near + there):
+                return [near, there]
+            middle.release(near)
+            far.release(there)
+        await asyncio.sleep(0.01)
 
 
-async def swap_for(layout: Layout, chain: int, seconds: float) -> tuple[list[int], int]:
-    """Returns each swap's nanoseconds, and how many had the wrong parity."""
+async def swap(middle: entlink.AsyncClient, *halves: entlink.StoredPair) -> tuple[int, int]:
+    """Returns its nanoseconds, and whether the far ends' outcomes in Z must now differ."""
+    started = entlink.now_ns()
+    async with middle.program() as program:
+        first, second = (program.move(half, phi_plus=True) for half in halves)
+        program.cnot(first, second)
+        program.h(first)
+        bits = program.measure(first, second)
+    return entlink.now_ns() - started, bits[1]
+
+
+async def swap_for(layout: Layout, chain: int, seconds: float, at_once: bool) -> list[int]:
+    """Returns each swap's nanoseconds."""
     a, b, c = (entlink.AsyncClient(layout.credential(f"{name}{chain}", APP)) for name in "abc")
-    times, wrong = [], 0
+    times = []
     async with a, b, c:
         await asyncio.gather(a.accept("*"), c.accept("*"))
         until = entlink.now_ns() + seconds * 1e9
         while entlink.now_ns() < until:
-            with suppress(entlink.Refused):
-                (left, at_a), (right, at_c) = await asyncio.gather(one_set(b, a), one_set(b, c))
-                flips = []
-                for first, second in zip(left, right, strict=True):
-                    started = entlink.now_ns()
-                    async with b.program() as program:
-                        qubits = [program.move(pair, phi_plus=True) for pair in (first, second)]
-                        program.cnot(*qubits)
-                        program.h(qubits[0])
-                        bits = program.measure(*qubits)
-                    times.append(entlink.now_ns() - started)
-                    flips.append(bits[1])
-                ends = await asyncio.gather(a.measure(at_a), c.measure(at_c))
-                wrong += sum(x ^ y ^ flip for x, y, flip in zip(*ends, flips, strict=True))
-    return times, wrong
+            (left, at_a), (right, at_c) = await asyncio.gather(one_set(b, a), one_set(b, c))
+            swaps = [swap(b, *halves) for halves in zip(left, right, strict=True)]
+            done = await asyncio.gather(*swaps) if at_once else [await each for each in swaps]
+            ends = await asyncio.gather(a.measure(at_a), c.measure(at_c))
+            for x, y, (ns, differ) in zip(*ends, done, strict=True):
+                assert x ^ y == differ, "a swapped pair has the wrong parity"
+                times.append(ns)
+    return times
 
 
-def run_chain(layout: Layout, chain: int, seconds: float) -> tuple[list[int], int]:
-    return asyncio.run(swap_for(layout, chain, seconds))
+def run_chain(*arguments: object) -> list[int]:
+    return asyncio.run(swap_for(*arguments))
 
 
 def main(chains: int, seconds: float) -> None:
@@ -75,16 +87,15 @@ def main(chains: int, seconds: float) -> None:
         with Supervisor(layout, record_truth=False) as supervisor:
             supervisor.wait_ready()
             with ProcessPoolExecutor(chains) as pool:
-                jobs = [pool.submit(run_chain, layout, n, seconds) for n in range(chains)]
-                results = [job.result() for job in jobs]
-    times_ms = [ns / 1e6 for times, _ in results for ns in times]
-    median, slow = statistics.median(times_ms), statistics.quantiles(times_ms, n=100)[-1]
-    wrong = sum(wrong for _, wrong in results)
-    print(f"{len(times_ms)} swaps, {wrong} wrong: median {median:.2f} ms, 99% within {slow:.2f} ms")
-    print(
-        f"{len(times_ms) / seconds:.0f} swaps a second, with the time to make and check the pairs"
+                alone = pool.submit(run_chain, layout, 0, seconds, False).result()
+                jobs = [pool.submit(run_chain, layout, n, seconds, True) for n in range(chains)]
+                count = sum(len(job.result()) for job in jobs)
+    median_ms, slow_ms = (
+        statistics.median(alone) / 1e6,
+        statistics.quantiles(alone, n=100)[-1] / 1e6,
     )
-    raise SystemExit(wrong > 0)
+    print(f"one at a time: median {median_ms:.2f} ms, and 99% within {slow_ms:.2f} ms")
+    print(f"a set at a time on {chains} chains: {count / seconds:.0f} swaps a second")
 
 
 if __name__ == "__main__":
