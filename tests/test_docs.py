@@ -73,6 +73,13 @@ def test_the_reference_runs_as_one_program(cluster, tmp_path):
         assert shell("python reference.py", tmp_path, jobs).endswith("fulfilled\n")
 
 
+def test_the_first_program_swaps(cluster, tmp_path):
+    (tmp_path / "network").symlink_to(cluster.layout.directory)
+    (code,) = [text for language, text in blocks("docs/programs.md") if language == "python"]
+    (tmp_path / "swap.py").write_text(code)
+    assert re.search(r"found \[[01]\] \[[01]\]", shell("python swap.py", tmp_path, None))
+
+
 def test_every_reason_and_message_has_its_row():
     missing = [reason for reason in Reason if f"\n| `{reason}` |" not in page("docs/client.md")]
     for message in typing.get_args(wire.Request | wire.Event):

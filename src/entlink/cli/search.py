@@ -35,7 +35,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="what a seed stands for: any faults (default), restarts with old disks, "
         "many lost runs, standing orders among any of those, "
         "second clients and failed reads, removed links, a short retention time, "
-        "or a close while a node is down",
+        "a close while a node is down, or programs on the processors",
     )
     add("--replay", type=int, metavar="SEED", help="trace one seed")
     add(

@@ -22,13 +22,16 @@ from entlink.lab.virtual.moves import Moves
 from entlink.lab.virtual.network import VirtualNetwork
 from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.process import Step
+from entlink.lab.virtual.processor import ProcessorProcess
 from entlink.lab.virtual.station import StationProcess
 from entlink.lab.virtual.timing import Timing
 from entlink.model.machine import Machine
 from entlink.model.names import link_name
+from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.model.time import MS, SECOND
 from entlink.runtime.config.keyring import as_written, node_config, station_configs
 from entlink.runtime.config.network import OPERATOR, UNREADY_STATES
+from entlink.runtime.config.processors import parcel_secrets, served_by
 from entlink.runtime.config.vault import issue_secrets
 from entlink.runtime.faults import Fault
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S, plan_network
@@ -62,6 +65,7 @@ class Cluster:
         retention_s: float = DEFAULT_RETENTION_S,
         checkpoint_bytes: int = CHECKPOINT_BYTES,
         warm_up_ns: int = 0,
+        processor: ProcessorSettings = DEFAULT_PROCESSOR,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
         self.links = {link.name: link for link in links}
@@ -77,7 +81,8 @@ class Cluster:
         self.stations: dict[str, StationProcess] = {}
         self.applications: dict[str, ApplicationProcess] = {}
         self._operators: dict[str, ApplicationProcess] = {}
-        self._build(applications, policy, retention_s, checkpoint_bytes)
+        self.processor: ProcessorProcess
+        self._build(applications, policy, retention_s, checkpoint_bytes, processor)
         self._configs = {name: node.config for name, node in self.nodes.items()}
         clients = (*self.applications.values(), *self._operators.values())
         self.moves = Moves(loop, self.network, self.nodes, self.stations, clients)
@@ -87,6 +92,7 @@ class Cluster:
             self.nodes,
             self.stations,
             self.applications,
+            self.processor,
             self.operator,
             self.moves,
             self.history.append,
@@ -206,12 +212,18 @@ class Cluster:
         policy: str,
         retention_s: float,
         checkpoint_bytes: int,
+        processor: ProcessorSettings,
     ) -> None:
         calibrations = {(link.a, link.b): link.calibration for link in self.links.values()}
         if not isinstance(applications, Mapping):
             applications = {node: applications for ends in calibrations for node in ends}
         plan = plan_network(
-            calibrations, applications, links_per_station=1, policy=policy, retention_s=retention_s
+            calibrations,
+            applications,
+            links_per_station=1,
+            policy=policy,
+            retention_s=retention_s,
+            processor=processor,
         )
         vault = issue_secrets(plan, self._rng("secrets").randbytes)
         network, common = self.network, (self.loop, self._timing)
@@ -221,6 +233,11 @@ class Cluster:
             station = StationProcess(config, network, self._seed, self.truth, *common, rng)
             self.stations[config.link] = station
             network.bind(as_written(endpoint), station)
+        ((part, endpoint),) = plan.processors.items()
+        shared = vault.keyrings[part].shared
+        served = served_by(plan, part, shared, as_written), parcel_secrets(plan, shared)
+        self.processor = ProcessorProcess(part, *served, network, *common, self._rng(part))
+        network.bind(as_written(endpoint), self.processor)
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
             is_local = self._timing.local_devices
@@ -239,6 +256,7 @@ class Cluster:
                     self.applications[process.name] = process
 
     def _start(self) -> None:
+        self.processor.start()
         for group in (self.stations, self.nodes, self.applications):
             for process in group.values():
                 process.start()

@@ -30,6 +30,8 @@ NODE_ACTIONS = NODE_KILLS | {
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station", "move_station"})
 STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
+PROCESSOR_ACTIONS = frozenset({"kill_processor", "pause_processor"})
+"""The audit is not told of these, so they excuse nothing that befalls an order."""
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
 CLOSES, DETACHES = 1, 2
 """As the value of `kill_app`: the application exits in good order."""
@@ -64,6 +66,7 @@ class VirtualInjector:
         nodes: Mapping[str, NodeProcess],
         stations: Mapping[str, StationProcess],
         applications: Mapping[str, ApplicationProcess],
+        processor: Process,
         operator: Callable[[str], ApplicationProcess],
         moves: Moves,
         record: Callable[[HistoryRecord], object],
@@ -73,6 +76,7 @@ class VirtualInjector:
         self._nodes = nodes
         self._stations = stations
         self._applications = applications
+        self._processor = processor
         self._operator = operator
         self._moves = moves
         moves.on_waiting = self._vouch
@@ -137,6 +141,8 @@ class VirtualInjector:
             victims = [p for name, p in self._nodes.items() if target in (name, EVERYTHING)]
         elif action in STATION_ACTIONS:
             victims = [p for link, p in self._stations.items() if fault.covers_link(link)]
+        elif action in PROCESSOR_ACTIONS:
+            victims = [self._processor]
         elif action in APPLICATION_ACTIONS:
             victims = [
                 p
@@ -155,7 +161,7 @@ class VirtualInjector:
     def _strike(self, fault: Fault, victim: Process) -> None:
         length_ns = _length_ns(fault)
         heal: Heal | None
-        if not isinstance(victim, ApplicationProcess):  # It may have moved since it was chosen.
+        if isinstance(victim, NodeProcess | StationProcess):  # It may have moved since.
             victim = self._moves.current(victim.name)
         if fault.action in (*NODE_MOVES, "move_station"):
             length_ns += (start_ns := victim.timing.process_start.draw(victim.rng))
@@ -167,7 +173,7 @@ class VirtualInjector:
             length_ns += EXIT_WITHIN_NS
             victim.exit(detach=fault.value == DETACHES)
             heal = victim.revive
-        elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app"}:
+        elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app", "kill_processor"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
             victim.kill()
             heal = victim.revive
@@ -285,7 +291,10 @@ class VirtualInjector:
         now = self._loop.now
         self.pending -= 1
         self.healed_at = max(self.healed_at, now + length_ns)
-        self._record(records.Fault(now, now + length_ns, fault.action, target, float(fault.value)))
+        if fault.action not in PROCESSOR_ACTIONS:
+            self._record(
+                records.Fault(now, now + length_ns, fault.action, target, float(fault.value))
+            )
         if self._loop.trace:
             value = f" ({fault.value:g})" if fault.value else ""
             self._loop.trace(

@@ -115,8 +115,8 @@ class VirtualNetwork:
             self._loop.call_at(arrival, path.socket.datagrams_arrived, burst)
 
     def _find_path(self, route: Route) -> _Path:
-        share_of_link = len(route.nodes) / 2 if route.classical else 0
-        fibre_ns = round(self._km[route.link] * share_of_link * self._timing.fibre_ns_per_km)
+        km = self._km[route.link] * (len(route.nodes) / 2) if route.classical else 0
+        fibre_ns = round(km * self._timing.fibre_ns_per_km)
         is_instant = self._timing.local_devices and not route.classical
         path = self._paths[route] = _Path(self._sockets[route.address], fibre_ns, is_instant)
         return path

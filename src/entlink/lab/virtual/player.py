@@ -19,23 +19,16 @@ from entlink.client.unrecorded import Unrecorded
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.bench.load.player import Player
+from entlink.lab.virtual import computing
+from entlink.lab.virtual.computing import basis_for
 from entlink.model.orders import Terms
-from entlink.model.physics import Basis, X, Z
+from entlink.model.physics import Basis
 from entlink.model.time import NEVER, US
 from entlink.wire import client_messages as wire
+from entlink.wire.program_messages import Operation
 
 BRINK_NS = 5 * US
 ACTIONS_A_REQUEST = 256
-
-
-def basis_for(pair: str) -> Basis:
-    """The same at both ends. Each shows one bit of the pair's label."""
-    return X if int(pair[-1], 16) % 2 else Z
-
-
-def parity_of(pair: str, bell: int) -> int:
-    """Whether a perfect pair's two outcomes in that basis differ."""
-    return bell >> 1 if basis_for(pair) == Z else bell & 1
 
 
 class Habits(Struct, frozen=True):
@@ -57,6 +50,8 @@ class Habits(Struct, frozen=True):
     """If not, after a kill it takes over even the measured orders that had ended."""
     retries: bool = True
     """Whether it asks by placing them again, which is safe while the link has its history."""
+    compute: float = 0
+    """The chance that it moves its qubits to the processor, and teleports or swaps them."""
     hands_in: bool = False
     """Whether it hands in what its predecessor left unrecorded on closing."""
 
@@ -80,6 +75,7 @@ class Notebook:
         self.cursors: dict[str, Cursor] = {}
         self.flipped_bits: dict[str, int] = {}
         """By pair: what its half measured in `basis_for` it, after one flip."""
+        self.swaps: list[computing.Swap] = []
         self.unrecorded: list[Unrecorded] = []
         """What its closed clients have left for a later one to hand in."""
         self.voids: list[tuple[str, range]] = []
@@ -104,6 +100,7 @@ class QuirkyPlayer(Player):
         self._rng = rng
         self._chores: list[tuple[int, int, Callable[[], object]]] = []
         self._tie_breaker = itertools.count()
+        self._parked: dict[Basis, str] = {}
         self._on_answer: dict[int, Callable[[events.Answer], object]] = {}
 
     def begin(self) -> None:
@@ -256,6 +253,11 @@ class QuirkyPlayer(Player):
     def _release(self, name: str, pair_ids: list[str], now: int) -> None:
         if self._does(self.habits.hoard):
             return
+        if self._does(self.habits.compute):
+            for pair in pair_ids:
+                computing.play(self._script_for(pair), self._run_program)
+            self._record(records.Released(*self._about(name, now), len(pair_ids)))
+            return
         if not self._does(self.habits.measure):
             super()._release(name, pair_ids, now)
             return
@@ -263,6 +265,20 @@ class QuirkyPlayer(Player):
             some = pair_ids[start : start + ACTIONS_A_REQUEST]
             flips = [wire.Rotation(pair, "y", math.pi) for pair in some]
             self.ask(wire.Operate, partial(self._measure_flipped, name, some), actions=flips)
+
+    def _script_for(self, pair: str) -> computing.Script:
+        notebook = self._notebook
+        if self._does(0.6):
+            return computing.teleported(pair, self._rng.randbytes(8).hex(), notebook.flipped_bits)
+        if other := self._parked.pop(basis_for(pair), None):
+            return computing.swapped(other, pair, notebook.swaps)
+        self._parked[basis_for(pair)] = pair
+        return computing.parked(pair)
+
+    def _run_program(
+        self, operations: list[Operation], on_answer: Callable[[events.Answer], None]
+    ) -> None:
+        self.ask(wire.RunProgram, on_answer, operations=operations)
 
     def _measure_flipped(self, name: str, pair_ids: list[str], flipped: events.Answer) -> None:
         """A request of its own, so that a flip that is done twice shows."""

@@ -10,6 +10,7 @@ from entlink.lab.virtual.injector import Moment
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Terms
+from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.runtime.faults import Fault
 
 Verb = Literal["cancel", "look_up", "repeat"]
@@ -56,6 +57,7 @@ class Case(Struct, frozen=True):
     """Look for leaks before placing fresh orders, which could hide them."""
     listed_runs: tuple[int, int] | None = None
     """In place of the real bounds: how many lost runs start a settlement, and can be listed."""
+    processor: ProcessorSettings = DEFAULT_PROCESSOR
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -63,6 +65,8 @@ class Case(Struct, frozen=True):
             yield "the applications read their machines' system clocks"
         if self.listed_runs:
             yield "lost runs are settled at {}, and at most {} listed".format(*self.listed_runs)
+        if self.processor != DEFAULT_PROCESSOR:
+            yield str(self.processor)
         yield from map(str, self.links)
         yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
         for r in self.requests:

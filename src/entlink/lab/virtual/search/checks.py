@@ -10,8 +10,8 @@ from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.report import AuditReport
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.computing import basis_for, parity_of
 from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
-from entlink.lab.virtual.player import parity_of
 from entlink.lab.virtual.search.case import Case, CaseOrder
 from entlink.lab.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
 from entlink.lab.virtual.search.noise import usual_notice_s
@@ -179,6 +179,20 @@ def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
             perfect = link.decay_ms == PERFECT_DECAY_MS and born.fidelity is None
             if perfect and len(seen) == 2 and seen[0] ^ seen[1] != parity_of(pair, born.bell):
                 yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
+
+
+def swaps_are_right(cluster: Cluster) -> Iterator[Failure]:
+    """The far ends of two swapped pairs have the parity of all three labels together."""
+    labels = {
+        pair_id(r.prefix, r.seq): r.bell for r in cluster.truth if isinstance(r, records.Born)
+    }
+    notebooks = [application.notebook for application in cluster.applications.values()]
+    bits = {pair: bit for notebook in notebooks for pair, bit in notebook.flipped_bits.items()}
+    for (first, second), bell in (swap for notebook in notebooks for swap in notebook.swaps):
+        if first in bits and second in bits and basis_for(first) == basis_for(second):
+            label = labels[first] ^ labels[second] ^ bell
+            if bits[first] ^ bits[second] != parity_of(first, label):
+                yield Failure("wrong_parity", f"{first} and {second} were swapped to {label}")
 
 
 def _all_decided_by(cluster: Cluster, case: Case) -> int:

@@ -21,6 +21,7 @@ from entlink.lab.virtual.search.closing import with_unheard_close
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
 from entlink.lab.virtual.search.noise import with_noise
+from entlink.lab.virtual.search.programs import with_programs
 from entlink.lab.virtual.search.standing import with_standing
 from entlink.lab.virtual.search.strikes import (
     LOSES_DISK,
@@ -149,6 +150,11 @@ def _perhaps_standing(draw: Callable[[int], Case], chance: float, seed: int) -> 
     return with_standing(rng, case, PATIENCE_S) if rng.random() < chance else case
 
 
+def draw_programs_case(seed: int) -> Case:
+    case, rng = _draw_plain_case(seed), Random(f"programs/{seed}")
+    return _with_enough_retention(with_programs(rng, case, PERFECT_DECAY_MS))
+
+
 DRAWS: dict[str, Callable[[int], Case]] = {
     "mixed": partial(_perhaps_standing, draw_case, STANDING_CHANCE),
     "turmoil": partial(_perhaps_standing, draw_turmoil_case, STANDING_CHANCE),
@@ -158,6 +164,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "removal": draw_removal_case,
     "forgetful": draw_forgetful_case,
     "closing": draw_closing_case,
+    "programs": draw_programs_case,
     "moves": draw_moves_case,
 }
 

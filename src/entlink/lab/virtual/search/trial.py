@@ -59,6 +59,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.living_holders_heard(case, cluster)
             failures += checks.handed_in_pairs_stay_good(case, cluster)
             failures += checks.operations_done_once(cluster)
+            failures += checks.swaps_are_right(cluster)
             failures += repeats.failures()
             failures += (Failure("served_in_two_places", k) for k in cluster.moves.served_twice)
             tally = _tally(cluster, report) + Counter({"IDs used again": len(repeats.placed)})
@@ -75,6 +76,7 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
         timing=case.timing,
         retention_s=case.retention_s,
         checkpoint_bytes=case.checkpoint_bytes,
+        processor=case.processor,
         trace=trace,
     )
     for who, habits in case.habits.items():
@@ -128,6 +130,7 @@ def _tally(cluster: Cluster, report: AuditReport) -> Counter[str]:
     )
     for periods in filter(None, (order.periods for order in report.orders)):
         tally.update({"periods reported": periods.reported, "periods served": periods.served})
+    tally["swaps"] = sum(len(each.notebook.swaps) for each in cluster.applications.values())
     tally["pairs delivered"] = report.pairs_delivered
     tally["pairs one-sided"] = report.pairs_one_sided
     tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))
