@@ -16,9 +16,9 @@ from random import Random
 from benchmarks.policy.replay import hardware, ideal, play, poisson
 from entlink.lab.scenario import Fault, Scenario
 from entlink.lab.virtual.timing import as_measured
+from entlink.model.delays import Delays
 from entlink.model.orders import Terms
 from entlink.policy.explanations import alone
-from entlink.policy.interface import Delays
 from entlink.policy.plans import BARE, plan_for
 
 ORDERS = 1500

@@ -5,12 +5,12 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from entlink.model.delays import Delay
+from entlink.model.delays import Delay, Delays
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS, SECOND, US
 from entlink.policy import policies
 from entlink.policy.admission import PLACES, Admission
-from entlink.policy.interface import Delays, Job
+from entlink.policy.job import Job
 from tests.support.virtual import SENSING, link
 
 NOW = 100 * SECOND
@@ -23,7 +23,7 @@ SERIAL = link(emitters=1, success_prob=1e-4)
 
 def policy_for(hardware=GOOD, reserve=0.25):
     policy = Admission(hardware.calibration, reserve)
-    policy.begin(1, NOW)
+    policy.begin(1, hardware.calibration, hardware.calibration, NOW)
     return policy
 
 

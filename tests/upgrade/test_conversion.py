@@ -12,6 +12,8 @@ SAMPLE = Path(write_entries.__file__).with_name("entries-3.msgpack")
 RECORDS = msgpack.decode(SAMPLE.read_bytes())
 
 RETIRED = {"Commit.unused", "Decided.hurry", "Notes.forgetful", "Removed.unused"}
+RETIRED |= {"Granted.behind_ns", "Record.behind_ns", "Record.allotted"}
+RETIRED |= {"Record.overlooked", "Record.taking"}
 """The released fields that today's types lack. A field that has moved needs a test of its own."""
 RENAMED = {"Record.doubted": "both_ends_restarted", "Notes.forsaken": "voided_through"}
 """Today's name of each released field that has another."""

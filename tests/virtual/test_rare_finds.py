@@ -6,10 +6,9 @@ from msgspec.structs import replace
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Span, Timing
-from entlink.model.delays import Delay
+from entlink.model.delays import Delay, Delays
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
-from entlink.policy.interface import Delays
 from entlink.policy.plans import EASY, plan_for
 from tests.support.disks import ENDS
 from tests.support.virtual import ONE_PAIR, audited, delivered, key, link, run_to_end

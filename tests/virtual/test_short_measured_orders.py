@@ -1,7 +1,7 @@
 """A short measured order spends most of its time on syncs and messages, and its chance says so."""
 
 from random import Random
-from statistics import median
+from statistics import fmean, median
 
 import pytest
 from msgspec.structs import replace
@@ -46,6 +46,16 @@ def test_with_time_for_one_more_step_it_has_a_good_chance(action, targets, ms, f
     assert fulfilled + 0.1 > stated > 0.7
 
 
+def beside_other_links(slow, deadline_ms, seed):
+    cluster = Cluster([FAST, link("a", "c"), link("b", "c")], ("app", "other"), seed=seed)
+    for node in slow:
+        cluster.inject("disk_slow", node, for_s=100, value=30)
+    for tick in range(1, 300):
+        cluster.at(tick / 30, cluster.app("ab"[tick % 2], "other").order, "c", ONE_PAIR)
+    cluster.run(1)
+    return play(cluster, deadline_ms, 25)
+
+
 @pytest.mark.parametrize(
     ("slow", "deadline_ms", "leeway"),
     [
@@ -55,13 +65,9 @@ def test_with_time_for_one_more_step_it_has_a_good_chance(action, targets, ms, f
     ],
 )
 def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms, leeway):
-    cluster = Cluster([FAST, link("a", "c"), link("b", "c")], ("app", "other"))
-    for node in slow:
-        cluster.inject("disk_slow", node, for_s=100, value=30)
-    for tick in range(1, 300):
-        cluster.at(tick / 30, cluster.app("ab"[tick % 2], "other").order, "c", ONE_PAIR)
-    cluster.run(1)
-    fulfilled, stated = play(cluster, deadline_ms, 25)
+    """One run's 25 orders are too few, as luck alone moves their share by 0.1."""
+    runs = [beside_other_links(slow, deadline_ms, seed) for seed in range(6)]
+    fulfilled, stated = map(fmean, zip(*runs, strict=True))
     assert stated < fulfilled + leeway < 1
 
 

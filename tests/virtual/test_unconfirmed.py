@@ -110,10 +110,8 @@ def test_a_doubted_order_that_fails_early_is_not_unconfirmed_before_its_deadline
     assert states(cluster, order) == {"catching_up", "unconfirmed"}
 
 
-@pytest.mark.parametrize(("killed_after_s", "is_complete"), [(0.001, True), (0.0002, False)])
-def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(
-    cluster, killed_after_s, is_complete
-):
+@pytest.mark.parametrize("is_complete", [True, False])
+def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(cluster, is_complete):
     """Seed 20211683 of the turmoil: a slow start leaves a node unsure of the link's clock."""
     cluster.inject("kill", "b", for_s=0.1)
     cluster.inject("disk_slow", "b", for_s=0.3, value=30)
@@ -123,7 +121,8 @@ def test_a_deadline_that_was_recorded_early_does_not_hasten_unconfirmed(
     order = acknowledged(cluster, "b", "a", key(1, deadline_ms=8000))
     deadline = order.submitted_ns + 8000 * MS
     cluster.run_until(lambda: recorded(cluster, records.Measured, "b"))
-    cluster.run(killed_after_s)
+    cluster.run(0.0002)
+    cluster.run_until(lambda: order.outcome or not is_complete)
     cluster.inject("kill_app", "b", for_s=20)
     cluster.run(10)
     (told,) = recorded(cluster, records.Outcome, "a", order)

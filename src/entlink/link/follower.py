@@ -36,7 +36,7 @@ class Follower:
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
-        decisions = records.OrderStopped, records.TakenOver, records.Rebased
+        decisions = records.OrderStopped, records.TakenOver, records.Rebased, records.Reserved
         return {
             peer.Serve: self._on_serve,
             peer.Answer: lambda answer, now: end.applications.answered(

@@ -12,7 +12,6 @@ from entlink.link.history.entries import SavedOutcomes
 from entlink.model.orders import Lost, Reason
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
-from entlink.policy.interface import Delays
 from entlink.wire.peer_messages import Fenced
 from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record
 
@@ -95,14 +94,9 @@ class LinkOrder(Struct, eq=False):
     """When housekeeping first found that it had ended."""
 
     # At the lead
-    placed_until: int = 0
-    """The stamp of the last admission that is known to have allowed for it."""
-    behind_ns: int | None = 0
-    """As in its record, for its place as the last epoch ended. None if it has since lost that."""
     waited_ns: int = 0
     """For how long the link has served since it ended, while an application had pairs to save."""
     far: FarEnd = field(default_factory=FarEnd)
-    first_delays: Delays | None = None
     watched_grant: int = 0
     """The stamp of a standing order's last grant that was given a time limit."""
     planned_for_ns: int = 0

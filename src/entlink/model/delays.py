@@ -43,6 +43,39 @@ class Lag(NamedTuple):
         return self.taking.usual_ns > 1500 * US
 
 
+class Delays(NamedTuple):
+    """What has been measured of the software around one order, at the slower end.
+
+    An order's reservation stores these, so a change of the fields changes the disk's format.
+    """
+
+    herald: Delay = Delay()
+    """From binding a pair until a node reads its herald."""
+    taking: Delay = Delay()
+    """From there until its application has it."""
+    overstay: Delay = Delay()
+    """From there until its qubit is released, less the hold."""
+    peer_ns: int = 0
+    """A round trip between the ends."""
+    sync: Delay = Delay()
+    queueing_ns: int = 0
+    """How long an order may wait for its turn in a node."""
+    grace_ns: int = 0
+    """How long the devices keep a half after its life, as in `Recipe`."""
+    is_cpu_short: bool = False
+    keeping: Delay = Delay()
+    """What a hand-over loses to making sure that the device keeps the halves."""
+    saving: Delay = Delay()
+    """All of a measured order's waits for the disks."""
+    is_sealed_at_holder: bool = False
+    """A measured order is safe at the follower first, so a holder there hears a hop sooner."""
+
+    @property
+    def hand_over_ns(self) -> int:
+        """How long a slow hand-over takes, from binding a pair until its application has it."""
+        return self.herald.slow_ns + self.taking.slow_ns
+
+
 def coarse(ns: float) -> int:
     """The nearest step."""
     return int(STEP ** round(math.log(ns, STEP))) if ns > 1 else 0

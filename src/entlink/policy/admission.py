@@ -8,27 +8,31 @@
 """
 
 import math
-from typing import NamedTuple
+from functools import partial
+
+from msgspec.structs import replace
 
 from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
-from entlink.model.slot import Slot
-from entlink.model.time import MS, NEVER
+from entlink.model.reservation import Place
+from entlink.model.time import MS, SECOND
 from entlink.policy import booking_admission, explanations, standing_admission
 from entlink.policy.booking_admission import is_booking
-from entlink.policy.bookings import ROUND_NS, Line
+from entlink.policy.bookings import ROUND_NS
 from entlink.policy.duration import risk
-from entlink.policy.entries import Change, Entry
-from entlink.policy.interface import Job
+from entlink.policy.entries import Change, Entry, Judgement
+from entlink.policy.job import Job
 from entlink.policy.plans import (
     BARE,
     BRIEF_HOLD_NS,
+    CALM_LOAD,
     EASY,
     MOST_CONFIDENT,
     NARROW,
     NEWCOMER_WAITS_NS,
     TIGHT,
     Plan,
+    plan_for,
     worth_at,
 )
 from entlink.policy.schedule import Schedule
@@ -38,60 +42,42 @@ from entlink.policy.standing import Booking
 from entlink.policy.warming import WarmingClaim
 
 PLACES = 128
-"""Orders that still need pairs, on one link."""
+"""A link has this many places for orders that still need pairs."""
 LEAST_RISK = 1 - MOST_CONFIDENT
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
-OFFERS_EVERY_NS = 200 * MS
-"""For a flow over its share, which keeps the refusal of a flood cheap."""
-_RETURNS_EVERY_NS = 250 * MS
 _DRY_ODDS = 10
 _SELDOM = 0.1
 _PASSING_COSTS = 2
-"""Times what passers ask for. They come in bunches, and can undo what a set had gathered."""
-
-
-class Judgement(NamedTuple):
-    chance: float
-    cause: Cause | None = None
-    """None if the order gets in."""
-    entry: Entry | None = None
-    changes: list[Change] = []  # noqa: RUF012 (never changed)
-    line: Line | None = None
-    """For a booking."""
-    costs: dict[Booking, float] = {}  # noqa: RUF012 (never changed)
-    """The periods that its holds may cost each standing order."""
+"""Passing orders cost this many times their demand, as they bunch and can spoil a set."""
+_Costs = list[tuple[Booking, float]]
 
 
 class Admission(Schedule):
-    def __init__(self, link: Calibration, reserve: float) -> None:
-        super().__init__(link, reserve)
-        self._shares = Shares(self._needs_room, self.reserve)
-        self._flows: dict[Job, Flow] = {}  # of the admitted jobs
-        self._claim = WarmingClaim()
-        self.waiting: dict[Job, Flow] = {}
-        """The jobs whose answers are put off, in the order in which to judge them."""
+    _shares: Shares
+    _shares_on: tuple[int, Calibration] | None = None
 
     @property
     def _capacity(self) -> float:
         return self.standing.free - self.bookings.active_part
 
-    def begin(self, clock: int, now: int) -> None:
-        if clock != self._clock:
-            self._shares = Shares(self._needs_room, self.reserve)
-        super().begin(clock, now)
-        for flow in self._flows.values():
-            flow.queued = 0
-        self._flows.clear()
+    def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
+        super().begin(clock, calibrated, link, now)
         self._claim = WarmingClaim()
-        self.waiting.clear()
+        if self._shares_on != (clock, calibrated):
+            self._shares, self._shares_on = (
+                Shares(self._needs_room, self.reserve),
+                (clock, calibrated),
+            )
+        for job in list(self._shares.seated):
+            self._shares.unseat(job, now)
 
     def quote(self, job: Job, now: int) -> Quote:
-        if self.standing.is_stale and not job.terms.periods:
-            self.standing.review()
         if job.terms.periods:
             return self._judge_standing(job, now).quote
+        if self.standing.is_stale:
+            self.standing.review()
         if refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         self._shares.refresh(self._capacity, now)
@@ -100,12 +86,12 @@ class Admission(Schedule):
         return self._answer(job, flow, self.judge(job, flow, now), now)
 
     def admit(self, job: Job, now: int) -> Quote | None:
-        if self.standing.is_stale and not job.terms.periods:
+        if job.terms.periods:
+            return self._admit_standing(job, now)
+        if self.standing.is_stale:
             self.standing.review()
         if job in self.waiting:
             flow = self.waiting.pop(job)
-        elif job.terms.periods:
-            return self._admit_standing(job, now)
         elif refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         else:
@@ -113,10 +99,6 @@ class Admission(Schedule):
         judgement = self.judge(job, flow, now)
         if judgement.cause is None:
             self._take(job, flow, judgement, now)
-            if judgement.line:
-                job.allotted = judgement.line.booked
-            elif judgement.entry and judgement.entry.plan.kept_ns > BRIEF_HOLD_NS:
-                job.allotted = 1 - self.reserve
         elif self._puts_off(job, flow, judgement, now):
             return None
         if judgement.entry and self._shares.level < math.inf and self._shares.is_modest(flow):
@@ -128,7 +110,7 @@ class Admission(Schedule):
         return self._refuse(job, flow, judgement, now)
 
     def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
-        """An idle memory starts to fill for its retry."""
+        """An idle memory starts to fill, so that the job's retry finds it warm."""
         queue, before = self.queue, self.warmth
         recipe = judgement.entry and judgement.entry.plan.recipe
         if recipe and not (queue.entries or self._claim.bars(job.flow, before, now)):
@@ -138,81 +120,71 @@ class Admission(Schedule):
             self._claim.make(job.flow, self.warmth, int((quote.retry_after_ms or 0) * MS), now)
         return quote
 
-    def restore(self, job: Job, now: int) -> None:
-        """It goes back to its `rank`, or else where it harms nobody, within the reserve.
-
-        If its qubits have been promised to others meanwhile, it has no place until they are spare.
-        """
+    def restore(self, job: Job, now: int) -> bool:
+        """A job whose place is held goes back to it, and is not judged."""
+        reservation = job.reservation
+        assert reservation is not None
         self.count_gap(now)
-        flow = self._shares.flow_of(job, self.plan(job, TIGHT), now)
+        plan = self.plan(job, reservation.worth)
+        flow = self._shares.flow_of(job, plan, now)
         if job.terms.periods:
-            self._seat(job, flow)
-            self.stand(job, now)
-            return
-        if is_booking(job.terms):
-            judgement = Judgement(0, line=booking_admission.restored(self, job, now))
+            self._stand(job, now)
+        elif is_booking(job.terms):
+            self._book(job, booking_admission.restored(self, job, now), now)
+        elif reservation.place is Place.HELD:
+            rank = job.deadline + reservation.behind_ns
+            entry = self.queue.forecast(job, plan, rank, reservation.keep_percent / 100, now)
+            entry.allowance = 1 - job.terms.confidence
+            self._enter(entry, (), now)
         else:
-            entry, changes = self._place(job, self.plan(job, TIGHT), flow, self.reserve**2, now)
-            entry.allowance, costs = 1 - job.terms.confidence, None
-            if job.has_lapsed:
-                self.follow_holds(now)
-                if (
-                    self._takes_qubits(entry, now)
-                    or (costs := self._costs(entry, flow, now)) is None
-                ):
-                    return  # It tries again when it asks for a grant.
-                job.has_lapsed = False
-            judgement = Judgement(0, None, entry, changes, costs=costs or {})
-        self._take(job, flow, judgement, now)
+            return self._place_again(job, plan, flow, reservation.place is Place.LAPSED, now)
+        self._shares.seat(job, flow)
+        return True
 
-    def grant(self, job: Job, now: int) -> tuple[int, Slot]:
-        if job not in self._flows:
-            self.restore(job, now)
-        if job in self._flows:
-            return super().grant(job, now)
-        recipe, job.grant_at = self.plan(job, TIGHT).recipe, now + _RETURNS_EVERY_NS
-        assert recipe is not None
-        return 0, Slot(NEVER, now, recipe)
+    def _place_again(self, job: Job, plan: Plan, flow: Flow, has_lapsed: bool, now: int) -> bool:
+        """The job goes where it harms nobody. If it has lapsed, its holds are judged again."""
+        entry, changes = self._place(job, plan, flow, self.reserve**2, now)
+        entry.allowance = 1 - job.terms.confidence
+        self.follow_holds(now)
+        costs = self._costs(entry, flow, now) if has_lapsed else []
+        if costs is None or (has_lapsed and self._takes_qubits(entry, now)):
+            return False
+        self._take(job, flow, Judgement(0, None, entry, changes, costs=costs), now)
+        return True
 
     def remove(self, job: Job, now: int) -> None:
         super().remove(job, now)
         self.waiting.pop(job, None)
-        if flow := self._flows.pop(job, None):
-            flow.queued -= 1
-            if not flow.queued:
-                self._shares.left(flow, now)
+        self._shares.unseat(job, now)
 
     def pace(self, job: Job, attended: bool, now: int) -> None:
-        """A queued order keeps its place only for its first pairs, while its readers keep up."""
-        entry = self._entries.get(job)
-        if entry:
-            has_left, entry.attended = entry.attended and not attended, attended
-            is_unbooked = has_left or job.made + job.remaining > entry.most
+        """A queued job that loses its place gets only the link's gaps."""
+        if job in self.queue.by_job:
+            has_place = self.queue.keeps_place(job, attended)
         else:
-            is_unbooked = job not in self.bookings.lines
-        if is_unbooked and job.remaining and is_booking(job.terms):
+            has_place = job in self.bookings.lines
+        if job.remaining and not has_place and is_booking(job.terms):
             self.restore(job, now)
-        elif is_unbooked and job.remaining:
+        elif job.remaining and not has_place:
+            assert job.reservation is not None
             super().remove(job, now)
-            job.has_lapsed = True
-            self.book(job, booking_admission.unbooked(self, job, now), now)
+            job.reservation = replace(job.reservation, place=Place.VACATED)
+            self._book(job, booking_admission.unbooked(self, job, now), now)
         super().pace(job, attended, now)
         if not job.remaining:
             self.remove(job, now)
 
     def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
         self.count_gap(now)
-        if now < self.queue.held.late_until:
-            self.queue.held.settle(now)
+        if now < self.held.late_until:
+            self.held.settle(now)
         if self._has_no_place(job):
             return Judgement(0, Cause.PLACES)
         if is_booking(job.terms):
             self.follow_holds(now)
             share, in_use = self._shares.share * job.weight, self._shares.light_part
-            chance, cause, line, changes = booking_admission.judge(
-                self, job, share, in_use, self._shares.is_light(flow), now
-            )
-            return Judgement(chance, cause, None, changes, line)
+            is_light = self._shares.is_light(flow)
+            return booking_admission.judge(self, job, share, in_use, is_light, now)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
         if judgement.cause not in (Cause.QUEUE, Cause.RESERVE):
@@ -222,14 +194,11 @@ class Admission(Schedule):
             if narrower < worth and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
                 judgement = self._judge_queued(job, self.plan(job, narrower), flow, now)
         if judgement.cause is Cause.QUEUE and self.standing.bookings and is_light:
-            ruling = standing_admission.before_the_turns(self, job, now)
-            if ruling:
-                chance, entry, changes, costs = ruling
-                return Judgement(chance, None, entry, changes, costs=costs)
+            return standing_admission.before_the_turns(self, job, now) or judgement
         return judgement
 
     def _note(self, job: Job, now: int) -> Flow:
-        """An order is charged its time at the head of the queue, and its part of the memory's."""
+        """Charge the flow for the job's time at the head of the queue, and for its qubits' time."""
         plan = self.plan(job, worth_at(self._shares.load))
         cost_ns = plan.alone.time[0] + plan.kept_ns * plan.pairs / self.link.qubits * bool(
             plan.recipe
@@ -237,17 +206,13 @@ class Admission(Schedule):
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 
-    def _seat(self, job: Job, flow: Flow) -> None:
-        self._flows[job] = flow
-        flow.queued += 1
-
     def _has_no_place(self, job: Job) -> bool:
-        is_crowded = len(self._flows) + 1 > PLACES * (1 - self.reserve)
-        return is_crowded and not has_place(PLACES, job.flow, self._flows, self.reserve)
+        is_crowded = len(self._shares.seated) + 1 > PLACES * (1 - self.reserve)
+        return is_crowded and not has_place(PLACES, job.flow, self._shares.seated, self.reserve)
 
     def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
-        self._seat(job, flow)
-        for booking, cost in judgement.costs.items():
+        self._shares.seat(job, flow)
+        for booking, cost in judgement.costs:
             booking.pay(cost, job.deadline, now)
         if entry := judgement.entry:
             until, shut_ns = (
@@ -255,32 +220,31 @@ class Admission(Schedule):
                 self._shuts_out_ns(entry, flow, now),
             )
             self._shares.took(flow, entry.time[0], shut_ns, until, now)
-            self.enter(entry, judgement.changes, now)
-        elif judgement.line:
+            self._reserve(job, entry)
+            self._enter(entry, judgement.changes, now)
+        elif line := judgement.line:
             self.queue.change(judgement.changes)
-            self.book(job, judgement.line, now)
+            self._book(job, line, now)
+            self._reserve(job, part=line.booked)
 
     def _answer(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         if judgement.cause is None:
             return Quote(judgement.chance)
-        rest_ns, offers = 0, self._shares.is_modest(flow)
-        if not offers:
-            rest_ns = max(flow.rests_until - now, 0)
-            if offers := not rest_ns and now >= flow.offers_at:
-                flow.offers_at = now + OFFERS_EVERY_NS
+        has_offers = self._shares.may_have_offers(flow, now)
+        trial = partial(self._chance_of, flow, now) if has_offers else None
+        rest_ns = self._shares.rest_ns(flow, now)
         return explanations.refusal(
-            self, job, judgement.chance, judgement.cause, now,
-            (lambda other: self._chance_of(other, flow, now)) if offers else None, rest_ns,
-        )  # fmt: skip
+            self, job, judgement.chance, judgement.cause, now, trial, rest_ns
+        )
 
-    def _chance_of(self, job: Job, flow: Flow, now: int) -> float | None:
-        if explanations.is_beyond_the_hardware(self.link, job.terms):
+    def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:
+        if explanations.objection(self.link, job.terms):
             return None
         judgement = self.judge(job, flow, now)
         return None if judgement.cause else judgement.chance
 
     def _puts_off(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> bool:
-        """Where the queue is short, the link would often idle before the next order came.
+        """Whether the job's answer waits, lest a link with a short queue idle until the next order.
 
         So this one waits for the job in front to end, which holds no place and promises nothing.
         Of the flows over their share, only the two newest orders do. On any link, an order waits
@@ -288,7 +252,7 @@ class Admission(Schedule):
         """
         shares, queued = self._shares, len(self.queue.entries)
         until = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
-        sure_at = self.queue.held.sure_at(now) if judgement.cause is Cause.QUEUE else 0
+        sure_at = self.held.sure_at(now) if judgement.cause is Cause.QUEUE else 0
         if now < min(sure_at, until) and sure_at <= until and len(self.waiting) <= SHORT_QUEUE:
             self.waiting[job], job.judge_at = flow, sure_at
             return True
@@ -312,6 +276,26 @@ class Admission(Schedule):
     # Orders that are queued
 
     def _judge_queued(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
+        """An idle tunable link spends its spare time on better pairs, at no charge to the flow."""
+        if plan.setting > 1 and plan.recipe and not self.queue.entries:
+            slower = self._slower(job, plan)
+            if slower and not (judgement := self._judge_plan(job, slower, flow, now)).cause:
+                return judgement
+        return self._judge_plan(job, plan, flow, now)
+
+    def _slower(self, job: Job, fastest: Plan) -> Plan | None:
+        """The plan at the lowest of 1, 2, 4... that keeps the link calm and the job early."""
+        deadline_ns, load, setting = job.terms.deadline_ns, self._shares.load, 1.0
+        early_ns = min(deadline_ns / 2, max(deadline_ns / 8, SECOND))
+        while setting < fastest.setting and load < CALM_LOAD:
+            plan = plan_for(self.link, self.rate, job.terms, job.delays, EASY, setting)
+            is_calm = load * plan.alone.time[0] < CALM_LOAD * fastest.alone.time[0]
+            if is_calm and plan.alone.risk(early_ns) < LEAST_RISK:
+                return plan
+            setting *= 2
+        return None
+
+    def _judge_plan(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
         shares, confidence = self._shares, job.terms.confidence
         room = shares.room(flow)
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
@@ -338,23 +322,23 @@ class Admission(Schedule):
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
-        is_behind |= now < flow.rests_until and not shares.is_modest(flow)
+        is_behind |= shares.rest_ns(flow, now) > 0
         if is_behind or (room and not self._leaves(room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
         if (costs := self._costs(entry, flow, now)) is None:
             return Judgement(chance, Cause.QUBITS, entry)
         return Judgement(chance, None, entry, changes, costs=costs)
 
-    def _costs(self, entry: Entry, flow: Flow, now: int) -> dict[Booking, float] | None:
-        """Of its holds, to each standing order. None if one, or a booking, cannot afford them."""
+    def _costs(self, entry: Entry, flow: Flow, now: int) -> _Costs | None:
+        """What the entry's holds cost each standing order. None if any booking cannot afford it."""
         if not entry.work.leaves:
-            return {}
+            return []
         if self.bookings.active and self._holds_up_bookings(entry, now):
             return None
-        return self._costs_of_holding(entry, flow, now) if self.standing.bookings else {}
+        return self._costs_of_holding(entry, flow, now) if self.standing.bookings else []
 
     def _holds_up_bookings(self, entry: Entry, now: int) -> bool:
-        """No instalment can bring held qubits back, so they must be able to wait for them."""
+        """Whether the entry's holds would put the bookings further behind than they can afford."""
         queue, bookings, for_ns = self.queue, self.bookings, entry.plan.kept_ns
         busy_ns = entry.start_ns + entry.time[0]
         holds = sorted(
@@ -364,17 +348,17 @@ class Admission(Schedule):
         if speed >= bookings.active_part:
             return False
         behind_ns = bookings.behind_ns(now) + busy_ns * bookings.active_part
-        if entry.job.terms.deadline_ns >= 2 * ROUND_NS:  # Instalments go before it.
+        if entry.job.terms.deadline_ns >= 2 * ROUND_NS:  # Instalments go before such a job.
             behind_ns = min(behind_ns, max(bookings.behind_ns(now), 0))
         return not bookings.can_spare(for_ns, speed, behind_ns)
 
-    def _costs_of_holding(self, entry: Entry, flow: Flow, now: int) -> dict[Booking, float] | None:
-        """None if a standing order cannot afford them. Half its credit is kept for modest flows."""
-        plan, queue, costs = entry.plan, self.queue, {}
+    def _costs_of_holding(self, entry: Entry, flow: Flow, now: int) -> _Costs | None:
+        """As `_costs`. Half of each standing order's credit is kept for modest flows."""
+        plan, queue, costs = entry.plan, self.queue, []
         ends = now + entry.start_ns + entry.time[0]
         first = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
         last = [(at - entry.time[0], count) for at, count in first if at > entry.time[0]]
-        fullest = [last] if plan.is_set else [first, last]  # It takes each qubit as it comes free.
+        fullest = [last] if plan.is_set else [first, last]  # Lone pairs take qubits as they free.
         leaves, for_ns = entry.fullest, plan.kept_ns
         if not plan.is_set:
             for_ns += (ends - now) / self.standing.free
@@ -384,25 +368,25 @@ class Admission(Schedule):
             cost = max([booking.cost(holds, leaves, for_ns, by, now) for holds in fullest])
             if cost > max(booking.credit(for_ns, keep, now), 0):
                 return None
-            costs[booking] = cost
+            costs.append((booking, cost))
         return costs
 
     def _place(
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
     ) -> tuple[Entry, list[Change]]:
-        """At the rank that it has. Or by its deadline if those behind can afford it, or last."""
+        """The job goes by its deadline if the jobs behind can afford that, and otherwise last."""
         queue, own_ns = self.queue, plan.alone.time[0]
         kept = max(keep, self.reserve) if own_ns > self.reserve * (job.deadline - now) else keep
-        entry = queue.forecast(job, plan, job.rank or job.deadline, kept, now)
+        entry = queue.forecast(job, plan, job.deadline, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
             return entry, []
         changes = queue.passing(entry, keep, self._shares.is_light(flow), now)
-        if changes is None and not job.rank:
+        if changes is None:
             return queue.forecast(job, plan, queue.last_rank, kept, now), []
-        return entry, changes or []
+        return entry, changes
 
     def _takes_the_reserve(self, entry: Entry, now: int) -> bool:
-        """Its chance allows for the reserve, but may be low. So its mean time must as well."""
+        """The entry's chance allows for the reserve, but may be low, so its mean time must too."""
         limit = entry.expires - now
         if limit > NEWCOMER_WAITS_NS:
             busy_ns = (entry.start_ns + entry.time[0]) / self.standing.free
@@ -412,7 +396,7 @@ class Admission(Schedule):
         return entry.plan.kept_ns > BRIEF_HOLD_NS and self._takes_qubits(entry, now)
 
     def _takes_qubits(self, entry: Entry, now: int) -> bool:
-        """Of the reserve."""
+        """Whether the entry would hold qubits that are reserved for newcomers."""
         plan, queue, reserve = entry.plan, self.queue, self.reserve_for(entry.job)
         is_slow = plan.kept_ns > BRIEF_HOLD_NS and not plan.is_rationed
         if is_slow and (held := queue.beside_ration(entry, now)):
@@ -420,11 +404,10 @@ class Admission(Schedule):
         if plan.kept_ns <= NEWCOMER_WAITS_NS:
             return False
         own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
-        own += sum([count for _, count in entry.fullest])
-        return holds_too_many(self.link.qubits, own, others, reserve)
+        return holds_too_many(self.link.qubits, own + entry.most_held, others, reserve)
 
     def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
-        """Whether the others' orders would fit in as well after this one as before, or well enough.
+        """Whether other flows' orders would still fit beside the entry, or fit as well as before.
 
         No room is kept for an order that an idle link would refuse. And an idle link takes an order
         that is soon over, or that the others are unlikely to meet.
@@ -444,7 +427,7 @@ class Admission(Schedule):
         with queue.supposing(entry, now):
             if (
                 room.part and entry.job.terms.deadline_ns > self._shares.shortest_ns
-            ):  # It must afford all that will go before it.
+            ):  # The entry must afford all the orders that will go before it.
                 mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
                 passed_ns = entry.job.terms.deadline_ns - self._shares.shortest_ns
                 part = room.part * _PASSING_COSTS
@@ -468,18 +451,18 @@ class Admission(Schedule):
         return max(spans, default=0.0)
 
     def _hoards(self, entry: Entry, now: int) -> bool:
-        """Whether it takes the reserve of qubits, with the slow holds that come before it."""
+        """Whether the entry and the slow holds before it together take the reserve of qubits."""
         if entry.plan.kept_ns <= BRIEF_HOLD_NS:
             return False
         others = sum(self.queue.long_held("", now + int(entry.start_ns), BRIEF_HOLD_NS))
-        own = sum([count for _, count in entry.fullest])
+        own = entry.most_held
         return others > 0 and holds_too_many(self.link.qubits, own + others, 0, self.reserve)
 
     def _needs_room(self, job: Job) -> bool:
         return not (job.terms.periods or is_booking(job.terms)) and bool(self._plan_alone(job))
 
     def _plan_alone(self, job: Job) -> Plan | None:
-        """With which an idle link would admit it. Slow hand-overs leave only a narrow margin."""
+        """The plan with which an idle link would admit the job, if any would do."""
         for worth in NARROW:
             plan = self.plan(job, worth)
             if explanations.alone(plan, job.terms, is_warm=False) >= job.terms.confidence:
@@ -496,8 +479,8 @@ class Admission(Schedule):
             return True
         odds = math.pow(min(self._shares.load, _DRY_ODDS), len(self.queue.entries))
         bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
-        deadline = now + last.terms.deadline_ns - last.terms.verdict_margin_ns
-        example = Job(last.flow, last.weight, last.terms, deadline, last.terms.pairs, last.delays)
+        example = last.like(last.terms, now)
+        deadline = example.deadline
         limit = deadline - now - plan.closing_ns
         work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
         allowed_risk = (1 - last.terms.confidence) / 10  # The rest is for a wait behind another.
@@ -524,8 +507,9 @@ class Admission(Schedule):
         quote, booking, changes, trial = self._judge_standing(job, now)
         if booking and trial:
             self.count_gap(now)
-            self._seat(job, self._note(job, now))
+            self._shares.seat(job, self._note(job, now))
             job.share = quote.chance
+            self._reserve(job)
             self.queue.change(changes)
             self.standing.add(booking)
             self.standing.adopt(trial)

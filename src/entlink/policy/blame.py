@@ -11,17 +11,17 @@ from dataclasses import dataclass, field
 _TOLERATED, _FORGIVEN = 0.045, 1.5
 """A flow over its share may keep out this part of a modest flow's orders, and so many more."""
 _EASES_AFTER = 12
-"""After so many in a row that it has not kept out, its blame fades twice as fast.
-That is only to keep the link from idling, and so not while bookings take its gaps."""
+"""Blame fades twice as fast after this many orders in a row that were not kept out.
+That only keeps the link from idling, so it does not apply while bookings take the gaps."""
 _SLOWING, _SLOWEST = 1.5, 8
-"""Each further one slows it by this factor, down to one part in so many of the link."""
+"""Each further order that a flow keeps out slows it by this factor, but by at most the second."""
 _MOST = _FORGIVEN + math.log(_SLOWEST, _SLOWING)
 _EVERYONE = ""
 
 
 @dataclass(slots=True)
 class _Account:
-    """Of one modest flow, or of all."""
+    """Who has kept out the orders of one modest flow, or of all of them together."""
 
     answered_at: int
     unharmed: int = 0
@@ -39,7 +39,7 @@ class Blame:
         return self._worst.get(flow, 0.0)
 
     def slowing(self, flow: Hashable) -> float:
-        """For how many times its order's length the flow must rest."""
+        """The flow must rest for this many times the length of its order."""
         excess = self.of(flow) - _FORGIVEN
         return math.pow(_SLOWING, excess) if excess > 0 else 0.0
 

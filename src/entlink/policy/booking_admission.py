@@ -6,14 +6,13 @@
 """
 
 import math
-from typing import NamedTuple
 
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, SECOND
 from entlink.policy.bookings import ROUND_NS, Line
 from entlink.policy.duration import quantile, risk
-from entlink.policy.entries import Change
-from entlink.policy.interface import Job
+from entlink.policy.entries import Judgement
+from entlink.policy.job import Job
 from entlink.policy.plans import MOST_CONFIDENT, TIGHT, Plan
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work
@@ -22,15 +21,7 @@ from entlink.policy.shares import allowed
 BOOKING_NS = 5 * SECOND
 """A measured order with a later deadline than this has a line, and is not queued."""
 _LAST_PAIRS = 12
-"""Instalments make up for bad luck, but for that of the last few pairs a line must leave time."""
-
-
-class BookingRuling(NamedTuple):
-    chance: float
-    cause: Cause | None = None
-    line: Line | None = None
-    """If it gets in."""
-    changes: list[Change] = []  # noqa: RUF012 (never changed)
+"""Instalments make up for bad luck, but a line must leave time for that of its last pairs."""
 
 
 def is_booking(terms: Terms) -> bool:
@@ -39,8 +30,8 @@ def is_booking(terms: Terms) -> bool:
 
 def judge(
     schedule: Schedule, job: Job, share: float, in_use: float, is_light: bool, now: int
-) -> BookingRuling:
-    """Its flow may book the part `share`, and light flows have the part `in_use` unbooked.
+) -> Judgement:
+    """The job's flow may book the part `share`. Light flows use the part `in_use` without booking.
 
     One that `is_light` may use queued orders' reserve, if all that it books would fit in that.
     """
@@ -51,34 +42,32 @@ def judge(
     time = measured_work(plan.source.faster(free), job.remaining, holds).time
     chance = min(1 - risk(*time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
     if chance < job.terms.confidence or not chance:
-        return BookingRuling(chance, Cause.QUEUE)
+        return Judgement(chance, Cause.QUEUE)
     part = job.remaining / plan.source.rate_beside(0) / limit
     if own + part > allowed(1, others, schedule.reserve, in_use):
-        return BookingRuling(chance, Cause.RESERVE)
-    if own + part > share:  # Only a link with time to spare has more.
-        return BookingRuling(chance, Cause.SHARE)
-    left = bookings.speed * (schedule.standing.free - schedule.reserve**2) - sum(
-        bookings.booked("")
-    )
+        return Judgement(chance, Cause.RESERVE)
+    if own + part > share:  # The share is unlimited on a link with time to spare.
+        return Judgement(chance, Cause.SHARE)
+    left = bookings.speed * (schedule.standing.free - schedule.reserve**2) - bookings.booked
     if bookings.speed < 1 - schedule.reserve and part > left:
-        return BookingRuling(chance, Cause.QUBITS)
+        return Judgement(chance, Cause.QUBITS)
     spare_ns = limit - quantile(*time, 1 - MOST_CONFIDENT)
     line = _line(job, plan, job.remaining, limit, spare_ns, now)
     line.booked, job.setting = min(line.booked, free), plan.setting
     is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)
     return (
-        BookingRuling(chance, Cause.QUEUE)
+        Judgement(chance, Cause.QUEUE)
         if changes is None
-        else BookingRuling(chance, None, line, changes)
+        else Judgement(chance, None, None, changes, line)
     )
 
 
 def restored(schedule: Schedule, job: Job, now: int) -> Line:
-    """It has the part that it was admitted with, or what is left if the link has less."""
+    """The job's line has the part that it booked, or what is left if the link now has less."""
     plan, terms = schedule.plan(job, TIGHT), job.terms
-    if (first := job.allotted) is None:
-        whole_ns = _limit(job, plan, job.deadline - terms.deadline_ns)
+    if not (first := job.reservation and job.reservation.part):
+        whole_ns = _limit(job, plan, job.submitted)
         first = _line(job, plan, terms.pairs, whole_ns, math.inf, now).booked * schedule.rate
     line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
     line.booked = min(line.booked, first)
@@ -88,7 +77,7 @@ def restored(schedule: Schedule, job: Job, now: int) -> Line:
 
 
 def unbooked(schedule: Schedule, job: Job, now: int) -> Line:
-    """For a queued order that has lost its place. It gets only the link's gaps."""
+    """The line of a queued job that has lost its place, which gets only the link's gaps."""
     plan = schedule.plan(job, TIGHT)
     line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
     line.booked, line.is_owed = 0.0, False
@@ -100,7 +89,7 @@ def _limit(job: Job, plan: Plan, now: int) -> int:
 
 
 def _line(job: Job, plan: Plan, pairs: int, limit: float, spare_ns: float, now: int) -> Line:
-    """It ends early by its slack, and as much again for an order in front that overruns."""
+    """A line ends early by its slack, and by as much again in case an order in front overruns."""
     rate, limit = plan.source.rate_beside(0), max(limit, MS)
     slack_ns = max(min(ROUND_NS, limit / 20, spare_ns / 4), 0)
     length_ns = max(limit - 2 * slack_ns - _LAST_PAIRS / rate, limit / 2)

@@ -6,11 +6,13 @@ other order's chance allows for the instalments that can go before it.
 """
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.duration import NOTHING, Cumulants
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 
 ROUND_NS = SECOND
 """An instalment is for this much of a line, and gaps put a booking at most so far ahead."""
@@ -18,76 +20,94 @@ MAX_BATCH_NS = 3 * SECOND
 _QUIET_NS, _SOON_NS = MAX_BATCH_NS + 200 * MS, 500 * MS
 """However slow its line, a booking that has had no pair for so long is owed one so soon."""
 _TRICKLE = 1 / 6
-"""At most this part of the link goes to that."""
+"""At most this part of the link goes to those single pairs."""
 _GAP_WASTES = 4
 """The queue's turn between two instalments is this many times what an interruption costs it."""
 _WEIGHT_PER_RATE = 1 << 50
 
 
 def batch_ns(job: Job, now: int) -> int:
-    """A restart loses the open batch, so that is a small part of the time left."""
+    """A restart loses the open batch, so a batch lasts only a small part of the time left."""
     return min(max((job.deadline - now) // 4, 0), MAX_BATCH_NS)
 
 
 @dataclass(slots=True)
 class Line:
-    """Its times are moments of the line: those up to which some number of pairs would last."""
+    """A booking's progress. It is kept as a *moment*: the time until which its pairs last."""
 
     booked: float
-    """The part of the link that it was given. It can need less by now, but is owed no more."""
+    """The part of the link that the booking was given. It may need less, but is owed no more."""
     ends: float
     slack_ns: float
     """Pairs are due this long after their moment."""
     counted: float
-    """By the pairs that have come."""
+    """The moment that the committed pairs have reached."""
     heard_at: int
     made: int
     expected: float = 0.0
-    """With a guess at the open batch. It only says when to look, and what newcomers can expect."""
+    """The same with a guess at the open batch. It decides only reviews and newcomers' chances."""
     need: float = 0.0
-    """The pairs a nanosecond with which it would end in time."""
+    """The pairs a nanosecond with which the booking would end in time."""
     pace: float = 0.0
-    """Those that it is owed."""
+    """The pairs a nanosecond that the booking is owed."""
     weighed: float = 0.0
     attended: bool = True
     is_owed: bool = True
-    """If not, it gets only gaps."""
+    """If False, the booking gets only the link's gaps."""
     through: float = 0.0
-    """Where its instalment ends, if it has one."""
+    """The moment at which the booking's instalment ends, if it has one."""
 
 
 class Bookings:
-    def __init__(self, unit_rate: float) -> None:
-        self.unit_rate = unit_rate
+    def __init__(self) -> None:
+        self.unit_rate = 0.0
         """The link's pairs a nanosecond, at the setting 1."""
         self.speed = 1.0
-        """The part of that which held qubits leave, over the next seconds."""
+        """The part of that rate which held qubits leave, over the next few seconds."""
         self.lines: dict[Job, Line] = {}
         self.part = 0.0
-        """Of the link, that they are owed together."""
+        """The part of the link that all the bookings are owed together."""
         self.active, self.active_part = 0, 0.0
-        """How many of them have their readers, and what those are owed."""
+        """How many bookings have their readers, and the part of the link that those are owed."""
         self._quiet_ns: float = _QUIET_NS
         self._ahead_ns: float = ROUND_NS
 
-    def clear(self) -> None:
-        self.lines.clear()
-        self.part, self.active, self.active_part = 0.0, 0, 0.0
+    def set_rate(self, unit_rate: float) -> None:
+        assert unit_rate >= 0
+        self.unit_rate = unit_rate
+
+    def set_speed(self, speed: float) -> None:
+        assert speed > 0
+        self.speed = speed
 
     def rate_of(self, job: Job) -> float:
         return self.unit_rate * job.setting
 
-    def booked(self, flow: str) -> tuple[float, float]:
-        """The parts of the link that this flow has booked, and that the others have."""
-        own = sum([line.booked for job, line in self.lines.items() if job.flow == flow])
-        return own, sum([line.booked for line in self.lines.values()]) - own
+    @property
+    def booked(self) -> float:
+        """The part of the link that all the bookings were given together."""
+        return sum([line.booked for line in self.lines.values()])
 
     def add(self, job: Job, line: Line) -> None:
+        assert job not in self.lines and line.booked >= 0
         self.lines[job], line.expected = line, line.counted
         line.need = job.remaining / max(line.ends - line.counted, MS)
+        self.part += line.booked
+
+    def remove(self, job: Job) -> None:
+        del self.lines[job]
+
+    @contextmanager
+    def supposing(self, job: Job, line: Line) -> Iterator[None]:
+        """The bookings as if they had this line too."""
+        part, line.pace = self.part, line.booked * self.rate_of(job)
+        self.add(job, line)
+        yield
+        self.remove(job)
+        self.part = part
 
     def count(self, job: Job, attended: bool, now: int) -> None:
-        """A line stands still for nobody: what an absence or an outage has cost is not owed."""
+        """Count the job's new pairs. What an absence or an outage has cost it is not owed."""
         line = self.lines[job]
         if not (attended and line.attended):
             line.counted = line.expected = now
@@ -109,7 +129,7 @@ class Bookings:
             job.stream_weight = int(min(line.weighed, 1) * _WEIGHT_PER_RATE) + 1
 
     def share_out(self, most: float) -> None:
-        """Each is owed what it booked. The rest of the part `most` goes by need, least first."""
+        """Each booking is owed what it booked. The rest of `most` goes to the smallest needs."""
         slow = sum([line.need * _QUIET_NS < 1 for line in self.lines.values()])
         self._quiet_ns = max(_QUIET_NS, slow / _TRICKLE / self.unit_rate)
         wants, self.part, self.active = [], 0.0, 0
@@ -128,7 +148,7 @@ class Bookings:
         self.active_part = sum([ln.pace / self.rate_of(job) for job, ln in lines if ln.attended])
 
     def served(self, time_ns: float, rank: int, now: int) -> float:
-        """The link had so much time for instalments before `rank`. Returns what they took of it.
+        """Credit the instalments before `rank` with so much link time. Returns what they took.
 
         With no rank and no instalments, it went to all by their weights. No last pair is guessed
         at, as the lead hears of that at once.
@@ -150,7 +170,7 @@ class Bookings:
         return 0.0
 
     def behind_ns(self, now: int) -> float:
-        """The link time by which they are behind their lines, together."""
+        """The link time by which all the bookings together are behind their lines."""
         return sum(
             [
                 (now - line.expected) * line.pace / self.rate_of(job)
@@ -160,18 +180,18 @@ class Bookings:
         )
 
     def can_spare(self, time_ns: float, speed: float, behind_ns: float) -> bool:
-        """Whether they stay within their slack, if the link has only this speed for so long."""
+        """Whether the bookings stay within their slack if the link has this speed for so long."""
         parts = [(line.pace / self.rate_of(job), line) for job, line in self.lines.items()]
         spare_ns = sum([part * (line.slack_ns - time_ns) for part, line in parts if line.attended])
         return behind_ns <= spare_ns + speed * time_ns
 
     def review_at(self, waste_ns: float) -> int:
-        """When one is next to get an instalment, if it has no pairs until then."""
+        """When a booking is next due an instalment, if it gets no pairs until then."""
         round_ns = self._round_ns(waste_ns)
         return int(min([at for at, _, _ in self._starts(round_ns)], default=NEVER))
 
     def review(self, waste_ns: float, now: int) -> list[Job]:
-        """Those that get an instalment. They do so together, to interrupt the queue less often."""
+        """Give instalments to the jobs returned. They come together, to interrupt less often."""
         round_ns = self._ahead_ns = self._round_ns(waste_ns)
         starts = self._starts(round_ns)
         if all(at > now for at, _, _ in starts):
@@ -191,7 +211,7 @@ class Bookings:
         return [job for job, _ in due]
 
     def claim(self, until: int, waste_ns: float, now: int) -> Cumulants:
-        """The time that an order which ends by `until` must leave them.
+        """The time that an order which ends by `until` must leave to the bookings.
 
         Each interruption also wastes so much of its own.
         """
@@ -200,7 +220,7 @@ class Bookings:
         round_ns, speed = self._round_ns(waste_ns), self.speed
         mean = later = owed_ns = pair_ns = 0.0
         first: float = NEVER
-        for job, line in self._instalments():  # Those that are due later must still be in time.
+        for job, line in self._instalments():  # Later instalments must still be in time.
             work_ns = max(line.through - line.expected, 0) * line.pace / self.rate_of(job) / speed
             if job.rank < until:
                 mean += work_ns
@@ -222,7 +242,7 @@ class Bookings:
         return mean + wasted_ns, mean * pair_ns, 2 * mean * pair_ns**2
 
     def soonest_end_ns(self, now: int) -> float:
-        """When the first of them ends, if those with readers have the link to themselves."""
+        """How soon the first booking ends, if those with readers have the link to themselves."""
         lines = self.lines.items()
         total = sum([line.need / self.rate_of(job) for job, line in lines if line.attended])
         ends = [
@@ -256,5 +276,5 @@ class Bookings:
 
 
 def _shortened(batch_ns: int, most_ns: int) -> int:
-    """In few steps, as each is a new table for the devices."""
+    """A batch is shortened in few steps, as each step sends the devices a new table."""
     return max(most_ns, ROUND_NS // 2) if batch_ns > 2 * max(most_ns, ROUND_NS // 2) else batch_ns

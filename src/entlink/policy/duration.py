@@ -15,7 +15,7 @@ Cumulants = tuple[float, float, float]
 
 NOTHING: Cumulants = 0.0, 0.0, 0.0
 FOREVER = 1e24
-"""Stands for any longer mean, so that cubes stay finite."""
+"""This stands for any longer mean, so that cubes stay finite."""
 
 _MIN_SKEW = 1e-3
 _EXPONENTIAL_SKEW = 1.999
@@ -65,13 +65,13 @@ def gamma_at(score: float, skew: float) -> float:
 
 
 def _occasional_wait(skew: float) -> tuple[float, float]:
-    """Its chance, which is the gamma's shape, and its mean in standard deviations of the whole."""
+    """The wait's chance, which is the gamma's shape, and its mean in standard deviations."""
     chance = min(max(4 / (skew * skew), 1 / FOREVER), 1.0)
     return chance, 1 / math.sqrt(chance * (2 - chance))
 
 
 def stages(rates: Sequence[float]) -> Cumulants:
-    """Exponential stages with these rates, one after another."""
+    """The duration of exponential stages with these rates, one after another."""
     mean = variance = third = 0.0
     for rate in rates:
         stage = 1 / rate
@@ -94,7 +94,7 @@ def stages_hazard(rates: Sequence[float], limit: float) -> float:
             break
         tilt -= (mean / limit - 1) * mean / variance
     spread = math.sqrt(variance)
-    if abs(tilt) * spread < 0.003:  # the terms below cancel at the mean
+    if abs(tilt) * spread < 0.003:  # The terms below cancel at the mean.
         tilt = math.copysign(0.003 / spread, tilt)
         _, variance, third = stages([rate - tilt for rate in rates])
         spread = math.sqrt(variance)

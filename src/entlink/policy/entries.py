@@ -1,14 +1,17 @@
 """A job in the queue, and what it can afford of the orders that come after it."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from entlink.model.orders import Cause
+from entlink.policy.bookings import Line
 from entlink.policy.duration import Cumulants, plus, risk
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 from entlink.policy.plans import Plan
 from entlink.policy.service import Holds, Work
+from entlink.policy.standing import Booking
 
 Risk = Callable[[float, float, float, float], float]
 _SAFE_SPREADS = 12
@@ -21,40 +24,44 @@ class Entry:
     plan: Plan
     rank: int
     expires: int
-    """When its last pair must have come."""
+    """When the job's last pair must have come."""
     work: Work
     time: Cumulants
-    """What it has left."""
+    """The link time that the job still needs."""
     risk: float = 0.0
     allowance: float = 0.0
-    """How much risk later orders may yet add to it, by going first."""
+    """How much risk later orders may yet add to the job, by going first."""
     start_ns: float = 0.0
-    """How long it was to wait for its turn."""
+    """How long the job was forecast to wait for its turn."""
     counted: int = 0
-    """Its job's `remaining` when `work` was worked out."""
+    """The job's `remaining` when `work` was worked out."""
     is_cramped: bool = False
-    """Whether others' qubits leave too few for all its pairs."""
+    """Whether other holds leave too few qubits for all the job's pairs."""
     served_ns: float = 0.0
-    """How long it has been first in line since its last news, before the present turn."""
+    """How long the job was first in line between its last pairs and its present turn."""
     keep: float = 0.0
     kept_ns: float = 0.0
-    """Its chance leaves this part of its time to newcomers, of which so much is unused."""
+    """The job's chance leaves the part `keep` of its time to newcomers. So much is still unused."""
     attended: bool = False
     most: int = 0
     """A measured job has its place until it has had so many pairs."""
     ungranted: int = 0
-    """Its pairs that still need a grant, or a stream. The station serves others until then."""
+    """The pairs that still need a grant or a stream. The station serves other jobs meanwhile."""
 
     @property
     def fullest(self) -> Holds:
         return self.plan.fullest(self.job.remaining, self.work)
+
+    @property
+    def most_held(self) -> int:
+        return sum([count for _, count in self.fullest])
 
     def reserve_ns(self, now: int) -> float:
         return max(min(self.kept_ns, self.keep * (self.expires - now)), 0)
 
 
 class Change(NamedTuple):
-    """What a new order does to an entry. It pays with some risk, or out of its reserve."""
+    """What a new order does to an entry, which pays with some risk or out of its reserve."""
 
     entry: Entry
     work: Work
@@ -64,8 +71,22 @@ class Change(NamedTuple):
     keep: float
 
 
+class Judgement(NamedTuple):
+    """What admission makes of a job, and how the schedule changes if it takes the job on."""
+
+    chance: float
+    cause: Cause | None = None
+    """None if the job gets in."""
+    entry: Entry | None = None
+    changes: Sequence[Change] = ()
+    line: Line | None = None
+    """A booking has this, and no entry."""
+    costs: Sequence[tuple[Booking, float]] = ()
+    """The periods that the job's holds may cost each standing order."""
+
+
 def beside(entry: Entry, holds: Holds, leaves: Holds) -> tuple[Work, Cumulants]:
-    """Its work if `leaves` are held too, and how much longer that is.
+    """The entry's work if the qubits in `leaves` are held too, and how much longer that takes.
 
     A set starts anew. Pairs one by one still lack the time that earlier holds have cost them.
     """
@@ -80,7 +101,7 @@ def beside(entry: Entry, holds: Holds, leaves: Holds) -> tuple[Work, Cumulants]:
 def added_risk(
     entry: Entry, ends: tuple[Cumulants, Cumulants], risks: tuple[Risk, Risk], now: int
 ) -> float | None:
-    """From before a change to after it. None if the entry cannot afford that."""
+    """The risk that a change of its end adds to the entry. None if it cannot afford that."""
     (before, after), limit = ends, entry.expires - now
     if risks[0] is risks[1] and before == after:
         return 0.0

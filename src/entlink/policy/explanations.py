@@ -6,20 +6,19 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from entlink.model.delays import Delay
+from entlink.model.delays import Delay, Delays
 from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Reason, Terms
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.duration import quantile
-from entlink.policy.interface import Delays, Job
+from entlink.policy.job import Job
 from entlink.policy.plans import (
     BARE,
     MOST_CONFIDENT,
     NARROW,
     NEWCOMER_WAITS_NS,
     Plan,
-    may_hoard,
     plan_for,
     rationed,
 )
@@ -61,7 +60,7 @@ def impossible(link: Calibration, terms: Terms) -> Quote | None:
 
 @lru_cache(maxsize=256)
 def objection(link: Calibration, terms: Terms) -> Quote | None:
-    """What no state of the link could change: this takes it to be idle, warm and instant."""
+    """The refusal, if even an idle link with a warm memory and no delays would refuse."""
     if quote := impossible(link, terms):
         return quote
     plan = plan_for(link, 1.0, terms, _NO_DELAYS, BARE)
@@ -69,14 +68,6 @@ def objection(link: Calibration, terms: Terms) -> Quote | None:
         return None
     chance = alone(plan, terms, is_warm=True)
     return None if chance >= terms.confidence else Quote(chance, Reason.HOPELESS)
-
-
-def is_beyond_the_hardware(link: Calibration, terms: Terms) -> bool:
-    return objection(link, terms) is not None
-
-
-def is_too_noisy(calibrated: Calibration, link: Calibration, terms: Terms) -> bool:
-    return bool(objection(link, terms) and not objection(calibrated, terms))
 
 
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
@@ -94,7 +85,7 @@ def for_good(if_calibrated: Quote | None, chance: float) -> Quote:
 
 
 def _final_offers(link: Calibration, reserve: float, job: Job) -> tuple[CounterOffer, ...]:
-    """While the delays allow nothing at all, these are for when they have passed."""
+    """If the present delays allow no offer, the offers are for when those have passed."""
     offers = _idle_offers(link, reserve, job.terms, job.delays)
     return offers or _idle_offers(link, reserve, job.terms, _NO_DELAYS)
 
@@ -108,7 +99,7 @@ def refusal(
     trial: Trial | None,
     rest_ns: int = 0,
 ) -> Quote:
-    """Without a `trial` it makes no offer. For `rest_ns` the flow gets nothing in."""
+    """The refusal has offers only with a `trial`. The flow gets nothing in for `rest_ns`."""
     queue, terms = schedule.queue, job.terms
     backlog_ns = quantile(*queue.ahead(len(queue.entries), now), 0.1)
     if standing := schedule.standing.bookings.values():
@@ -128,7 +119,7 @@ def refusal(
     if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS) and job.came_late:
         cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
     elif cause is Cause.COLD and job.judge_at:
-        cause = Cause.QUEUE  # It has waited for the one in front.
+        cause = Cause.QUEUE  # The job has lost its time waiting for the one in front.
     is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
     is_crowded_out |= cause is Cause.QUBITS and clear_ns < MS
     if schedule.bookings.active:
@@ -146,7 +137,7 @@ def refusal(
     if is_too_large:
         retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
     elif trial and cause is not Cause.PLACES:
-        if cause is Cause.RESERVE and clear_ns > terms.deadline_ns:  # It may fit beside them.
+        if cause is Cause.RESERVE and clear_ns > terms.deadline_ns:  # A later deadline may fit.
             offers = _later(job, 0, trial)
         offers = offers or _later(job, clear_ns, trial)
         if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
@@ -160,7 +151,7 @@ def refusal(
 
 
 def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
-    """Of a chance that is too low."""
+    """Why the job's chance is too low."""
     terms, delays = job.terms, job.delays
 
     is_booked = schedule.bookings.lines or schedule.standing.part
@@ -184,7 +175,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
         return Cause.NOISY
     no_disk = delays._replace(sync=Delay(), saving=Delay())
     # On a full machine a sync waits for a CPU, like every other step.
-    other_ns = max(delays.queueing_ns, (delays.herald.slow_ns + delays.taking.slow_ns))
+    other_ns = max(delays.queueing_ns, delays.hand_over_ns)
     if delays.sync.slow_ns > other_ns and would_do(schedule.rate, no_disk, is_warm):
         return Cause.DISK
     return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
@@ -199,21 +190,14 @@ def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
         if deadline_ms > MAX_DEADLINE_MS:
             break
         later = replace(terms, deadline_ms=deadline_ms)
-        more_ns = (
-            later.deadline_ns
-            - later.verdict_margin_ns
-            - terms.deadline_ns
-            + terms.verdict_margin_ns
-        )
-        if chance := trial(
-            Job(job.flow, job.weight, later, job.deadline + more_ns, job.remaining, job.delays)
-        ):
+        submitted = job.submitted + terms.verdict_margin_ns
+        if chance := trial(job.like(later, submitted)):
             return (CounterOffer(later, chance),)
     return ()
 
 
 def _within_reserve(plan: Plan, reserve: float) -> Plan:
-    return rationed(plan, ration(plan.source.qubits, 0, reserve), 0) if may_hoard(plan) else plan
+    return rationed(plan, ration(plan.source.qubits, 0, reserve), 0) if plan.may_hoard else plan
 
 
 def fits_an_idle_link(
@@ -223,7 +207,7 @@ def fits_an_idle_link(
     if terms.deadline_ms > MAX_DEADLINE_MS or (terms.together and terms.pairs > link.qubits):
         return 0.0
     plan = _within_reserve(plan_for(link, rate, terms, delays, BARE), reserve)
-    late_ns = MS + delays.peer_ns  # for its way here
+    late_ns = MS + delays.peer_ns  # The order needs time to get here.
     if not is_booking(terms):
         is_small = plan.alone.time[0] < 0.9 * reserve * terms.deadline_ns
         keep = reserve**2 if is_small else reserve
@@ -241,7 +225,7 @@ def fits_an_idle_link(
 def _idle_offers(
     link: Calibration, reserve: float, terms: Terms, delays: Delays
 ) -> tuple[CounterOffer, ...]:
-    """Each changes one thing if that will do. Failing that, one changes all that it must."""
+    """Each offer changes one term. If that will not do, one offer changes all that it must."""
 
     def offers(terms: Terms) -> Iterator[CounterOffer]:
         for family in _nearby(link, reserve, terms, delays):
@@ -261,7 +245,7 @@ def _idle_offers(
 
 def possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
     """The nearest terms whose pairs the link can make, hand over and hold."""
-    needs_ns = 20 * (delays.herald.slow_ns + delays.taking.slow_ns) + link.herald_delay_ns + MS
+    needs_ns = 20 * delays.hand_over_ns + link.herald_delay_ns + MS
     needs_ns += int((terms.use_within_ms or 0) * MS)
     fresh = link.fresh(_SLOWEST_OFFERED)
     best = werner_fidelity(fresh, link.decay_ms, needs_ns * (terms.mode == "keep"))
@@ -276,7 +260,7 @@ def possible(link: Calibration, terms: Terms, delays: Delays) -> Terms:
 def _nearby(
     link: Calibration, reserve: float, terms: Terms, delays: Delays
 ) -> Iterator[Iterator[Terms]]:
-    """Families of terms, each from the nearest on."""
+    """Families of similar terms, each sorted from the nearest to the furthest."""
     plan = plan_for(link, 1.0, replace(terms, deadline_ms=MAX_DEADLINE_MS), delays, BARE)
     time, allowed_risk = _within_reserve(plan, reserve).alone.time, max(1 - terms.confidence, 0.001)
     needs_ns = quantile(*time, allowed_risk * 0.8)
@@ -314,6 +298,6 @@ def _floor(fidelity: float) -> float:
 
 
 def _rounded(ms: float) -> float:
-    """Up, to two figures."""
+    """Round up to two significant figures."""
     unit = math.pow(10, math.floor(math.log10(max(ms, 0.001))) - 1)
     return round(math.ceil(ms / unit) * unit, 3)

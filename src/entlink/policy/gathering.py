@@ -21,7 +21,7 @@ _OUT_OF_REACH = 40.0
 
 
 def _normal_hazard(score: float) -> float:
-    """Less a twelfth of the second difference, so that chords between scores err both ways."""
+    """The normal law's summed hazard, lowered so that chords between scores err both ways."""
     low, at, high = (-math.log(math.erfc((score + s) / math.sqrt(2)) / 2) for s in (-0.5, 0, 0.5))
     return at - (low - 2 * at + high) / 12
 
@@ -72,7 +72,7 @@ class Gathering:
 
     def _state(self, elapsed: float, idle_ns: float) -> tuple[Wait, float, float]:
         """Which wait this is, how far along, and the chance that it is not over."""
-        if idle_ns <= self._life:  # nothing has expired, so the head start is exact
+        if idle_ns <= self._life:  # Nothing has expired, so the head start is exact.
             if elapsed > 0 or idle_ns <= 0:
                 return self._cold, max(idle_ns, 0) + max(elapsed, 0), 1.0
             return self._cold, idle_ns, self._cold.risk(idle_ns, 0)

@@ -11,13 +11,13 @@ from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.duration import NOTHING, Cumulants
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 
 _NEWS_NS = 10 * MS
-"""An overstay is heard of within this time. A shorter one is left to the usual delays."""
+"""The lead hears of an overstay within this time. A shorter one counts as a usual delay."""
 _MEMORY_NS = 60 * SECOND
 _PUNCTUAL_PAIRS = 16
-"""A flow is credited with these, so that its first overstay is not taken for its habit."""
+"""A flow starts with so many punctual pairs, so its first overstay is not taken for a habit."""
 _REMEMBERED_FLOWS = 1024
 _REMEMBERED_RELEASES = 256
 """A release can overtake the news of its herald."""
@@ -31,11 +31,11 @@ class QubitHolds:
     kept_ns: float = NEVER
     is_rationed: bool = False
     sure_at: int = 0
-    """By when an end would have said that it overstays; 0 if none is to."""
+    """By when an end would have reported an overstay of this hold, or 0 if none is awaited."""
     left: tuple[int, int] = NEVER, NEVER
     """What each end has said that it still holds."""
     due_at: int = NEVER
-    """If it overstays: since when."""
+    """When the hold should have ended, if it is overstaying."""
 
 
 @dataclass(slots=True)
@@ -43,10 +43,10 @@ class _Habit:
     at: int
     pairs: float = 0.0
     lost: Cumulants = NOTHING
-    """The sums of the link time that its overstays took, and of their squares and cubes."""
+    """The sums of the link time that the flow's overstays took, and of their squares and cubes."""
     late_at: int = -NEVER
     is_repeated: bool = False
-    """One pause counts for nothing."""
+    """Whether the flow has overstayed more than once lately. A single pause is ignored."""
 
     def fade(self, now: int) -> None:
         fading, self.at = math.exp(min(self.at - now, 0) / _MEMORY_NS), max(now, self.at)
@@ -55,13 +55,15 @@ class _Habit:
 
 
 class HeldQubits:
-    def __init__(self) -> None:
+    def __init__(self, qubits: int) -> None:
+        self.qubits = qubits
+        """How many qubits the link has at each end."""
         self.by_half: dict[int, QubitHolds] = {}
-        """By the first half of their herald."""
+        """The holds, by the first half of their herald."""
         self.late_until = 0
-        """After this, no flow has overstayed lately."""
+        """After this time, no flow's overstays need to be allowed for."""
         self._habits = Recent[str, _Habit](_REMEMBERED_FLOWS)
-        self._early = Recent[int, tuple[int, int]](_REMEMBERED_RELEASES)  # by half, as `Held.left`
+        self._early = Recent[int, tuple[int, int]](_REMEMBERED_RELEASES)  # as `QubitHolds.left`
 
     def hold(self, job: Job, kept_ns: float, halves: list[int], at: int, is_rationed: bool) -> None:
         flow, free_at = job.flow, at + int(kept_ns)
@@ -79,20 +81,20 @@ class HeldQubits:
         habit.pairs += len(halves)
 
     def hold_leftovers(self, until: list[int]) -> None:
-        """In four lots, each until its last is free."""
+        """Count halves from before the epoch in four lots, each held until its last is free."""
         for lot in range(4):
             times = until[lot * len(until) // 4 : (lot + 1) * len(until) // 4]
             self.by_half[-lot] = QubitHolds("", len(times), max(times, default=0))
 
-    def freed(self, first_half: int, end: int, left: int, qubits: int, now: int) -> None:
-        """The link has so many `qubits`."""
+    def freed(self, first_half: int, end: int, left: int, now: int) -> None:
+        """One end has freed the qubits of a herald, early or late, except for `left` of them."""
         if held := self.by_half.get(first_half):
             held.left = (held.left[0], left) if end else (left, held.left[1])
             if count := min(max(held.left), held.count):
                 held.count = count
             else:
                 held.free_at = min(held.free_at, now)
-                self._learn(held, qubits, now)
+                self._learn(held, now)
         else:
             lead, follower = self._early.get(first_half) or (NEVER, NEVER)
             self._early.put(first_half, (lead, left) if end else (left, follower), now)
@@ -101,15 +103,19 @@ class HeldQubits:
     def overstays(
         self, flow: str, first_half: int, end: int, count: int, until: int, now: int
     ) -> None:
-        """The other end is taken to have let its halves go, unless it says so too."""
+        """One end still holds so many. The other is taken to hold none, unless it says so."""
         held = self.by_half.setdefault(first_half, QubitHolds(flow, 0, now, 0))
         if held.due_at == NEVER:
             held.due_at, held.sure_at, held.left = held.free_at, 0, (0, 0)
         held.left = (held.left[0], count) if end else (count, held.left[1])
         held.count, held.free_at = max(held.left), max(held.free_at, until)
 
+    def forget(self) -> None:
+        """All the qubits that applications held are being reset."""
+        self.by_half.clear()
+
     def settle(self, now: int) -> None:
-        """A hold of which no end has said that it overstays is over, however late its flow is."""
+        """A hold is over if no end has reported an overstay in time, however late its flow is."""
         for held in self.by_half.values():
             if 0 < held.sure_at <= now:
                 held.free_at = min(held.free_at, held.sure_at)
@@ -145,10 +151,13 @@ class HeldQubits:
         self._habits.forget_before(now - 5 * _MEMORY_NS)
         return habit
 
-    def _learn(self, held: QubitHolds, qubits: int, now: int) -> None:
-        """With half of the memory held, a set may be unable to gather at all."""
+    def _learn(self, held: QubitHolds, now: int) -> None:
+        """Note an overstay. With half of the memory held, a set may be unable to gather at all."""
         if (late_ns := now - held.due_at) > _NEWS_NS:
-            lost_ns, habit = late_ns * min(2 * held.count / qubits, 1), self._habit(held.flow, now)
+            lost_ns, habit = (
+                late_ns * min(2 * held.count / self.qubits, 1),
+                self._habit(held.flow, now),
+            )
             mean, square, cube = habit.lost
             habit.lost = mean + lost_ns, square + lost_ns**2, cube + lost_ns**3
             is_recent = now < habit.late_at + _MEMORY_NS

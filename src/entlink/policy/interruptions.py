@@ -22,14 +22,14 @@ class TurnSeries(NamedTuple):
     """One standing order's coming turns."""
 
     first_ns: int
-    """Below 0 if it has started."""
+    """The time until the next turn, which is below 0 if that has started."""
     period_ns: int
     turns: int
     each: Cumulants
 
 
 class Gaps(NamedTuple):
-    """Between the turns."""
+    """The time between two turns."""
 
     mean_ns: int
     spread_ns: int
@@ -43,7 +43,7 @@ class Interruptions:
         self._wasted = wasted
 
     def within(self, limit: float) -> Cumulants:
-        """What the turns that start before it add."""
+        """The time that the turns which start before `limit` add."""
         if limit <= self.free_ns:
             return NOTHING
         mean, variance, third = self._wasted
@@ -67,7 +67,7 @@ class Interruptions:
 
 
 def shares_halves(one: Plan, other: Plan) -> bool:
-    """Whether each can use what the memory has gathered for the other."""
+    """Whether each plan can use the halves that the memory has gathered for the other."""
     a, b = one.recipe, other.recipe
     return bool(a and b and (a.cutoff_ns, a.ramp) == (b.cutoff_ns, b.ramp))
 
@@ -111,7 +111,7 @@ def waste(plan: Plan, gaps: Gaps, shares: bool) -> tuple[float, Cumulants]:
     chance = gathering.risk(recipe.life_ns - recipe.margin_ns) if shares else 1
     if (filling_ns := min(plan.alone.time[0], recipe.life_ns)) < gap_ns / 3:
         return chance * filling_ns, NOTHING
-    # It tries gap after gap, until one is long enough.
+    # The set tries gap after gap, until one is long enough.
     fails = chance * fmean([gathering.risk(gap_ns + k * gaps.spread_ns) for k in _SPREADS])
     each_ns = gap_ns / max(1 - fails, 1e-6)
     mean = chance * min(filling_ns, gap_ns) / 2 + fails * each_ns

@@ -3,7 +3,6 @@
 from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
-from entlink.model.config import DEFAULT_RESERVE
 from entlink.model.orders import MAX_DEADLINE_MS, Quote, Reason, Terms
 from entlink.model.physics import Calibration
 from entlink.policy import explanations, standing_admission
@@ -24,16 +23,16 @@ def obstacle(
         return reason
     if link == calibrated:
         return None
-    is_too_noisy = _dead_end(link, reserve, terms) or explanations.is_too_noisy(
-        calibrated, link, terms
+    is_too_noisy = _dead_end(link, reserve, terms) or (
+        explanations.objection(link, terms) and not explanations.objection(calibrated, terms)
     )
     return Reason.LINK_NOISY if is_too_noisy else None
 
 
 def _dead_end(link: Calibration, reserve: float, terms: Terms) -> Reason | None:
-    """Pairs that come one by one are of use even if they are too few. Sets must have a chance.
+    """Why the link can never serve these terms. Too few lone pairs are of use, but no set is.
 
-    A standing order must leave the reserve, though that may have been raised since its admission.
+    A standing order must also leave the reserve.
     """
     if quote := explanations.impossible(link, terms):
         return quote.reason
@@ -41,14 +40,14 @@ def _dead_end(link: Calibration, reserve: float, terms: Terms) -> Reason | None:
         return None
     terms = replace(terms, confidence=LEAST_CHANCE)
     if terms.periods:
-        quote = standing_admission.objection(link, min(reserve, DEFAULT_RESERVE), terms)
+        quote = standing_admission.objection(link, reserve, terms)
     else:
         quote = explanations.objection(link, terms)
     return quote.reason if quote else None
 
 
 def bounded(quote: Quote) -> Quote:
-    """With a retry time that fits in a message, and only offers that can be ordered."""
+    """The quote with a retry time that fits in a message, and only offers that can be ordered."""
     if not quote.counter_offers and (quote.retry_after_ms or 0) <= MAX_DEADLINE_MS:
         return quote
     retry_ms = quote.retry_after_ms and min(quote.retry_after_ms, MAX_DEADLINE_MS)

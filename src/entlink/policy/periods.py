@@ -11,11 +11,11 @@ from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
+from entlink.model.delays import Delays
 from entlink.model.orders import Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
 from entlink.policy.duration import Cumulants
-from entlink.policy.interface import Delays
 from entlink.policy.plans import EASY, GRANT_PAIRS, MOST_CONFIDENT, TIGHT, Plan, plan_for
 from entlink.policy.service import Holds, Work
 
@@ -24,7 +24,7 @@ LEEWAY = 0.25
 _SPARE_RISK = 0.01
 _GRANT_NS, _LEAST_SETS = 4 * SECOND, 16
 _LEADS = 0, 0.25, 0.5, 1, 2
-"""In mean times to a set."""
+"""A turn may start this long before its period, in units of the mean time to a set."""
 _STEPS, _ROUNDS = 8, 4
 
 
@@ -38,11 +38,11 @@ class Rhythm(NamedTuple):
     grace_ns: int
     """These three are as in `Cadence`."""
     switch_ns: int
-    """For both devices to change their rule, and to free the halves from before."""
+    """The time for both devices to change their rule, and to free the halves from before."""
     overstay_ns: int
-    """As its plan has it."""
+    """The overstay that the plan already allows for."""
     sets: int
-    """In one grant."""
+    """How many sets one grant has."""
     beside: tuple[tuple[float, int], ...] = ()
     """Qubits that others hold from the start of each turn."""
     risk: float = 1.0
@@ -50,7 +50,7 @@ class Rhythm(NamedTuple):
     busy: Cumulants = (0.0, 0.0, 0.0)
     """How long a turn lasts."""
     part: float = 1.0
-    """Of the link's time, or of its qubits' if that is more."""
+    """The part that the order takes of the link's time, or of its qubits if that is more."""
 
     def work(self, holds: Holds) -> Work:
         return self.plan.work(self.plan.pairs, sorted([*holds, *self.beside]))
@@ -64,18 +64,18 @@ class Rhythm(NamedTuple):
 
 
 def most_for(terms: Terms, room: float) -> float:
-    """The part of a link that it may take. No newcomer could wait through a longer turn."""
+    """The part of a link that the order may take. No newcomer could wait through a longer turn."""
     return min(room, SECOND / terms.period_ns)
 
 
 def promise(risk: float, terms: Terms) -> float:
-    """The share to state. As far as the confidence lets it, it leaves room for other orders."""
+    """The share of periods to promise. It leaves room for other orders if the confidence allows."""
     most = min(1 - risk - LEEWAY * min(risk, 1 - risk), MOST_CONFIDENT)
     return max(min(most, max(1 - 2 * risk - _SPARE_RISK, terms.confidence)), 0)
 
 
 def rhythm_for(link: Calibration, rate: float, terms: Terms, delays: Delays, most: float) -> Rhythm:
-    """The cheapest that meets the confidence, within the part `most`.
+    """The cheapest rhythm that meets the confidence and takes at most the part `most`.
 
     Failing that it is the likeliest. If none keeps to that part, its turns are cut short.
     """
@@ -94,7 +94,7 @@ def rhythm_for(link: Calibration, rate: float, terms: Terms, delays: Delays, mos
 
 
 def best_share(link: Calibration, terms: Terms, delays: Delays) -> float:
-    """With the whole of an idle link."""
+    """The share of periods that the whole of an idle link could promise."""
     return promise(min(rhythm.risk for rhythm in _rhythms(link, 1.0, terms, delays)), terms)
 
 
@@ -115,7 +115,7 @@ def _rhythms(link: Calibration, rate: float, terms: Terms, delays: Delays) -> It
 
 @lru_cache(maxsize=256)
 def follow(rhythm: Rhythm) -> Rhythm:
-    """Works out its last three fields."""
+    """Work out the rhythm's `risk`, `busy` and `part`."""
     plan, period_ns = rhythm.plan, rhythm.period_ns
     mean, variance, _ = rhythm.work([]).time
     mean += max(rhythm.switch_ns - rhythm.lead_ns, 0)

@@ -12,13 +12,12 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS
-from entlink.model.delays import coarse
+from entlink.model.delays import Delays, coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.policy.duration import FOREVER, Cumulants, plus, risk, stages
-from entlink.policy.interface import Delays
 from entlink.policy.service import (
     Emitters,
     Holds,
@@ -48,14 +47,14 @@ LONGEST_LIFE_NS = 60 * SECOND
 FRESH_DECAYS = 1 / 8
 """Pairs are not used past this part of the decay time, unless the order needs them to be."""
 FILLINGS = 30
-"""Nor for longer than the link needs to fill its memory this often. A full one cannot be tested."""
+"""Pairs are not kept longer than so many fillings of the memory, as a full one is not tested."""
 FEW_FILLINGS, WATCHFUL_NS = 3, 300 * MS
-"""Or this often, where that takes longer than this: a fall in the rate must show within 2 s."""
+"""A slower link keeps pairs for the longer of these, so that a fall in its rate shows in 2 s."""
 NEWCOMER_WAITS_NS = SECOND
 """Further ahead than this, the reserve stays free."""
 BRIEF_HOLD_NS = 100 * MS
 _EITHER = 0.15
-"""How often either end is slow, when each is one time in ten."""
+"""The chance that either end is slow, if each is slow one time in ten."""
 _LOW_SETTING = 0.7
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
@@ -66,37 +65,47 @@ class Plan:
     source: Emitters
     pairs: int
     recipe: Recipe | None
-    """None for a measured order."""
+    """A measured order has no recipe."""
     is_set: bool = False
     miss: float = 0.0
     """The chance that a hand-over comes too late."""
     kept_ns: float = 0.0
-    """From its binding until a qubit is free again."""
+    """The time from a pair's binding until its qubit is free again."""
     opening_ns: int = 0
-    """From the admission until the link works for it."""
+    """The time from the admission until the link works for the order."""
     closing_ns: int = 0
-    """From its last pair until its holder knows that it is complete."""
+    """The time from the order's last pair until its holder knows that it is complete."""
     grant: int = 0
     regrant_ns: int = 0
-    """The link's pause between two of its grants, or before a measured order's stream."""
+    """The link's pause between two of the order's grants, or before a measured order's stream."""
     delay_ns: int = 0
     unevenness: float = 0.0
-    """The variance that its qubits' releases, or a measured order's disks and messages, add."""
+    """The variance that releases of qubits, or a measured order's disks and messages, add."""
     deadline_ns: int = 0
     setting: float = 1.0
-    """At which `source` has its rate."""
+    """The setting at which `source` has its rate."""
     others_syncs_ns: int = 0
-    """What its closing takes more on a busy link."""
+    """How much longer the order's closing takes on a busy link."""
     is_rationed: bool = False
-    """Whether its pairs come in rounds of one grant, each once the last one's qubits are free."""
+    """Whether the pairs come in rounds of one grant, each once the last round's qubits are free."""
     arming_ns: int = 0
-    """From a stored order's admission until the station can bind pairs, however ready they are."""
+    """The time from a stored order's admission until the station can bind even ready pairs."""
     herald_ns: int = 0
-    """From a stored order's last pair until both devices can measure again."""
+    """The time from a stored order's last pair until both devices can measure again."""
+    hand_over_ns: int = 0
+    """How long a slow hand-over took when the plan was made."""
+    worth: int = TIGHT
+    """What a missed hand-over was taken to cost when its margin was chosen."""
     alone: Work = field(init=False)
+    may_hoard: bool = field(init=False)
+    """A long order that renews its holds would keep the memory full, unless it is rationed."""
 
     def __post_init__(self) -> None:
         self.alone = self._work(self.pairs, [])
+        is_long = self.alone.time[0] > NEWCOMER_WAITS_NS
+        self.may_hoard = (
+            is_long and NEWCOMER_WAITS_NS >= self.kept_ns > BRIEF_HOLD_NS and not self.is_set
+        )
 
     @property
     def usable_ns(self) -> int:
@@ -106,11 +115,11 @@ class Plan:
 
     @property
     def taking_over_ns(self) -> int:
-        """Until the job that it passes is no longer served. A stream's table takes a trip more."""
+        """How long a job that this one passes is still served. A stream takes a trip longer."""
         return self.opening_ns if self.recipe else 2 * self.opening_ns + self.regrant_ns
 
     def outlasts_a_pause_of(self, other: "Plan") -> bool:
-        """Whether it would still have qubits that it took before the other's next grant.
+        """Whether qubits that this order takes between the other's grants would delay the other.
 
         A rationed order is meant to leave the link to others between its rounds.
         """
@@ -121,12 +130,12 @@ class Plan:
         return self._work(pairs, holds) if holds or pairs != self.pairs else self.alone
 
     def fullest(self, pairs: int, work: Work) -> Holds:
-        """Its qubits when it holds most. Its last round of the memory may be only part of one."""
+        """The order's qubits when it holds most, which may be before its last round."""
         first = self.work(min(pairs, self.source.qubits, self.grant or 1), []).leaves
         return max(work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
-        """On an idle link. Pairs one by one have all come by the time that they would as a set."""
+        """The risk on an idle link. Lone pairs have all come by the time that a set would."""
         if not ((recipe := self.recipe) and recipe.keeps_warm):
             return 1.0
         source, usable_ns, late = self.source, self.usable_ns, 1.0
@@ -235,16 +244,9 @@ def plan_for(
     return plan
 
 
-def may_hoard(plan: Plan) -> bool:
-    """A long order that renews its holds would keep the memory full, unless it is rationed."""
-    return (
-        plan.alone.time[0] > NEWCOMER_WAITS_NS >= plan.kept_ns > BRIEF_HOLD_NS and not plan.is_set
-    )
-
-
 @lru_cache(maxsize=256)
 def rationed(plan: Plan, most: int, held: int) -> Plan:
-    """To `most` qubits, if it would take more beside those that are `held` for long."""
+    """The plan limited to `most` qubits, if it would take more beside those `held` for long."""
     if plan.source.rate_beside(most + held) * plan.kept_ns <= most / 2:
         return plan
     plan = copy(plan)
@@ -256,13 +258,13 @@ def rationed(plan: Plan, most: int, held: int) -> Plan:
 def _fastest(
     link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int
 ) -> tuple[float, float]:
-    """A setting and its rise. They are chosen before the margin is, and so for a guess at it."""
+    """The best setting and its rise. They are chosen first, for a guess at the margin."""
     if terms.mode == "measure":
         return link.highest_setting(terms.min_fidelity), 0.0
     allowed_risk = (1 - min(terms.confidence, MOST_CONFIDENT)) / 4
     at_once = terms.pairs if terms.together else 1
     late = min(1 / at_once / worth, allowed_risk * at_once / terms.pairs)
-    # It has few values, as a search takes a millisecond and a new setting costs a round.
+    # The guess has few values, as a search takes a millisecond and a new setting costs a round.
     margin_ns = power_of_two(max(HandOver(delays).exceeded_by(late), MIN_CUTOFF_NS) / math.sqrt(2))
     margin_ns += link.herald_delay_ns
     least = terms.min_at_delivery(link.decay_ms)
@@ -274,14 +276,14 @@ def _plan(
 ) -> Plan:
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND, rise)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
-    # Its sync may have to wait for the one before.
+    # The order's sync may have to wait for the one before.
     opening_ns = (
         sum(delays.sync) + delays.queueing_ns + delays.peer_ns // 2 + delays.herald.usual_ns
     )
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
     if terms.mode == "measure":
-        # A quarter of its waits for the disks come first. It may meet a sync that only times a slow
-        # disk, or lose a message. Behind other orders, it meets their syncs.
+        # A quarter of the waits for the disks come first. The order may meet a sync that only
+        # times a slow disk, or lose a message. Behind other orders, it meets their syncs.
         saving, sync = delays.saving, delays.sync
         closing_ns += 3 * saving.usual_ns // 4 + max(sync.usual_ns // 6, saving.spread_ns // 3)
         closing_ns += delays.peer_ns // 2 * (not delays.is_sealed_at_holder)
@@ -334,7 +336,7 @@ def _plan(
     patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
     grace_ns = delays.grace_ns
-    # If it is little longer, it has the cut-off of orders without. Rounds share nothing.
+    # An order with a short use shares the plain orders' cut-off. Rounds can share none.
     if terms.use_within_ms and not rise:
         plain = replace(terms, use_within_ms=None)
         longer_ns = _life_to_use(link, source, plain, at_once, hand_over, worth) - life_ns
@@ -348,7 +350,7 @@ def _plan(
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
-    # Those are the sets near their end. In a life of few hand-overs, a usual set is at risk too.
+    # That counts sets near their end. If a life is few hand-overs long, a usual set is at risk too.
     age_ns = min(_filling(source, at_once)[0], usable_ns * (1 - 1 / at_once))
     miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
@@ -369,6 +371,8 @@ def _plan(
         terms.deadline_ns,
         arming_ns=arming_ns,
         herald_ns=delays.herald.slow_ns,
+        hand_over_ns=delays.hand_over_ns,
+        worth=worth,
     )
 
 
@@ -382,7 +386,7 @@ def _life_to_use(
     link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver, worth: int
 ) -> int:
     slow_ns = max(hand_over.slow_ns, MS)
-    if worth == EASY:  # It has time to let some pairs expire.
+    if worth == EASY:  # A calm link has time to let some pairs expire.
         needed_ns = power_of_two(_slow_filling_ns(source, at_once) + 16 * slow_ns)
     else:
         needed_ns = power_of_two(8 * _filling(source, at_once)[0] + 40 * slow_ns)
@@ -393,7 +397,7 @@ def _life_to_use(
 
 
 def _filling(source: Emitters, pairs: int) -> Cumulants:
-    """From a set's first pair to its last, if none expires."""
+    """The time from a set's first pair to its last, if none expires."""
     return stages([source.rate_beside(taken) for taken in range(1, pairs)])
 
 

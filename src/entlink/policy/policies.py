@@ -5,16 +5,10 @@ from collections.abc import Callable, Mapping
 from entlink.model.physics import Calibration
 from entlink.policy import rivals
 from entlink.policy.admission import Admission
-from entlink.policy.interface import Policy
-from entlink.policy.spare_time import TunableAdmission
+from entlink.policy.schedule import Schedule
 
-
-def _ours(link: Calibration, reserve: float) -> Policy:
-    return (Admission if link.best_fidelity is None else TunableAdmission)(link, reserve)
-
-
-_POLICIES: Mapping[str, Callable[[Calibration, float], Policy]] = {
-    "entlink": _ours,
+_POLICIES: Mapping[str, Callable[[Calibration, float], Schedule]] = {
+    "entlink": Admission,
     "short-queue": rivals.ShortQueue,
     "fcfs": rivals.FirstComeFirstServed,
     "wfq": rivals.WeightedFairQueueing,
@@ -23,7 +17,7 @@ _POLICIES: Mapping[str, Callable[[Calibration, float], Policy]] = {
 NAMES = tuple(_POLICIES)
 
 
-def create(name: str, calibration: Calibration, reserve: float) -> Policy:
+def create(name: str, calibration: Calibration, reserve: float) -> Schedule:
     if name not in _POLICIES:
         raise ValueError(f"unknown policy {name!r}; choose one of {', '.join(NAMES)}")
     return _POLICIES[name](calibration, reserve)

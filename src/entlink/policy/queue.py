@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from operator import attrgetter
 
@@ -12,10 +12,11 @@ from entlink.policy.bookings import Bookings
 from entlink.policy.duration import NOTHING, Cumulants, plus, risk
 from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
 from entlink.policy.held import HeldQubits
-from entlink.policy.interface import Job
 from entlink.policy.interruptions import shares_halves, waste_to_measuring
+from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
+from entlink.policy.shares import own_and_others
 from entlink.policy.standing import Booking, Standing
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
@@ -27,23 +28,20 @@ _BURST_NS = 4 * SECOND
 
 
 class Queue:
-    def __init__(self, standing: Standing, bookings: Bookings) -> None:
+    def __init__(self, standing: Standing, bookings: Bookings, held: HeldQubits, now: int) -> None:
         """The queue is served in the gaps between the turns of the `standing` orders."""
         self._standing = standing
         self._bookings = bookings
         self.entries: list[Entry] = []
+        self.by_job: dict[Job, Entry] = {}
         self.warmth = Warmth()
-        self.since = 0
-        """When the first in line became that, or the queue empty."""
+        self.since = now
+        """When the first job in line became the first, or when the queue became empty."""
         self._warm_ns = 0.0  # how long the memory had been filling by then
-        self.held = HeldQubits()
-        self._filled_ns = 0.0  # the same for any kind of pair
+        self.held = held
+        self._filled_ns = 0.0  # the same, counting pairs of any kind
         self._passed: tuple[int, int, float, Holds] = 0, 0, 0.0, []
-        self._stores_until = 0  # at least, for the stored jobs' waits alone
-
-    def clear(self, now: int) -> None:
-        self.entries, self.warmth = [], Warmth()
-        self.since, self._warm_ns, self._stores_until = now, 0.0, now
+        self._stores_until = now  # the devices measure nothing until at least then
 
     def holds(self, start: float, position: int = 0) -> Holds:
         """The qubits that are held when the job at `position` starts, as it does at `start`."""
@@ -63,7 +61,7 @@ class Queue:
 
     @property
     def last_rank(self) -> int:
-        """Behind every job. Of equal ranks, the devices would serve a stored order first."""
+        """A rank behind every job. Of equal ranks, the devices would serve a stored order first."""
         return self.entries[-1].rank + 1
 
     def position_of(self, rank: int) -> int:
@@ -131,7 +129,7 @@ class Queue:
             limit = (limit - work.shift) / work.stretch
             late = work.gathering.risk(limit, 0, warm_ns)
             if self.warmth.cutoff_ns and plan.recipe and not plan.recipe.keeps_warm:
-                late = max(late, work.gathering.risk(limit, 0, math.inf))  # Stale halves fill it.
+                late = max(late, work.gathering.risk(limit, 0, math.inf))  # The memory is stale.
             elif warm_ns and (stale_ns := plan.stale_ns(warm_ns)):
                 late = max(late, work.gathering.risk(limit - stale_ns))
         else:
@@ -151,7 +149,7 @@ class Queue:
         return Entry(job, plan, rank, expires, work, own, *state)
 
     def must_wait(self, plan: Plan, position: int) -> bool:
-        """For its grant, until the jobs before `position` have had their last ones."""
+        """Whether a grant must wait until the jobs before `position` have had their last ones."""
         for entry in self.entries[:position]:
             is_harmless = entry.job.is_suspended and plan.kept_ns <= BRIEF_HOLD_NS
             if entry.ungranted and plan.outlasts_a_pause_of(entry.plan) and not is_harmless:
@@ -159,13 +157,13 @@ class Queue:
         return False
 
     def _held_back_until(self, plan: Plan, position: int) -> int:
-        """By jobs that wait for their readers. Or, if it is a slow hold, for a noisy link."""
+        """Until when jobs in front that wait for readers or for a noisy link hold the plan back."""
         jobs = [entry.job for entry in self.entries[:position] if not entry.plan.is_rationed]
         ends = [job.deadline for job in jobs if job.is_suspended and plan.kept_ns > BRIEF_HOLD_NS]
         return max([*ends, *(job.returns_by for job in jobs)], default=-NEVER)
 
     def _slipping(self, plan: Plan, position: int) -> Holds:
-        """What the jobs from `position` on may take between its grants, as they have their own."""
+        """The qubits that granted jobs from `position` on may take between the plan's grants."""
         holds = []
         for entry in self.entries[position:]:
             granted, qubits = entry.job.remaining - entry.ungranted, plan.source.qubits
@@ -186,7 +184,7 @@ class Queue:
         return chance * bool(holds), holds
 
     def _about_to_take(self, within_ns: int, now: int) -> tuple[int, int, float, Holds]:
-        """For the first in line: when that is known, its rank, the chance, and the qubits."""
+        """When the lead will know what the first job took, its rank, the chance and the qubits."""
         first, until = self.entries[0], now + within_ns
         plan, granted = first.plan, first.job.remaining - first.ungranted
         if plan.recipe is None or granted <= 0:
@@ -198,7 +196,7 @@ class Queue:
             chance = 1 - gathering.risk(within_ns, elapsed_ns, filled_ns)
             chance *= first.work.shift <= served_ns + within_ns
         else:
-            held = sum([count for _, count in self.holds(until)])  # Those cannot be taken again.
+            held = sum([count for _, count in self.holds(until)])  # Held qubits stay taken.
             for_ns = min(filled_ns, plan.recipe.cutoff_ns) + min(served_ns, plan.recipe.patience_ns)
             made = plan.source.rate_beside(held) * (for_ns + within_ns)
             granted = min(granted, plan.source.qubits - held, math.ceil(made))
@@ -222,22 +220,20 @@ class Queue:
             after = plus(after, (self._pause_ns(new.plan, before[0], now), 0, 0))
         risks: tuple[Risk, Risk] = risk, risk
         if standing.bookings:
-            plans = list(map(_PLAN, entries))
-            turns = standing.interruptions(plans, now)
-            risks = turns.risk, standing.interruptions([new.plan, *plans], now).risk
+            risks = self._risk(now), self._risk(now, new.plan)
         claims = self.claims(now, new.plan)
         for behind, entry in enumerate(entries[position:], position):
             old = entry.time if behind else self._needs_of_first(now)
             work, time = entry.work, old
             if is_begun := not behind and entry.plan.is_set:
-                time = max(old, work.time)  # What it has gathered may be taken, or reset.
+                time = max(old, work.time)  # The set may lose the halves that it has gathered.
             leaves = [(at - ago, n) for at, n in new.work.leaves if at > ago] if ago < NEVER else []
-            if leaves:  # It also has to do without the new one's qubits.
+            if leaves:  # The entry must also do without the new one's qubits.
                 work, more = beside(entry, self.holds(now + after[0], behind), leaves)
                 time = plus(time, more)
             ago = ago + time[0] if leaves else NEVER
             if entry.ungranted and not new.plan.recipe and entry.plan.outlasts_a_pause_of(new.plan):
-                # Its grant waits for the new one's stream, and each of them for a sync.
+                # The entry's grant waits for the new one's stream, and each of them for a sync.
                 after = max(after[0], 2 * entry.plan.arming_ns), after[1], after[2]
             before, after = plus(before, old), plus(after, time)
             limit, claim = entry.expires - now, claims[behind]
@@ -265,23 +261,25 @@ class Queue:
         return max(until - max(waits, self._stores_until - now), 0)
 
     def interrupting(self, new: Booking, now: int) -> list[Change] | None:
-        """As `passing`, for a new standing order."""
+        """What a new standing order costs each job. None if one cannot afford it."""
         if not self.entries:
             return []
-        standing, plans = self._standing, list(map(_PLAN, self.entries))
-        risk_before = standing.interruptions(plans, now).risk if standing.bookings else risk
-        risks = risk_before, standing.interruptions(plans, now, new).risk
+        after = self._standing.interruptions(list(map(_PLAN, self.entries)), now, new).risk
         claims = self.claims(now)
-        return self._charge(claims, claims, risks, 0.0, now)
+        return self._charge(claims, claims, (self._risk(now), after), 0.0, now)
 
     def squeezing(self, before: list[Cumulants], most: float, now: int) -> list[Change] | None:
-        """The same for bookings that now claim more. They may use the part `most` of a reserve."""
+        """What larger claims cost each job. Bookings may use the part `most` of a job's reserve."""
         if not self.entries:
             return []
-        late: Risk = risk
-        if self._standing.bookings:
-            late = self._standing.interruptions(list(map(_PLAN, self.entries)), now).risk
+        late = self._risk(now)
         return self._charge(before, self.claims(now), (late, late), most, now)
+
+    def _risk(self, now: int, *more: Plan) -> Risk:
+        """How to work out an entry's risk, given the turns that will interrupt the queue."""
+        if not self._standing.bookings:
+            return risk
+        return self._standing.interruptions([*more, *map(_PLAN, self.entries)], now).risk
 
     def _charge(
         self,
@@ -304,7 +302,7 @@ class Queue:
             changes.append(Change(entry, entry.work, entry.time, added or 0.0, kept_ns, keep))
         return changes
 
-    def change(self, changes: list[Change]) -> None:
+    def change(self, changes: Sequence[Change]) -> None:
         for entry, work, time, added, kept_ns, keep in changes:
             entry.work, entry.time, entry.kept_ns, entry.keep = work, time, kept_ns, keep
             entry.allowance -= added
@@ -314,12 +312,14 @@ class Queue:
         self.since += int(time_ns)
 
     def interrupted(self, since: int, until: int) -> None:
-        """A standing order has had its turn, and the memory's halves."""
+        """A standing order has had its turn, and has used up the memory's halves."""
         if self.entries:
             self.entries[0].served_ns += max(since - self.since, 0)
         self.since, self._warm_ns = until, 0.0
 
-    def insert(self, new: Entry, changes: list[Change], now: int, *, is_warm: bool) -> None:
+    def insert(self, new: Entry, changes: Sequence[Change], now: int, *, is_warm: bool) -> None:
+        job = new.job
+        self.by_job[job], new.most, new.ungranted = new, job.made + job.remaining, job.remaining
         if changes:
             self.change(changes)
         if new.plan.recipe:
@@ -337,6 +337,18 @@ class Queue:
             self.since, self._warm_ns = now + int(new.plan.opening_ns), warm_ns
             self._filled_ns = filled_ns
         self.entries.insert(position, new)
+        assert len(self.entries) == len(self.by_job)
+
+    def granted(self, job: Job, count: int) -> None:
+        """The station can now serve so many of the job's pairs, by a grant or by its stream."""
+        if entry := self.by_job.get(job):
+            entry.ungranted = job.remaining - count
+
+    def keeps_place(self, job: Job, attended: bool) -> bool:
+        """A measured job has its place only for its first pairs, and until its readers leave."""
+        entry = self.by_job[job]
+        has_left, entry.attended = entry.attended and not attended, attended
+        return not has_left and job.made + job.remaining <= entry.most
 
     @contextmanager
     def supposing(self, entry: Entry, now: int) -> Iterator[None]:
@@ -357,9 +369,8 @@ class Queue:
         counts = [(held.flow, held.count) for held in holds if held.free_at > until]
         for entry in self.entries:
             if entry.plan.kept_ns > longer_ns:
-                counts += [(entry.job.flow, count) for _, count in entry.fullest]
-        own = sum([count for whose, count in counts if whose == flow])
-        return own, sum([count for _, count in counts]) - own
+                counts.append((entry.job.flow, entry.most_held))
+        return own_and_others(flow, counts)
 
     def rationed_held(self, now: int) -> int:
         return sum(
@@ -367,7 +378,7 @@ class Queue:
         )
 
     def beside_ration(self, entry: Entry, now: int) -> tuple[int, int] | None:
-        """The qubits of slow holds with this entry's: its flow's, and others'.
+        """The qubits in slow holds if this entry gets in: those of its flow, and those of others.
 
         They include a rationed order's, since that leaves the link to any job between its rounds.
         None if there is no such order.
@@ -382,9 +393,8 @@ class Queue:
                 counts.append((held.flow, held.count))
         for each in (*self.entries, entry):
             if each.plan.kept_ns > BRIEF_HOLD_NS and not each.plan.is_rationed:
-                counts += [(each.job.flow, count) for _, count in each.fullest]
-        own = sum([count for whose, count in counts if whose == entry.job.flow])
-        return own, sum([count for _, count in counts]) - own
+                counts.append((each.job.flow, each.most_held))
+        return own_and_others(entry.job.flow, counts)
 
     def cool(self, now: int) -> None:
         """The link has been measuring, and so has not filled its memory."""
@@ -407,7 +417,7 @@ class Queue:
         """The halves of a job that has failed pass to the next, but are not counted on."""
         entries = self.entries
         was_first = entries[0] is entry
-        entries.remove(entry)
+        entries.remove(self.by_job.pop(entry.job))
         # A measured job goes on only once the devices have heard.
         if was_first and (entry.job.remaining or (entries and not entries[0].plan.recipe)):
             self.since, self._warm_ns = now, 0.0
@@ -418,7 +428,7 @@ class Queue:
         self.warmth = warmth
 
     def _warmth_for(self, plan: Plan, now: int) -> float:
-        """Qubits that were held meanwhile did not fill."""
+        """How long the memory has been filling for this plan, since the last hold ended."""
         if plan.recipe is None or plan.recipe.warmth != self.warmth or not self.warmth.cutoff_ns:
             return 0.0
         freed_at = max([self.since, *(held.free_at for held in self.held.by_half.values())])
@@ -427,7 +437,7 @@ class Queue:
     def _risk_in_gaps(
         self, plans: list[Plan], work: Work, ahead: Cumulants, warm_ns: float, limit: int, now: int
     ) -> float:
-        """For the first of the plans. A warm memory helps it only before a turn that spoils it."""
+        """The first plan's risk between turns. A warm memory helps only until a turn spoils it."""
         turns, own, late = self._standing.interruptions(plans, now), work.time, 1.0
         if (gathering := work.gathering) and not ahead[1]:
             free_ns = min(turns.free_ns, limit) - ahead[0] - work.shift
@@ -461,7 +471,7 @@ class Queue:
         return total_ns
 
     def _left_of_first(self, now: int) -> Cumulants:
-        """Until it has its pairs, or has failed."""
+        """The time until the first job in line has its pairs, or has failed."""
         needs, limit = self._needs_of_first(now), self.entries[0].expires - now
         return needs if needs[0] < limit else (max(limit, 0), 0, 0)
 

@@ -1,10 +1,11 @@
 """Simple policies, to compare ours with. They state a chance of 0, as they work none out."""
 
 from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.reservation import Place
 from entlink.model.time import NEVER
 from entlink.policy import explanations, standing_admission
 from entlink.policy.admission import PLACES
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 from entlink.policy.plans import TIGHT
 from entlink.policy.schedule import Schedule
 
@@ -14,10 +15,9 @@ class FirstComeFirstServed(Schedule):
 
     places = PLACES
     discards = True
-    waiting = ()
 
     def quote(self, job: Job, now: int) -> Quote:
-        if explanations.is_beyond_the_hardware(self.link, job.terms):
+        if explanations.objection(self.link, job.terms):
             judge = standing_admission if job.terms.periods else explanations
             return judge.beyond_the_hardware(self, 0, job) or Quote(0.0)
         if len(self.queue.entries) >= self.places:
@@ -29,13 +29,17 @@ class FirstComeFirstServed(Schedule):
             self.restore(job, now)
         return quote
 
-    def restore(self, job: Job, now: int) -> None:
+    def restore(self, job: Job, now: int) -> bool:
+        """These policies promise no place, so a restored job goes where a new one would."""
+        if job.reservation is None or job.reservation.place is not Place.HELD:
+            self._reserve(job)
         if job.terms.periods:
-            self.stand(job, now)
-            return
-        plan = self.plan(job, TIGHT)
-        rank = self._rank(job, plan.alone.time[0], now)
-        self.enter(self.queue.forecast(job, plan, rank, 0, now), [], now)
+            self._stand(job, now)
+        else:
+            plan = self.plan(job, TIGHT)
+            rank = self._rank(job, plan.alone.time[0], now)
+            self._enter(self.queue.forecast(job, plan, rank, 0, now), (), now)
+        return True
 
     def _rank(self, job: Job, mean_ns: float, now: int) -> int:
         return now
@@ -56,7 +60,7 @@ class EarliestDeadlineFirst(FirstComeFirstServed):
 
 
 class WeightedFairQueueing(FirstComeFirstServed):
-    """By when an order would end if each flow had the link to itself, at a speed by its weight."""
+    """Orders are ranked by when they would end if each flow had its weighted part of the link."""
 
     def _rank(self, job: Job, mean_ns: float, now: int) -> int:
         own = [entry.rank for entry in self.queue.entries if entry.job.flow == job.flow]

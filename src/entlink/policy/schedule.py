@@ -1,50 +1,92 @@
-"""What every policy does with its admitted jobs: it follows them through the station."""
+"""What the lead of a link asks of a policy, and what every policy does with its admitted jobs.
 
+A job is in at most one of three places: the queue, the bookings or the standing orders. All times
+are on the link's clock.
+"""
+
+import math
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from itertools import product
 
 from msgspec.structs import replace
 
-from entlink.model.config import DEFAULT_RESERVE
+from entlink.model.orders import Quote
 from entlink.model.physics import Calibration
+from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.bookings import Bookings, Line, batch_ns
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
-from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan, kept_ns, may_hoard, plan_for, rationed
+from entlink.policy.plans import (
+    NEWCOMER_WAITS_NS,
+    TIGHT,
+    Plan,
+    kept_ns,
+    plan_for,
+    rationed,
+)
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
-from entlink.policy.shares import allowed, ration
+from entlink.policy.shares import Flow, allowed, own_and_others, ration
 from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
-"""Held qubits slow the bookings by their mean over so long."""
+"""Bookings are taken to be slowed by the mean of the held qubits over this long."""
 _LEAST_LATE_NS = 5 * MS
 """A lost message can keep a set for so long."""
 _TEST_SHARE, _POOR, _GOOD = 0.05, 0.6, 0.9
-"""Test pairs take this much of a link that is so poor. The station says if it is far more."""
+"""Test pairs take this share of a link of poor fidelity, and none of one of good fidelity."""
 _NOISY_TEST_SHARE = 0.15
-"""From one moment to the next, whenever a noisy link seems to recover."""
+"""Test pairs can take this share of a noisy link at any moment, if it seems to recover."""
 
 
-class Schedule:
+class Schedule(ABC):
     discards = False
-    """For `Slot`."""
+    """Whether the halves of a job that fails are lost with it."""
 
     def __init__(self, link: Calibration, reserve: float) -> None:
-        self._hardware = link
-        self.link = self.calibrated = link = _for_orders(link, is_noisy=False)
-        """As orders find it, now and when it is not noisy."""
         self.reserve = reserve
-        self.rate = 1.0
-        self.standing = Standing()
-        self.bookings = Bookings(link.emitters * link.emitter_rate / SECOND)
-        self.queue = Queue(self.standing, self.bookings)
-        self._entries: dict[Job, Entry] = {}
+        self.held = HeldQubits(link.qubits)
         self._clock = 0
-        self._counted_until = 0  # the bookings have been credited with the gaps before this
+        self.begin(0, link, link, 0)
+
+    def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
+        """An epoch starts on the clock of this name, with no jobs and an empty memory.
+
+        `link` is the calibration, lowered by what test pairs have shown.
+        """
+        if clock != self._clock:
+            self._clock, self.held = clock, HeldQubits(link.qubits)
+        self.held.qubits = link.qubits
+        self.calibrated = _for_orders(calibrated, is_noisy=False)
+        """The link as orders find it when it is not noisy."""
+        self.link = self.calibrated if link == calibrated else _for_orders(link, is_noisy=True)
+        """The link as orders find it now."""
+        self.standing, self.bookings = Standing(), Bookings()
+        self.queue = Queue(self.standing, self.bookings, self.held, now)
+        self.waiting: dict[Job, Flow] = {}
+        """The jobs whose answers are put off, in the order in which to judge them again."""
+        self._counted_until = now  # the bookings have been credited with the gaps before this
+        self.set_rate(1.0)
+
+    @abstractmethod
+    def quote(self, job: Job, now: int) -> Quote:
+        """What `admit` would answer. This changes nothing."""
+
+    @abstractmethod
+    def admit(self, job: Job, now: int) -> Quote | None:
+        """Take the job on and give it a reservation, unless the answer has a reason.
+
+        With None the job is `waiting`: ask again after each `remove`, and at its `judge_at`.
+        """
+
+    @abstractmethod
+    def restore(self, job: Job, now: int) -> bool:
+        """Take on a job that has a reservation. Returns False if it must wait for its qubits."""
 
     @property
     def warmth(self) -> Warmth:
@@ -52,7 +94,7 @@ class Schedule:
 
     @property
     def review_at(self) -> int:
-        """A booking that has the link to itself needs no instalments."""
+        """When to call `review`. A booking that has the link to itself needs no instalments."""
         bookings, queue = self.bookings, self.queue
         if not bookings.active or bookings.active + len(queue.entries) < 2:
             return NEVER
@@ -62,75 +104,69 @@ class Schedule:
         self.count_gap(now)
         return self.bookings.review(self.queue.waste_ns(), now)
 
-    def succeed(self, old: object) -> None:
-        assert isinstance(old, Schedule)
-        self._clock = old._clock
-        self.queue.held = old.queue.held
-
-    def begin(self, clock: int, now: int) -> None:
-        if clock != self._clock:
-            self._clock = clock
-            self.queue.held = HeldQubits()
-        self.queue.clear(now)
-        self.bookings.clear()
-        self.standing.clear()
-        self._entries.clear()
-        self._counted_until = now
-
     def stop_warming(self, idle_ns: int, now: int) -> None:
-        queue, jobs = self.queue, (*self._entries, *self.standing.bookings)
+        queue, jobs = self.queue, (*self.queue.by_job, *self.standing.bookings)
         if all(job.is_suspended for job in jobs) and now - queue.since >= idle_ns:
             queue.warm_for(Warmth(), now)
 
     def set_rate(self, rate: float) -> None:
         self.rate = rate
-        self.bookings.unit_rate = self.link.emitters * self.link.emitter_rate * rate / SECOND
+        self.bookings.set_rate(self.link.emitters * self.link.emitter_rate * rate / SECOND)
 
-    def set_link(self, link: Calibration) -> None:
-        self.link = self.calibrated if link == self._hardware else _for_orders(link, is_noisy=True)
-
-    def restore(self, job: Job, now: int) -> None:
-        raise NotImplementedError
-
-    def suspend(self, job: Job, now: int) -> None:
-        link, self.link, job.is_suspended = self.link, self.calibrated, True
-        try:
-            self.restore(job, now)
-            if job in self.bookings.lines:
-                self._count(job, False, now)
-        finally:
-            self.link = link
+    def link_for(self, job: Job) -> Calibration:
+        """A suspended job keeps the place that it will need once the link has recovered."""
+        return self.calibrated if job.is_suspended else self.link
 
     def plan(self, job: Job, worth: int) -> Plan:
-        plan = plan_for(self.link, self.rate, job.terms, job.delays, worth)
-        if not may_hoard(plan):
+        link = self.calibrated if job.is_suspended else self.link
+        plan = plan_for(link, self.rate, job.terms, job.delays, worth)
+        if not plan.may_hoard:
             return plan
-        held = sum(self.queue.long_held("", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
-        return rationed(plan, ration(self.link.qubits, held, self.reserve_for(job)), held)
+        held = self._held_beside(job)
+        return rationed(plan, ration(link.qubits, held, self.reserve_for(job)), held)
+
+    def _held_beside(self, job: Job) -> int:
+        """The qubits that others hold for long. Later orders cannot shrink a job's ration."""
+        if job.reservation and job.reservation.place is Place.HELD:
+            return job.reservation.held
+        return sum(self.queue.long_held("", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
 
     def reserve_for(self, job: Job) -> float:
-        """Of qubits. It may have been raised since a stored job was admitted."""
-        return self.reserve if job.allotted is None else min(self.reserve, 1 - job.allotted)
+        return job.reservation.reserve_within(self.reserve) if job.reservation else self.reserve
+
+    def _reserve(self, job: Job, entry: Entry | None = None, part: float | None = None) -> None:
+        """Give the job a reservation for this entry or part, before it takes that.
+
+        A job that has to be restored has lost time, so it reserves at most a busy link's margin.
+        """
+        place = TIGHT, 0, 0, 0
+        if entry:
+            plan, behind_ns = entry.plan, entry.rank - job.deadline
+            held = self._held_beside(job) if plan.may_hoard else 0
+            place = min(plan.worth, TIGHT), max(behind_ns, 0), round(100 * entry.keep), held
+        percent = math.ceil(100 * self.reserve_for(job))
+        job.reservation = Reservation(pack(job.delays), percent, *place, Place.HELD, part)
 
     def booked(self, flow: str) -> tuple[float, float]:
         """The parts of the link that this flow's bookings of both kinds have, and the others'."""
-        paced, standing = self.bookings.booked(flow), self.standing.booked(flow)
-        return paced[0] + standing[0], paced[1] + standing[1]
+        parts = [(job.flow, line.booked) for job, line in self.bookings.lines.items()]
+        parts += [(job.flow, booking.part) for job, booking in self.standing.bookings.items()]
+        return own_and_others(flow, parts)
 
     def room_for(self, job: Job) -> float:
-        """The part of the link that a booking may have. One that has some can keep it."""
+        """The part of the link that the job may book. A standing job can keep what it has."""
         own, others = self.booked(job.flow)
         has = booking.part if (booking := self.standing.bookings.get(job)) else 0.0
         return min(has + max(allowed(1, others, self.reserve) - own, 0), 1 - self.reserve)
 
     def soonest_end_ns(self, now: int) -> float:
-        """Of the bookings of both kinds, or 0."""
+        """How soon the first booking or standing order ends, or 0 if there is none."""
         ends = [float(booking.cadence.ends - now) for booking in self.standing.bookings.values()]
         ends += filter(None, [self.bookings.soonest_end_ns(now)])
         return min(ends, default=0.0)
 
     def count_gap(self, now: int) -> None:
-        """Call before looking at the bookings, and before the first in line changes."""
+        """Credit the bookings with the gaps so far. Call before the first job in line changes."""
         queue, bookings, since = self.queue, self.bookings, self._counted_until
         self._counted_until = max(now, since)
         if not bookings.lines or now <= since:
@@ -144,54 +180,47 @@ class Schedule:
 
     def follow_holds(self, now: int) -> None:
         holds = self.queue.holds(now, len(self.queue.entries))
-        self.bookings.speed = self.speed(holds, _HOLDS_AHEAD_NS)
+        self.bookings.set_speed(self.speed(holds, _HOLDS_AHEAD_NS))
 
     def speed(self, holds: Holds, for_ns: float) -> float:
         return speed_beside(holds, self.link.qubits, self.link.emitters, for_ns)
 
-    def enter(self, entry: Entry, changes: list[Change], now: int) -> None:
+    def _enter(self, entry: Entry, changes: Sequence[Change], now: int) -> None:
         job = entry.job
         job.rank, job.batch_ns, job.setting = entry.rank, batch_ns(job, now), entry.plan.setting
-        self._entries[job], entry.most = entry, job.made + job.remaining
-        entry.ungranted = job.remaining
+        assert job not in self.bookings.lines and job not in self.standing.bookings
         self.queue.insert(entry, changes, now, is_warm=not self.bookings.active)
 
     def booking_costs(self, job: Job, line: Line, is_light: bool, now: int) -> list[Change] | None:
         """What a new line would cost each queued order. None if one cannot afford it."""
         if not self.queue.entries:
             return []
-        bookings = self.bookings
-        before, part = self.queue.claims(now), bookings.part
-        bookings.add(job, line)
-        line.pace = line.booked * bookings.rate_of(job)
-        bookings.part += line.booked
-        changes = self.queue.squeezing(before, (1 - self.reserve) * is_light, now)
-        del bookings.lines[job]
-        bookings.part = part
-        return changes
+        before = self.queue.claims(now)
+        with self.bookings.supposing(job, line):
+            return self.queue.squeezing(before, (1 - self.reserve) * is_light, now)
 
-    def book(self, job: Job, line: Line, now: int) -> None:
-        job.setting = self.link.highest_setting(job.terms.min_fidelity)
+    def _book(self, job: Job, line: Line, now: int) -> None:
+        job.setting = self.link_for(job).highest_setting(job.terms.min_fidelity)
         job.batch_ns, job.owed_until = batch_ns(job, now), 0
+        assert job not in self.queue.by_job
         self.bookings.add(job, line)
-        self.bookings.part += line.booked
-        self._count(job, line.attended, now)
+        self._count(job, not job.is_suspended, now)
 
-    def stand(self, job: Job, now: int) -> None:
-        """Take on a standing job without judging it."""
+    def _stand(self, job: Job, now: int) -> None:
         self.standing.add(self.standing.booking(job, self._rhythm(job), now))
 
     def remove(self, job: Job, now: int) -> None:
         self.count_gap(now)
-        if entry := self._entries.pop(job, None):
+        if entry := self.queue.by_job.get(job):
             self.queue.remove(entry, now)
-        elif self.bookings.lines.pop(job, None):
+        elif job in self.bookings.lines:
+            self.bookings.remove(job)
             self._share_out(now)
         elif job in self.standing.bookings:
             self.standing.remove(job)
 
     def grant(self, job: Job, now: int) -> tuple[int, Slot]:
-        if (entry := self._entries.get(job)) is None:
+        if (entry := self.queue.by_job.get(job)) is None:
             count, slot = self.standing.grant(job, self._rhythm(job), now)
             if count:
                 self.queue.warm_for(slot.recipe.warmth, now)
@@ -203,48 +232,38 @@ class Schedule:
             count, job.grant_at = 0, NEVER
         elif plan.is_rationed:
             count = self._ration(entry, count, now)
-        entry.ungranted = job.remaining - count
-        if count:
-            queue.warmth = plan.recipe.warmth
+        queue.granted(job, count)
         recipe = plan.recipe
+        if job.delays.hand_over_ns > plan.hand_over_ns:
+            recipe = self.plan(job, plan.worth).recipe or recipe  # The grant needs a wider margin.
+        if count:
+            queue.warm_for(recipe.warmth, now)
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
             recipe = replace(recipe, batch=1)
         return count, Slot(entry.rank, entry.expires, recipe, self.discards)
 
-    def streams(self, job: Job) -> None:
-        if entry := self._entries.get(job):
-            entry.ungranted = 0
-
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
-        if (entry := self._entries.get(job)) is None:
+        if (entry := self.queue.by_job.get(job)) is None:
             booking = self.standing.bookings[job]
             self.count_gap(at)
-            self.queue.held.hold(job, booking.kept_ns, halves, at, False)
+            self.held.hold(job, booking.kept_ns, halves, at, False)
             booking.served(at)
             self.queue.interrupted(booking.cadence.turn(job.period - 1, at).wakes, at)
             return
         job.remaining -= len(halves)
-        self.queue.held.hold(job, entry.plan.kept_ns, halves, at, entry.plan.is_rationed)
+        self.held.hold(job, entry.plan.kept_ns, halves, at, entry.plan.is_rationed)
         self.queue.progressed(entry, spare, at)
 
     def holds(self, job: Job, halves: list[int], at: int) -> None:
-        self.queue.held.hold(job, kept_ns(job.terms, job.delays), halves, at, False)
-
-    def freed(self, first_half: int, end: int, left: int, now: int) -> None:
-        self.queue.held.freed(first_half, end, left, self.link.qubits, now)
-
-    def overstays(
-        self, flow: str, first_half: int, end: int, count: int, until: int, now: int
-    ) -> None:
-        self.queue.held.overstays(flow, first_half, end, count, until, now)
+        self.held.hold(job, kept_ns(job.terms, job.delays), halves, at, False)
 
     def takes_reserve_at(self, job: Job, first_half: int) -> int:
-        """Half of the reserve, as a single period's lateness says little.
+        """When a set that overstays has taken half of the reserve from waiting jobs, or `NEVER`.
 
         A hold is expected to end as late as its reader usually is, but the part that standing
         orders leave allows only for the planned hold.
         """
-        held, booking = self.queue.held.by_half.get(first_half), self.standing.bookings.get(job)
+        held, booking = self.held.by_half.get(first_half), self.standing.bookings.get(job)
         if not (booking and held and held.count and (self.bookings.active or self.queue.entries)):
             return NEVER
         room = max(self.standing.free - self.reserve / 2, 0)
@@ -252,17 +271,11 @@ class Schedule:
         at = held.due_at + int(late_ns - max(held.kept_ns - booking.rhythm.plan.kept_ns, 0))
         return at if at < held.free_at else NEVER
 
-    def forget_holds(self) -> None:
-        self.queue.held.by_half.clear()
-
-    def occupied(self, until: list[int]) -> None:
-        self.queue.held.hold_leftovers(until)
-
     def pace(self, job: Job, attended: bool, now: int) -> None:
         if job in self.bookings.lines:
             self.count_gap(now)
             self._count(job, attended, now)
-        elif (entry := self._entries.get(job)) and job.remaining != entry.counted:
+        elif (entry := self.queue.by_job.get(job)) and job.remaining != entry.counted:
             self.queue.progressed(entry, 0, now)
             if not job.remaining:
                 self.remove(job, now)
@@ -272,10 +285,10 @@ class Schedule:
         self._share_out(now)
 
     def _share_out(self, now: int) -> None:
-        """Beyond what they booked, they are owed only time that no queued order was promised."""
+        """Beyond what they booked, bookings are owed only time that no queued job was promised."""
         queue, bookings, reserve = self.queue, self.bookings, self.reserve
         part, most = bookings.part, self.standing.free * bookings.speed - reserve
-        most = max(most, sum(bookings.booked("")) + reserve / 8)
+        most = max(most, bookings.booked + reserve / 8)
         bookings.share_out(min(most, part))
         before, part = queue.claims(now), bookings.part
         for more, of_reserve in (most, 0.0), (min(most, part + reserve / 8), 0.25):
@@ -298,25 +311,24 @@ class Schedule:
         return min(count, free) if 2 * free >= count else 0
 
     def _rhythm(self, job: Job) -> Rhythm:
-        """The first of these that gathers its share of sets, or else the likeliest.
+        """The first rhythm that gathers the job's promised share of sets, or else the likeliest.
 
         A slow spell is soon over, and a plan for it must not cost periods long after that. And on a
         link that is as it was, the room that it had is still its own, whoever was restored first.
         """
-        rooms, tried = [self.room_for(job)], []
-        if self.rate == 1:  # The reserve may have been raised since.
-            rooms += 1 - self.reserve, 1 - min(self.reserve, DEFAULT_RESERVE)
-        for delays, room in product((job.delays, job.first_delays or job.delays), rooms):
-            rhythm = rhythm_for(self.link, self.rate, job.terms, delays, most_for(job.terms, room))
+        assert job.reservation is not None
+        link, terms, tried = self.link_for(job), job.terms, []
+        rooms = [self.room_for(job), *[1 - self.reserve_for(job)] * (self.rate == 1)]
+        for delays, room in product((job.delays, job.reservation.delays), rooms):
+            rhythm = rhythm_for(link, self.rate, terms, delays, most_for(terms, room))
             if 1 - rhythm.risk > job.share * (1 - rhythm.plan.miss):
                 return rhythm
-            if room <= 1 - self.reserve:
-                tried.append(rhythm)
+            tried.append(rhythm)
         return min(tried, key=lambda rhythm: rhythm.risk)
 
 
 def _for_orders(link: Calibration, *, is_noisy: bool) -> Calibration:
-    """Without the attempts that go to test pairs. The poorer a pair, the less a test of it says."""
+    """The link without the attempts that go to test pairs. Poorer pairs need more tests."""
     poorness = min((_GOOD - link.fidelity) / (_GOOD - _POOR), 1)
     share = _NOISY_TEST_SHARE if is_noisy else _TEST_SHARE * poorness
     return replace(link, attempt_hz=link.attempt_hz * (1 - share)) if share > 0 else link

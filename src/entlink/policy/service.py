@@ -22,7 +22,7 @@ class Emitters(NamedTuple):
     rate: float
     """Successes a nanosecond from one emitter."""
     rise: float = 0.0
-    """Where it works in rounds, the part by which that grows in each nanosecond of one."""
+    """If the link works in rounds, the part by which `rate` grows in each nanosecond of a round."""
 
     def faster(self, factor: float) -> "Emitters":
         return self._replace(rate=self.rate * factor)
@@ -36,14 +36,14 @@ class Work(NamedTuple):
 
     time: Cumulants
     leaves: Holds
-    """Its own qubits, timed from its end."""
+    """The qubits that the order holds afterwards, timed from its end."""
     gathering: Gathering | Rounds | None = None
     """For a set, the exact law of that time, before it is put off by `shift` and stretched."""
     shift: float = 0.0
     stretch: float = 1.0
 
     def risk(self, limit: float) -> float:
-        """Of taking longer, on a link that has nothing else to do and an empty memory."""
+        """The chance of taking longer, on an idle link with an empty memory."""
         return self.gathering.risk(limit) if self.gathering else risk(*self.time, limit)
 
 
@@ -66,7 +66,7 @@ def set_work(
     mean, variance, third = alone.left()
     held, at, left, speed = sum([count for _, count in holds]), 0.0, mean, 1.0
     for free_at, count in holds:
-        if 2 * free_at < min(mean, usable_ns):  # It has only begun, and needs few qubits yet.
+        if 2 * free_at < min(mean, usable_ns):  # The set has just begun, and needs few qubits.
             made = min(source.rate_beside(0) * free_at, pairs) / 2
             speed = source.rate_beside(held + made) / source.rate_beside(made)
         elif source.qubits - held >= pairs:
@@ -112,7 +112,7 @@ def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) 
 
 @lru_cache(maxsize=256)
 def _left_to_chance(source: Emitters, pairs: int, kept_ns: float) -> float:
-    """Of the variance. Waiting for a qubit has none, and a faster source would not shorten it."""
+    """The part of the variance that is luck. A wait for a held qubit has none."""
     mean, variance, _ = _following(source, pairs, kept_ns, []).time
     attempting_ns = (_following(source.faster(0.8), pairs, kept_ns, []).time[0] - mean) * 4
     return min(1.2 * attempting_ns / source.rate_beside(0) / variance, 1)

@@ -10,11 +10,11 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import islice
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 from entlink.policy.plans import Plan
 
 MEMORY_NS = 3 * SECOND
@@ -23,13 +23,15 @@ EXPECTED_NS = 90 * SECOND
 """A flow is expected back so long after its first order, and three times its pause after any."""
 _LEAST_EXPECTED_NS, _MOST_EXPECTED_NS = 2 * MEMORY_NS, 10 * EXPECTED_NS
 _SURVEY_NS, _SURVEY_NS_PER_FLOW = 100 * MS, 200 * US
+_OFFERS_EVERY_NS = 200 * MS
 _SIGMAS = 3
 _QUICKER, _CLEARLY = 4, 0.85
 _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
 _MOST_SHUT = 0.08
-"""Of the time, for orders that are sure to keep theirs out."""
+"""Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MAX_FLOWS = 16_384
+_Amount = TypeVar("_Amount", int, float)
 
 
 def allowed(total: float, others: float, reserve: float, in_use: float = 0.0) -> float:
@@ -42,6 +44,12 @@ def allowed(total: float, others: float, reserve: float, in_use: float = 0.0) ->
     kept = total * reserve
     left = min(kept, total - others) - min(in_use, kept / 2)
     return max(total - kept - others, (1 - reserve) * left)
+
+
+def own_and_others(flow: str, amounts: list[tuple[str, _Amount]]) -> tuple[_Amount, _Amount]:
+    """The sum of the amounts that are this flow's, and the sum of the rest."""
+    own = sum([amount for whose, amount in amounts if whose == flow])
+    return own, sum([amount for _, amount in amounts]) - own
 
 
 def has_place(places: int, flow: str, holders: Iterable[Job], reserve: float) -> bool:
@@ -63,7 +71,7 @@ def ration(qubits: int, held: int, reserve: float) -> int:
 
 
 def holds_too_many(qubits: int, own: int, others: int, reserve: float) -> bool:
-    """For long. A flow's part is rounded up, but not to the last of several qubits."""
+    """Whether a flow holds too many for long. Its part is rounded up, but not to the last qubit."""
     is_last = reserve > 0 and own + others >= qubits > 1
     return is_last or own >= allowed(qubits, others, reserve) + 1
 
@@ -74,24 +82,24 @@ class Flow:
 
     job: Job
     plan: Plan
-    """Of its last order that the link could serve."""
+    """The job and the plan of the flow's last order that the link could serve."""
     at: int
     asked: float = 0.0
     had: float = 0.0
     holding: float = 0.0
-    """The part of the time for which it has asked to hold qubits."""
+    """The part of the time for which the flow has asked to hold qubits."""
     grain: float = 0.0
-    """What one of its orders adds to those."""
+    """What one of the flow's orders adds to `asked` and `had`."""
     expected_until: int = 0
     pause_ns: int = 0
     queued: int = 0
     rests_until: int = 0
     offers_at: int = 0
-    """When it may next have counter-offers, if it is over its share."""
+    """When the flow may next have counter-offers, if it is over its share."""
 
     def interval_ns(self, now: int) -> int:
-        """About how long it may be until its next order."""
-        quiet_ns = now - self.job.deadline + self.job.terms.deadline_ns
+        """About how long it may be until the flow's next order."""
+        quiet_ns = now - self.job.submitted
         return max(self.pause_ns or MEMORY_NS, quiet_ns)
 
     def fade(self, now: int) -> None:
@@ -103,9 +111,9 @@ class Flow:
 
 class Room(NamedTuple):
     part: float
-    """Of the link's time, that others are owed."""
+    """The part of the link's time that other flows are owed."""
     examples: list[Flow]
-    """Those of them whose orders are hardest to fit in."""
+    """The flows among those whose orders are hardest to fit in."""
 
 
 class Shares:
@@ -114,16 +122,18 @@ class Shares:
         self._needs_room = needs_room
         self._reserve = reserve
         self.flows: dict[str, Flow] = {}
+        self.seated: dict[Job, Flow] = {}
+        """The admitted jobs, each of which takes one of the link's places."""
         self.level = math.inf
-        """Infinite while the link has time for everything that is asked of it."""
+        """The max-min share. It is infinite while the link has time for all that is asked of it."""
         self.share = math.inf
         """The level; or an equal part of the whole link, if bookings have left less than that."""
         self.load = 0.0
         """What is asked of the link, over what it has. It follows a clear jump quickly."""
         self.shortest_ns = NEVER
-        """Of the expected flows' deadlines."""
+        """The shortest deadline among the flows that are expected back."""
         self.light_part = 0.0
-        """Of the link, that is asked for by flows which would each fit in the reserve."""
+        """The part of the link that is asked for by flows which would each fit in the reserve."""
         self.blame = Blame(2 * MEMORY_NS)
         self._asked = self._lately = 0.0
         self._at = 0
@@ -131,7 +141,7 @@ class Shares:
         self._owed = self._luck = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] = []
-        self._in_the_way: tuple[Flow, float] | None = None  # the last over its share, until when
+        self._in_the_way: tuple[Flow, float] | None = None  # the last flow over its share
         self._kept_out: Flow | None = None
         self._answered_at = self._blames_from = 0
 
@@ -148,12 +158,7 @@ class Shares:
             if len(self.flows) < 16:
                 self._survey_at = now
         else:
-            pause_ns = (
-                job.deadline
-                - job.terms.deadline_ns
-                - flow.job.deadline
-                + flow.job.terms.deadline_ns
-            )
+            pause_ns = job.submitted - flow.job.submitted
             flow.pause_ns = max(pause_ns, flow.pause_ns * 7 // 8)
             expected_ns = min(max(3 * flow.pause_ns, _LEAST_EXPECTED_NS), _MOST_EXPECTED_NS)
             flow.job, flow.plan = job, plan
@@ -169,14 +174,14 @@ class Shares:
         return flow
 
     def refresh(self, capacity: float, now: int) -> None:
-        """For a quote after a time with no orders. It changes nothing for the next order."""
+        """Bring the shares up to date for a quote. This changes nothing for the next order."""
         every_ns = max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
         if now >= max(self._survey_at, self._at + every_ns):
             self._add(0.0, capacity, now)
             self._survey(capacity, now)
 
     def took(self, flow: Flow, time_ns: float, shut_ns: float, until: float, now: int) -> None:
-        """Its order has been admitted, and is sure to shut others out for `shut_ns`.
+        """The flow's order has been admitted, and is sure to shut others out for `shut_ns`.
 
         For that, or if it is to blame, it must then leave the link idle.
         """
@@ -188,34 +193,53 @@ class Shares:
             slowing = self.blame.slowing(flow)
             flow.rests_until = now + int(max(time_ns * slowing, shut_ns / _MOST_SHUT))
 
-    def left(self, flow: Flow, now: int) -> None:
-        """Its last order in the queue has ended, and is in the way only for its hold."""
-        if self._in_the_way and self._in_the_way[0] is flow:
-            self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
+    def seat(self, job: Job, flow: Flow) -> None:
+        assert job not in self.seated
+        self.seated[job] = flow
+        flow.queued += 1
+
+    def unseat(self, job: Job, now: int) -> None:
+        """Once a flow's last order has left, the flow is in the way only for that order's hold."""
+        if flow := self.seated.pop(job, None):
+            flow.queued -= 1
+            if not flow.queued and self._in_the_way and self._in_the_way[0] is flow:
+                self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
+
+    def may_have_offers(self, flow: Flow, now: int) -> bool:
+        """A flow over its share gets few counter-offers, which keeps a flood cheap to refuse."""
+        if self.is_modest(flow):
+            return True
+        if is_due := now >= max(flow.rests_until, flow.offers_at):
+            flow.offers_at = now + _OFFERS_EVERY_NS
+        return is_due
+
+    def rest_ns(self, flow: Flow, now: int) -> int:
+        """For how much longer the flow must leave the link idle."""
+        return flow.rests_until - now if now < flow.rests_until and not self.is_modest(flow) else 0
 
     def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
-        """A modest flow's order. No forecast can keep room where two orders never fit together."""
+        """If a modest flow's order was crowded out, blame the flow that was in its way."""
         self._answered_at = now
         self.blame.answered(job.flow, would_idle, now)
         if is_crowded_out and self._in_the_way and self._needs_room(job):
             self._kept_out = self.flows.get(job.flow)
             flow, until = self._in_the_way
-            if self._blames_from <= (placed := job.deadline - job.terms.deadline_ns) < until:
-                # It counts for more if no luck could have let this one wait for it.
+            if self._blames_from <= job.submitted < until:
+                # The blame is greater if no luck could have let the order wait for that flow's.
                 blame = 1 + (flow.plan.alone.time[0] > job.terms.deadline_ns) / 2
                 self.blame.kept_out(job.flow, flow, blame, now)
-                # One that came sooner would have had to wait for this one anyway.
-                self._blames_from = placed + job.terms.deadline_ns // 2
+                # An order that came sooner would have had to wait for this one anyway.
+                self._blames_from = job.submitted + job.terms.deadline_ns // 2
 
     def is_light(self, flow: Flow) -> bool:
-        """Whether it is within its share of what bookings leave, or else within the reserve."""
+        """Whether the flow is within its share of what bookings leave, or within the reserve."""
         share = min(self.share, self._reserve / flow.job.weight)
         share = max(self.level, share) if self.level < math.inf else share
         excess = flow.asked - share
         return excess <= 0 or excess * excess <= _SIGMAS**2 * share / 2 * flow.grain
 
     def is_modest(self, flow: Flow) -> bool:
-        """Whether it asks for no more than its share, or luck can explain the rest."""
+        """Whether the flow asks for no more than its share, or luck can explain the excess."""
         excess = flow.asked - self.share
         return excess <= 0 or excess * excess <= self._luck * flow.grain
 
@@ -243,7 +267,7 @@ class Shares:
         self.load = max(self._asked, self._lately * _CLEARLY) / max(capacity, 0.01)
 
     def _survey(self, capacity: float, now: int) -> None:
-        """It goes through every flow, and so is the rarer the more there are."""
+        """Work out the shares. This visits every flow, so it is rarer if there are many."""
         self.flows = {n: f for n, f in self.flows.items() if now < f.expected_until or f.queued}
         flows = list(self.flows.values())
         self.level, self.share, self.light_part, asked = math.inf, math.inf, 0.0, 0.0
@@ -273,13 +297,14 @@ class Shares:
             )
             widest = sorted(under, key=lambda f: -f.plan.pairs * f.plan.is_set)
             for ranked in tightest, widest:
-                self._examples += islice((f for f in ranked[:16] if self._needs_room(f.job)), 2)
+                needy = (f for f in ranked[:16] if f in self._examples or self._needs_room(f.job))
+                self._examples += islice(needy, 2)
             self._examples += [flow for flow in under if flow is self._kept_out]
             self._examples = list(dict.fromkeys(self._examples))
 
 
 def _has_less(other: Flow, flow: Flow) -> bool:
-    """Whether luck cannot explain that it asks for less, or that it gets less."""
+    """Whether the other flow asks for less or gets less, by more than luck can explain."""
     asked_noise = math.sqrt((other.asked * other.grain + flow.asked * flow.grain) / 2)
     had_noise = math.sqrt((other.had * other.grain + flow.had * flow.grain) / 2)
     asks_less = other.asked + _SIGMAS * asked_noise < flow.asked and other.had < flow.had

@@ -14,7 +14,6 @@ from entlink.model.cadence import Cadence
 from entlink.model.slot import Slot
 from entlink.model.time import NEVER
 from entlink.policy.duration import NOTHING, Cumulants, risk
-from entlink.policy.interface import Job
 from entlink.policy.interruptions import (
     Gaps,
     Interruptions,
@@ -23,6 +22,7 @@ from entlink.policy.interruptions import (
     slowing_ns,
     waste,
 )
+from entlink.policy.job import Job
 from entlink.policy.periods import LEEWAY, Rhythm, follow
 from entlink.policy.plans import Plan
 from entlink.policy.service import Holds
@@ -30,9 +30,9 @@ from entlink.policy.service import Holds
 _MOST_CREDIT = 1.0
 """The periods that others' holds may cost an order in one go."""
 _REVIEWED_AT_ONCE = 32
-"""Each takes a millisecond or two. Any others keep their figures until the next order."""
+"""Each standing order's review takes a millisecond or two, so the rest wait for the next order."""
 _LENT, _MOST_EARNED = 0.9, 4.0
-"""Newcomers may have this part of the periods that it may miss, and so many at once."""
+"""Newcomers may use this part of the periods that an order may miss, and so many at once."""
 
 
 @dataclass(slots=True, eq=False)
@@ -42,22 +42,22 @@ class Booking:
     cadence: Cadence
     rank: int
     shared: Rhythm = field(init=False)
-    """The same beside the other standing orders' sets."""
+    """The order's rhythm beside the other standing orders' sets."""
     others_hold: int = 0
-    """Their qubits, on average."""
+    """The qubits that the other standing orders hold, on average."""
     before: Cumulants | None = None
-    """How much of a period their turns can take."""
+    """How much of a period the turns that go before this order's can take."""
     risk: float = 0.0
-    """With all of that."""
+    """The part of its periods that the order misses, beside the other standing orders."""
     spent: float = 0.0
-    """The periods that holds may have cost it, and that its slack has yet to make up for."""
+    """The periods that holds may have cost the order, and that its slack has yet to make up for."""
     spent_at: int = 0
     earned: float = 0.0
-    """The periods by which it has really done better than its share."""
+    """The periods by which the order has really done better than its share."""
     served_through: int | None = None
     lent: float = 0.0
     lent_until: int = 0
-    """Newcomers that go before its turns may yet cost it so many, until then."""
+    """Newcomers that go before the order's turns may cost it `lent` periods until this time."""
 
     @property
     def part(self) -> float:
@@ -65,7 +65,7 @@ class Booking:
 
     @property
     def held(self) -> float:
-        """Its qubits, on average."""
+        """The qubits that the order holds, on average."""
         return self.rhythm.plan.pairs * self.kept_ns / self.rhythm.period_ns
 
     @property
@@ -75,7 +75,7 @@ class Booking:
 
     @property
     def promised(self) -> float:
-        """The most that its risk may be."""
+        """The most that the order's risk may be."""
         return (1 - self.job.share) / (1 + LEEWAY)
 
     def take_figures(self, placed: "Booking") -> None:
@@ -83,7 +83,7 @@ class Booking:
         self.before, self.risk = placed.before, placed.risk
 
     def late(self, holds: Holds) -> float:
-        """Of one period, whose turn starts beside these."""
+        """The chance of missing a period whose turn starts beside these holds."""
         rhythm = self.shared
         (late,) = rhythm.late([rhythm.window_ns], holds, rhythm.lead_ns - rhythm.switch_ns)
         if self.before:
@@ -93,7 +93,7 @@ class Booking:
         return late
 
     def cost(self, holds: Holds, more: Holds, for_ns: float, by: float, now: int) -> float:
-        """The periods that `more` holds cost it. They last `for_ns` in all, and end by `by`."""
+        """The periods that `more` holds cost the order. They last `for_ns`, and end by `by`."""
         turn, period_ns = self.cadence.turn(self.job.period, now), self.cadence.period_ns
         if turn.wakes >= by:
             return 0.0
@@ -101,7 +101,7 @@ class Booking:
         return max(self.late([*holds, *more]) - self.late(holds), 0) * periods
 
     def held_up_ns(self, holds: Holds) -> float:
-        """How much longer a turn lasts that starts beside these."""
+        """How much longer a turn lasts if it starts beside these holds."""
         return min(
             self.shared.work(holds).time[0] - self.shared.work([]).time[0], self.shared.window_ns
         )
@@ -116,19 +116,19 @@ class Booking:
         self.lent *= at < self.lent_until
 
     def is_behind(self, now: int) -> bool:
-        """Whether it has really missed more periods than its share allows, by now."""
+        """Whether the order has by now missed more periods than its share allows."""
         missed = self.cadence.turn(self.job.period, now).period - self.job.period
         return self.earned < missed * (self.served_through is not None)
 
     def pay(self, cost: float, until: int, now: int) -> None:
-        """Out of what it has earned, or else out of its slack."""
+        """The order pays a cost out of its slack, or failing that out of what it has earned."""
         if self.credit(0, 0, now) < cost <= self.earned - self.lent:
             self.lent, self.lent_until = self.lent + cost, max(self.lent_until, until)
         else:
             self.spent += cost
 
     def credit(self, for_ns: float, keep: float, now: int) -> float:
-        """What holds of this length may cost it, if they leave the part `keep` for others."""
+        """The periods that such long holds may cost the order, less the part `keep`."""
         periods, period_ns = self.cadence.periods, self.cadence.period_ns
         slack = max(1 - self.job.share - self.risk, self.risk * LEEWAY)
         most = min(slack * periods / 2, _MOST_CREDIT)
@@ -141,25 +141,16 @@ class Standing:
     def __init__(self) -> None:
         self.bookings: dict[Job, Booking] = {}
         self.part = 0.0
-        """Of the link, for all together."""
+        """The part of the link that all the standing orders take together."""
         self.free = 1.0
-        """What they leave. It is never 0."""
+        """The part of the link that they leave. It is never 0."""
         self.is_stale = False
-        """Whether they have changed since `review`, which is slow, and so waits for an order."""
+        """Whether the orders have changed since `review`, which is slow and so is put off."""
         self.additions = 0
-        self._unreviewed: dict[Job, None] = {}  # in turn
-
-    def clear(self) -> None:
-        self.bookings, self.part, self.free = {}, 0.0, 1.0
-        self._unreviewed, self.additions = {}, self.additions + 1
-
-    def booked(self, flow: str) -> tuple[float, float]:
-        """The parts of the link that this flow has, and that the others have."""
-        own = sum([b.part for job, b in self.bookings.items() if job.flow == flow])
-        return own, self.part - own
+        self._unreviewed: dict[Job, None] = {}  # in the order of their reviews
 
     def booking(self, job: Job, rhythm: Rhythm, now: int) -> Booking:
-        """A new one starts as soon as it can. Of equal periods, the older goes first."""
+        """A new order starts as soon as it can. Of equal periods, the older order goes first."""
         if (starts := job.starts) is None:
             starts = max(now, job.not_before) + rhythm.plan.opening_ns + rhythm.lead_ns
         rank, taken = rhythm.period_ns - NEVER, {b.rank for b in self.bookings.values()}
@@ -168,13 +159,14 @@ class Standing:
         return Booking(job, rhythm, _cadence(job, rhythm, starts), rank, spent_at=now)
 
     def add(self, booking: Booking) -> None:
+        assert booking.job not in self.bookings
         self.bookings[booking.job], booking.job.starts = booking, booking.cadence.starts
         booking.shared, booking.risk = booking.rhythm, booking.rhythm.risk
         self.additions += 1
         self._changed()
 
     def adopt(self, trial: "Trial") -> None:
-        """Call after adding its order. What has changed meanwhile is still to be reviewed."""
+        """Take a trial's figures, after adding its order. Later changes still need a review."""
         for placed in (trial.new, *trial.others):
             booking = self.bookings.get(placed.job)
             if booking and booking.rhythm == placed.rhythm:
@@ -189,7 +181,7 @@ class Standing:
         self._changed()
 
     def grant(self, job: Job, rhythm: Rhythm, now: int) -> tuple[int, Slot]:
-        """No pairs if its last period is over."""
+        """The grant has no pairs if the job's last period is over."""
         assert job.starts is not None and rhythm.plan.recipe is not None
         booking, cadence = self.bookings[job], _cadence(job, rhythm, job.starts)
         booking.cadence = cadence
@@ -202,7 +194,7 @@ class Standing:
         return sets * job.terms.pairs, slot
 
     def interruptions(self, plans: list[Plan], now: int, *new: Booking) -> Interruptions:
-        """Those that a queue of orders with these plans can expect."""
+        """The interruptions that a queue of orders with these plans can expect."""
         turns = {b: b.cadence.turn(b.job.period, now) for b in (*self.bookings.values(), *new)}
         coming = {
             b: (turn.wakes - now, b.cadence.periods - turn.period) for b, turn in turns.items()
@@ -231,17 +223,17 @@ class Trial:
     def __init__(self, standing: Standing, new: Booking) -> None:
         self.new = new
         self.others = {copy(b): max(b.risk, b.promised) + 1e-6 for b in standing.bookings.values()}
-        """Each with the most that its risk may be."""
+        """A copy of each standing order, with the most that its risk may be."""
         self.steps = place([new, *self.others])
-        self._additions = standing.additions
+        self._beside = standing, standing.additions
 
     def holds_for(self, standing: Standing, new: Booking) -> bool:
-        """An order that has ended meanwhile only makes it err on the safe side."""
-        return self._additions == standing.additions and self.new.rhythm == new.rhythm
+        """Whether the trial is still valid. An order that has ended only makes it more cautious."""
+        return self._beside == (standing, standing.additions) and self.new.rhythm == new.rhythm
 
 
 def place(bookings: list[Booking], only: Container[Job] | None = None) -> Iterator[Booking]:
-    """Work out how each fares among the others. At worst, all their turns start together."""
+    """Work out how each standing order fares among the rest, if all their turns start together."""
     bookings = sorted(bookings, key=lambda booking: booking.rank)
     held = sum([booking.held for booking in bookings])
     for index, booking in enumerate(bookings):
@@ -262,7 +254,7 @@ def place(bookings: list[Booking], only: Container[Job] | None = None) -> Iterat
 
 
 def _interruptions(plans: list[Plan], coming: dict[Booking, tuple[int, int]]) -> Interruptions:
-    """`coming` has when each one's next turn starts, and how many it has left."""
+    """`coming` says when each order's next turn starts, and how many turns it has left."""
     if not coming:
         return Interruptions([], NOTHING)
     turns_a_ns = sum([1 / booking.cadence.period_ns for booking in coming])

@@ -9,12 +9,13 @@
 
 import math
 from collections import deque
-from collections.abc import Generator, Iterator
+from collections.abc import Generator, Iterator, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from entlink.model.delays import Delays
 from entlink.model.orders import (
     MAX_DEADLINE_MS,
     Cause,
@@ -28,9 +29,9 @@ from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.policy import explanations
-from entlink.policy.entries import Change, Entry
-from entlink.policy.interface import Delays, Job
+from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
+from entlink.policy.job import Job
 from entlink.policy.periods import best_share, most_for, promise, rhythm_for
 from entlink.policy.plans import (
     BARE,
@@ -47,10 +48,10 @@ from entlink.policy.standing import Booking, Trial
 
 PLACES = 128
 _TRIED_AT_ONCE = 8
-"""An admission works all of them out again. Beside more than these, it is left to `Job.steps`."""
+"""An admission works every standing order out again. With more than these, it uses `Job.steps`."""
 _WAITS_MS = 0, 50, 100, 200, 400, 800, 1600
 _CLOCKS_APART = 0.008
-"""Of its length, an order ends this long before its deadline. A take-over shortens that too."""
+"""An order ends this part of its length before its deadline, which a take-over can shorten."""
 _LONGER = 1.25, 1.5, 2, 3, 5, 10, 30, 100
 _RETRY_MS = 250.0
 
@@ -58,8 +59,8 @@ _RETRY_MS = 250.0
 class StandingRuling(NamedTuple):
     quote: Quote
     booking: Booking | None = None
-    """If it gets in."""
-    changes: list[Change] = []  # noqa: RUF012 (never changed)
+    """This is None unless the order gets in."""
+    changes: Sequence[Change] = ()
     trial: Trial | None = None
 
 
@@ -122,11 +123,9 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     return _refuse(schedule, job, share, cause, now)
 
 
-def before_the_turns(
-    schedule: Schedule, job: Job, now: int
-) -> tuple[float, Entry, list[Change], dict[Booking, float]] | None:
+def before_the_turns(schedule: Schedule, job: Job, now: int) -> Judgement | None:
     """The reserve lies in gaps that can be too short for a set. So a newcomer's order may go first,
-    if the standing orders can afford that. Returns its chance, and the periods that it costs each.
+    if the standing orders can afford that.
     """
     queue, terms, plan = schedule.queue, job.terms, schedule.plan(job, TIGHT)
     if not plan.recipe or terms.deadline_ns > NEWCOMER_WAITS_NS or plan.kept_ns > BRIEF_HOLD_NS:
@@ -149,7 +148,7 @@ def before_the_turns(
         costs[booking] = booking.cost(holds, taken, for_ns, entry.expires + plan.kept_ns, now)
         if costs[booking] > max(booking.credit(for_ns, 0, now), booking.earned - booking.lent):
             return None
-    return chance, entry, changes, costs
+    return Judgement(chance, None, entry, changes, costs=list(costs.items()))
 
 
 def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
@@ -189,7 +188,7 @@ def objection(link: Calibration, reserve: float, terms: Terms) -> Quote | None:
 
 
 def _share(link: Calibration, rate: float, terms: Terms, delays: Delays, most: float) -> float:
-    """On a link that has nothing else to do; 0 if it would not be admitted."""
+    """The share of periods on a link that has nothing else to do, or 0 if that would refuse."""
     most = most_for(terms, most)
     rhythm = rhythm_for(link, rate, terms, delays, most)
     share = promise(rhythm.risk, terms)
@@ -207,7 +206,7 @@ def _offers(job: Job, link: Calibration, rate: float, most: float) -> tuple[Coun
 def _search(
     link: Calibration, rate: float, terms: Terms, delays: Delays, most: float
 ) -> Iterator[CounterOffer | None]:
-    """With a longer period, with fewer pairs, or else a brief hold. None is one that won't do."""
+    """Try a longer period, fewer pairs, and then a brief hold. Each failed try yields None."""
 
     def first(family: Iterator[Terms]) -> Generator[CounterOffer | None, None, bool]:
         for near in family:
@@ -236,7 +235,7 @@ def _search(
 
 
 def _slower(terms: Terms, factor: float) -> Terms:
-    """For about as long."""
+    """The terms with a longer period, and about the same length in all."""
     assert terms.period_ms and terms.periods
     spare_ms = terms.deadline_ms - least_deadline_ms(terms.period_ms, terms.periods)
     period_ms, periods = terms.period_ms * factor, max(int(terms.periods / factor), 1)

@@ -128,7 +128,7 @@ def tune(
     low, high = math.log(max(usable_ns, min(mean / last, longest / 8))), math.log(longest)
     inner = low + _GOLDEN * (high - low)
     best = probe(inner)
-    for _ in range(_PROBES):  # golden-section search; of two hopeless rounds the longer is better
+    for _ in range(_PROBES):  # A golden-section search. It prefers longer hopeless rounds.
         other = low + high - inner
         if ((found := probe(other))[0], -other) < (best[0], -inner):
             inner, other, best = other, inner, found

@@ -4,7 +4,7 @@ from entlink.model.slot import Warmth
 from entlink.model.time import SECOND
 
 _RETURNS_WITHIN_NS = 2 * SECOND
-"""After the time at which it was told to retry."""
+"""A flow is expected back this long after the time at which it was told to retry."""
 
 
 class WarmingClaim:
@@ -24,5 +24,5 @@ class WarmingClaim:
             self._until = 0
 
     def bars(self, flow: str, warmth: Warmth, now: int) -> bool:
-        """`warmth` is the memory's at present."""
+        """Whether another flow's claim keeps the memory at its present `warmth`."""
         return flow != self._flow and warmth == self._warmth and now < self._until

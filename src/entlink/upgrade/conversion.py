@@ -10,8 +10,8 @@ from msgspec.structs import asdict
 
 from entlink.link.history.entries import Entry, Lacks, SavedOutcomes, Untold
 from entlink.model import orders, physics
-from entlink.model.delays import Delay
 from entlink.upgrade import released as old
+from entlink.upgrade import reservations
 from entlink.wire import records as new
 
 _encode = msgpack.Encoder().encode
@@ -22,7 +22,9 @@ _decode_record = msgpack.Decoder(old.Record).decode
 def log_records(records: list[bytes]) -> list[bytes]:
     """Converts a whole log, oldest record first."""
     log = [_decode_entry(record) for record in records]
-    return [_encode((link, _entry(entry))) for link, entry in log]
+    converted = [(link, _entry(entry)) for link, entry in log]
+    reservations.find_places(log, converted)
+    return list(map(_encode, converted))
 
 
 def archived_record(body: bytes) -> bytes:
@@ -71,7 +73,7 @@ def _change(change: old.Change) -> new.Change:
     name = change.name
     match change:
         case old.Granted():
-            return new.Granted(name=name, grant=_grant(change.grant), behind_ns=change.behind_ns)
+            return new.Granted(name=name, grant=_grant(change.grant))
         case old.Closed():
             return new.GrantClosed(
                 name=name, stamp=change.stamp, ceiling=change.ceiling, in_doubt=change.in_doubt
@@ -144,10 +146,7 @@ def _record(record: old.Record) -> new.Record:
         landmark=record.landmark,
         taken_over=record.taken_over,
         run=record.run,
-        allotted=record.allotted,
-        behind_ns=record.behind_ns,
-        overlooked=record.overlooked,
-        taking=Delay(*record.taking) if record.taking else None,
+        reservation=reservations.of_record(record),
     )
 
 

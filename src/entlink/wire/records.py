@@ -8,9 +8,9 @@ from typing import Literal
 
 from msgspec import Struct
 
-from entlink.model.delays import Delay
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
+from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
 
 REQUESTER, RECEIVER = 0, 1
@@ -188,14 +188,8 @@ class Record(Struct, array_like=True):
     """The stamp at which the holder last changed."""
     run: int = 0
     """The station's, when it was admitted. No earlier run has served it."""
-    allotted: float | None = None
-    """The part of the link that it was admitted with: of a booking's time, or a hold's qubits."""
-    behind_ns: int = 0
-    """It was queued as if its deadline were this much later, as it could not pass the others."""
-    overlooked: int = 0
-    """The stamp of the newest stored order that had no place when this one was admitted."""
-    taking: Delay | None = None
-    """How long a standing order's applications took to take pairs when it was admitted."""
+    reservation: Reservation | None = None
+    """What the link has set aside for it, until it ends. Only the lead changes it."""
 
     @property
     def granted(self) -> int:
@@ -323,8 +317,6 @@ class Granted(Struct, frozen=True, array_like=True, tag=12):
 
     name: str
     grant: Grant
-    behind_ns: int | None = None
-    """Its place by then, as in `Record`. An earlier release did not say."""
 
 
 class GrantClosed(Struct, frozen=True, array_like=True, tag=13):
@@ -341,18 +333,16 @@ class Noted(Struct, frozen=True, array_like=True, tag=14):
     notes: Notes
 
 
-Change = (
-    Granted
-    | GrantClosed
-    | Committed
-    | OrderStopped
-    | TakenOver
-    | Rebased
-    | Accepted
-    | Acked
-    | Decided
-    | Noted
-)
+class Reserved(Struct, frozen=True, array_like=True, tag=16):
+    """The order has lost its place in the link's queue, or has been given a new one."""
+
+    name: str
+    stamp: int
+    reservation: Reservation
+
+
+_Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
+Change = _Decision | Accepted | Acked | Decided | Noted
 Fact = OrderOpened | OrderArchived | Epoch | Found | Change
 
 

@@ -27,6 +27,7 @@ from entlink.wire.records import (
     Rebased,
     Record,
     RecordedVerdict,
+    Reserved,
     Settled,
     TakenOver,
 )
@@ -51,10 +52,8 @@ def apply(record: Record, change: Change) -> None:
             record.committed = commit.end
             terms = record.ticket.terms
             record.ended = terms.mode == "keep" and commit.end >= terms.pairs
-        case Granted(_, grant, behind_ns) if grant.stamp > record.revision:
+        case Granted(_, grant) if grant.stamp > record.revision:
             record.revision, record.grant = grant.stamp, grant
-            if behind_ns is not None:
-                record.behind_ns = behind_ns
         case GrantClosed(_, stamp, ceiling, in_doubt) if stamp > record.revision:
             record.revision = stamp
             if record.grant:
@@ -76,6 +75,9 @@ def apply(record: Record, change: Change) -> None:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
         case Noted(_, notes):
             record.notes = _join_notes(record.notes, notes)
+            _trim(record)
+        case Reserved(_, stamp, reservation) if stamp > record.revision:
+            record.revision, record.reservation = stamp, reservation
             _trim(record)
 
 
@@ -234,7 +236,7 @@ def _trim(record: Record) -> None:
     if record.settled.position or (record.ended and (requester.told_at or receiver.told_at)):
         record.cursors = _trimmed(requester, record), _trimmed(receiver, record)
     if record.ended:
-        record.landmark = ()
+        record.landmark, record.reservation = (), None
     if record.commits and record.commits[0].end <= done:
         if not record.ended:
             last = [commit for commit in record.commits if commit.end <= done][-1]

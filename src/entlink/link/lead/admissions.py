@@ -10,7 +10,6 @@ from entlink.link.end import End
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.offers import Search
-from entlink.link.lead.places import behind_ns, newest_without_place
 from entlink.link.lead.reservations import Reservations
 from entlink.link.lead.timing import FOR_DELAYS
 from entlink.link.lead.track_record import TrackRecord
@@ -24,7 +23,7 @@ from entlink.model.refusals import kept_waiting, refusal, too_busy
 from entlink.model.slot import Warmth
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits
-from entlink.policy.interface import Job, Policy
+from entlink.policy.job import Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Ticket
@@ -40,7 +39,7 @@ _Step = Callable[[LinkOrder, int], None]
 class Admissions:
     def __init__(self, end: End, epochs: Epochs, expire: _Step, advance: _Step) -> None:
         self.reservations = Reservations(end, epochs, expire, advance, self._on_room)
-        self.timings = self.reservations.timings
+        self.policy, self.timings = self.reservations.policy, self.reservations.timings
         self._end = end
         self._epochs = epochs
         self._backlogs = Backlogs(end.book)
@@ -54,10 +53,6 @@ class Admissions:
         self.timings.restart()
         self._waiting.clear()
         self._in_line.clear()
-
-    @property
-    def policy(self) -> Policy:
-        return self.reservations.policy
 
     def take(self, request: Request, now: int) -> None:
         ticket = request.ticket
@@ -228,6 +223,7 @@ class Admissions:
     ) -> None:
         """The order's record is its answer. It leaves at once, so that both disks work together."""
         end, ticket = self._end, request.ticket
+        self.reservations.lapse_vacated()
         is_stored = ticket.terms.mode == "keep"
         if is_stored and (planned := self.policy.grant(job, link_now))[0]:
             grant, slot = self._epochs.grant(0, planned[0]), planned[1]
@@ -236,12 +232,10 @@ class Admissions:
             grant, slot, stamp = None, None, self._epochs.stamp()
         record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
         record.run = self._epochs.findings.health.run
-        record.clock, record.allotted = request.clock, job.allotted
-        record.behind_ns = behind_ns(job)
-        record.overlooked = newest_without_place(end.book.open.values(), self.reservations.jobs)
+        record.clock, record.reservation = request.clock, job.reservation
         record.submitted, record.lifeline = request.submitted, request.lifeline
         if job.starts is not None:
-            record.span, record.taking = record.deadline - job.starts, job.delays.taking
+            record.span = record.deadline - job.starts
         known = OrderOpened(record)
         order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
         assert order is not None

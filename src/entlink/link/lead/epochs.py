@@ -20,7 +20,7 @@ from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Epoch, Grant
 
 _FIRST_COUNTS = 1 << (STAMP_BITS - 2)
-"""An epoch counts from a random one, as its number repeats once both ends have lost their disks."""
+"""An epoch's stamps start at a random count, as its number repeats if both disks are lost."""
 _LAST_COUNT = 1 << (STAMP_BITS - 1)
 _LABELS = bytes(byte & 3 for byte in range(256))
 
@@ -35,7 +35,7 @@ class Epochs:
         self._end = end
         self._random = Random(end.host.random_bytes(8))
         self._hardware = (0, 0, 0)  # the generations when the epoch was opened
-        self._served = (0, 0, 0)  # and those of the last one that a new loss ended
+        self._served = (0, 0, 0)  # the generations of the last epoch that a new loss ended
         self._stamp = self._seq = 0
         self._is_winding_down = False
 
@@ -45,7 +45,7 @@ class Epochs:
         self._is_winding_down, self._served = False, (0, 0, 0)
 
     def _found_otherwise(self, now: int) -> None:
-        """No more pairs are bound. Those that are get to both ends, before an epoch stops one."""
+        """The fidelity has changed. Stop binding, and let bound pairs reach both ends first."""
         if self.active and all(self._hardware) and not self._is_winding_down:
             self._is_winding_down, self._served = True, self._hardware
             self._end.fences.wind_down()
@@ -54,9 +54,9 @@ class Epochs:
             self.open_if_due(now)
 
     def _await_hand_overs(self, until: int, now: int) -> None:
-        """A standing order's acknowledgements are in no hurry, and it outlasts a lost set."""
+        """Standing orders are not awaited, as they acknowledge late and outlast a lost set."""
         end = self._end
-        if not self._is_winding_down:  # A new session has overtaken it.
+        if not self._is_winding_down:  # A new session has ended the wait.
             return
         single = (order for order in end.book.open.values() if not order.standing)
         is_under_way = not end.fences.has_wound_down() or any(
@@ -100,7 +100,7 @@ class Epochs:
         return self.active and unchanged and same_clock
 
     def is_changing_loss(self) -> bool:
-        """Whether nothing but a new fidelity loss keeps it from being equipped."""
+        """Whether nothing but a new fidelity loss keeps the epoch from being equipped."""
         *sessions, findings = self._generations()
         return self._served[:2] == tuple(sessions) and 0 < self._served[2] != findings
 

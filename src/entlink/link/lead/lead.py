@@ -10,7 +10,6 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
 from entlink.link.lead.epochs import Epochs
-from entlink.link.lead.places import behind_ns
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
@@ -25,7 +24,7 @@ from entlink.wire.channel import Pace
 
 _LATER = Pace.LATER
 _MAX_BYTES_FILED = 1 << 20
-"""At once. Many large orders that expire together could overflow the channel."""
+"""No more is filed at once, as large orders that expire together could overflow the channel."""
 
 
 class Lead:
@@ -83,7 +82,7 @@ class Lead:
         if not self._epochs.active:
             return
         record, is_open = order.record, order.name in self._end.book.open
-        if is_open and (record.grant or not record.ended):  # An abandoned one may be both.
+        if is_open and (record.grant or not record.ended):  # An abandoned order may be both.
             self._run(order, now)
         if record.ended or not is_open:
             if self._end.alarms.pop((self._expire, order), 0) or order.name in self._jobs:
@@ -113,20 +112,15 @@ class Lead:
 
     def peer_restarted(self) -> None:
         """Both ends' holds are over. The devices say when the last halves are reset."""
-        self._policy.forget_holds()
+        self._policy.held.forget()
 
     def new_epoch(self, epoch: records.Epoch, now: int) -> None:
         end = self._end
         self._epochs.active = True
         self._streams.clear()
-        self._policy = self._reservations.follow_calibration()
-        self._policy.set_link(end.calibration)
-        self._policy.set_rate(self._findings.health.rate_left)
-        self._policy.begin(end.clock.name, end.clock.at_least(now))
-        self._jobs.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
         self._rebase(self._epochs.follower.deadlines, now)
-        self._reservations.keep_places(now)
+        self._reservations.begin_epoch(now)
 
     def new_calibration(self, old: Calibration) -> None:
         self._findings.recalibrated(old)
@@ -143,7 +137,7 @@ class Lead:
             self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
 
     def new_lags(self, apps: Iterable[str], now: int) -> None:
-        """It looks them up for each order."""
+        """The lead looks the lags up for each order, so it has nothing to do here."""
 
     def trouble(self) -> Reason | None:
         if (theirs := self._epochs.follower.trouble) not in (None, Reason.DRAINING):
@@ -210,7 +204,7 @@ class Lead:
             if record.grant or record.ended:
                 return
         elif order.stored and not (attended or order.standing):
-            self._reservations.remove(order, now)  # It was waiting for a grant.
+            self._reservations.vacate(order, now)  # The order was waiting for a grant.
         acknowledged = rules.acknowledged(record)
         is_waiting = is_over and has_requester and acknowledged < record.committed
         if is_waiting and (not attended or self._standing.is_overdue(order, now)):
@@ -229,7 +223,7 @@ class Lead:
             self._serve(order, attended and record.receiver_bases is not None, now)
 
     def _serve(self, order: LinkOrder, attended: bool, now: int) -> None:
-        """An order that has no open grant, or is measured."""
+        """Serve an order that has no open grant, or that is measured."""
         end, record, reservations = self._end, order.record, self._reservations
         end.alarms[self._expire, order] = end.clock.local_after(order.due)
         is_ready = not order.stored or (attended and rules.acknowledged(record) == record.committed)
@@ -245,11 +239,11 @@ class Lead:
                 reservations.streams(job, now)
             return
         if order.standing:
-            self._standing.regranting(order, job, now)
+            self._standing.regranting(order, job)
         if planned := reservations.grant(order, job, now):
             count, slot = planned
             grant = self._epochs.grant(record.committed, count)
-            granted = records.Granted(order.name, grant, behind_ns(job))
+            granted = records.Granted(order.name, grant)
             end.replica.publish(granted, Pace.TWICE, peer.Serve(granted, slot))
             end.opened(order, slot, now)
 
@@ -259,9 +253,9 @@ class Lead:
         return grant.stamp in self._end.grants.queue or order.heralded == grant.end
 
     def _close(self, order: LinkOrder, grant: records.Grant, now: int) -> None:
-        """Once both ends have fenced it, no pair beyond the further one can be handed over."""
+        """Once both ends have fenced a grant, no pair beyond the further fence is handed over."""
         if not order.standing:
-            self._reservations.remove(order, now)
+            self._reservations.vacate(order, now)
         here, there = self._end.fences.fence(order), order.far.fenced
         if there is None or there.stamp != grant.stamp:
             if order.far.asked_to_fence != grant.stamp:  # In a new session it does so unasked.
@@ -279,7 +273,7 @@ class Lead:
         self.advance(order, now)
 
     def _expire_pairs(self, order: LinkOrder) -> bool:
-        """Returns whether both ends have given up those that are still unacknowledged."""
+        """Returns whether both ends have given up the pairs that are still unacknowledged."""
         if not order.record.notes.expired:
             self._end.replica.note(order, records.Notes(expired=True))
         return order.record.notes.waived == records.BOTH_SIDES
@@ -288,9 +282,9 @@ class Lead:
         end, record = self._end, order.record
         undecided = record.verdict is None or record.verdict.state == "unconfirmed"
         if undecided and now < deadlines.passed_at(order):
-            return  # its holder may yet return
+            return  # Its holder may yet return.
         if order.name in end.replica.unsafe_verdicts:
-            return  # filing starts the retention time, which the follower's absence could outlast
+            return  # Filing starts the retention time, which an absent follower could outlast.
         is_over = record.ended and not record.grant
         if is_over and end.replica.is_safe(order) and order.name in end.book.open:
             self._decide(records.OrderArchived(self._epochs.stamp(), record))
@@ -336,12 +330,12 @@ class Lead:
             self.advance(order, now)
 
     def _on_freed(self, freed: peer.Freed, end: int, now: int) -> None:
-        self._policy.freed(freed.first_half, end, freed.left, self._end.clock.at_least(now))
+        self._policy.held.freed(freed.first_half, end, freed.left, self._end.clock.at_least(now))
 
     def _on_overstay(self, overstay: peer.Overstay, end: int, now: int) -> None:
         name, first_half, count, for_ns = astuple(overstay)
         at = self._end.clock.at_least(now)
-        self._policy.overstays(flow_of(name), first_half, end, count, at + for_ns, at)
+        self._policy.held.overstays(flow_of(name), first_half, end, count, at + for_ns, at)
         if (order := self._end.book.open.get(name)) and order.standing:
             self._standing.overstays((order, first_half), now)
 
@@ -362,18 +356,18 @@ class Lead:
         self._on_occupied(Occupied({}), now)
 
     def _on_occupied(self, occupied: Occupied, now: int) -> None:
-        """The station may say before or after this that some of them can go at once."""
+        """The station may say, before or after this, that some of these halves can go at once."""
         if self._leftovers_clock != self._end.clock.name:
             self._leftovers, self._leftovers_clock = {}, self._end.clock.name
         link_now, left = self._end.clock.at_least(now), self._leftovers | occupied.until
         halves = left.keys() - self._abandoned
         self._leftovers = {half: left[half] for half in halves if left[half] > link_now}
-        self._policy.occupied(sorted(self._leftovers.values()))
+        self._policy.held.hold_leftovers(sorted(self._leftovers.values()))
 
     def _on_health(self, health: station.LinkHealth, now: int) -> None:
         hardware = self._end.hardware
         if not hardware.shares_calibration(hardware.station):
-            return  # Its findings are against another one.
+            return  # The station's findings are against another calibration.
         self.station_run = health.run
         self._findings.station_says(health, now)
         self._policy.set_rate(self._findings.health.rate_left)

@@ -17,7 +17,7 @@ class Search:
         self, quote: Quote, steps: Iterator[CounterOffer | None], terms: Terms, now: int
     ) -> None:
         self.quote = quote
-        """With the offers so far."""
+        """The refusal, with the offers that have been found so far."""
         self.until = now + min(_LONGEST_NS, terms.deadline_ns // 4)
         self._steps = steps
 

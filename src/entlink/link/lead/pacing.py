@@ -14,13 +14,13 @@ class Pacing:
 
     def __init__(self, alarms: Alarms, advance: Callable[[LinkOrder, int], None]) -> None:
         self.put_off: dict[LinkOrder, None] = {}
-        """Until the next turn."""
+        """The orders that wait for the next turn."""
         self._alarms = alarms
         self._advance = advance
         self._planned_at, self._planned = 0, set[str]()
 
     def may_plan(self, order: LinkOrder, now: int) -> bool:
-        """If not, the order is advanced again soon."""
+        """Whether the order may be planned in this turn. If not, it is advanced again soon."""
         if self._planned_at != now:
             self._planned_at, self._planned = now, set()
         if order.name in self._planned or len(self._planned) < _PLANNED_AT_ONCE:

@@ -1,27 +1,39 @@
-"""The lead's admitted orders, and the job that each has in the policy."""
+"""The lead's admitted orders: the job that each has in the policy, and its stored reservation.
+
+An epoch starts with an empty policy. Every order whose place is held goes back into it before any
+other order is judged. Whenever the policy changes a reservation, the change is published first,
+so no disk has a later admission without it.
+"""
 
 import logging
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
-from entlink.link.history import deadlines, rules
+from entlink.link.history import rules
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.pacing import Pacing
-from entlink.link.lead.places import Places
 from entlink.link.lead.timing import Timings
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Reason
+from entlink.model.reservation import Place, Reservation
 from entlink.model.slot import Slot
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits, policies
-from entlink.policy.interface import Job, Policy
+from entlink.policy.job import Job
+from entlink.wire.channel import Pace
+from entlink.wire.records import STAMP_BITS, Reserved
 from entlink.wire.station_messages import Herald
 
 _ACK_WITHIN_NS = 250 * MS
-"""And four round trips. An order that waits longer for its readers loses its place."""
+"""An order loses its place if it waits for its readers longer than this and four round trips."""
 _RETURN_WITHIN_NS = 2 * SECOND
+"""After an epoch starts, an order keeps its place this long while its readers return."""
+_TRIES_EVERY_NS = 250 * MS
+"""An order whose qubits were promised to others asks for them this often."""
 _log = logging.getLogger("entlink.policy")
 _Step = Callable[[LinkOrder, int], None]
 _Result = TypeVar("_Result")
@@ -37,211 +49,204 @@ class Reservations:
         self.jobs: dict[str, Job] = {}
         self._end = end
         self._epochs = epochs
-        self._calibration = end.config.calibration  # the policy's
         self._expire = expire
         self._advance = advance
-        self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
-        self._places = Places()
-        self._kept: set[LinkOrder] = set()  # those that have a place, and have yet to use it
-        self._pacing = Pacing(end.alarms, advance)
         self._left = left
+        self._pacing = Pacing(end.alarms, advance)
+        self._is_restored = False  # in this epoch
+        self._awaited: set[LinkOrder] = (
+            set()
+        )  # the restored orders whose readers have yet to return
+        self._vacated: set[LinkOrder] = set()
+        self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
 
-    def follow_calibration(self) -> Policy:
-        """Call as an epoch starts. A new calibration gets a new policy, with the same holds."""
-        end, old = self._end, self.policy
-        for name, job in self.jobs.items():
-            if order := end.book.open.get(name):
-                self._places.keep(order, job)
-        if self._calibration != end.config.calibration:
-            self._calibration = end.config.calibration
-            self.policy = policies.create(end.host.policy, self._calibration, end.host.reserve)
-            self.policy.succeed(old)
-        return self.policy
+    def begin_epoch(self, now: int) -> None:
+        end, rate = self._end, self._epochs.findings.health.rate_left
+        links = end.config.calibration, end.calibration
+        self.policy.begin(end.clock.name, *links, end.clock.at_least(now))
+        self.policy.set_rate(rate)
+        self.jobs.clear()
+        self._is_restored, self._awaited, self._vacated = False, set(), set()
+        if end.clock.known:
+            self._restore_all(now)
 
     def are_restored(self, now: int) -> bool:
+        """Whether the policy has every held place, and so can judge an order."""
+        if not self._is_restored:
+            self._restore_all(now)
         put_off = self._pacing.put_off
-        return not (put_off and any(order.name not in self.jobs for order in put_off))
+        return not (put_off and any(o.standing and o.name not in self.jobs for o in put_off))
 
     def admitted(self, order: LinkOrder, job: Job) -> None:
+        assert order.record.reservation == job.reservation is not None
         self.jobs[order.name] = job
-        self._places.admitted(order)
-        order.first_delays = job.delays
         if order.stored and not order.record.grant:
             self._await_grant(order, job)
         self._watch_the_lines()
 
-    def keep_places(self, now: int) -> None:
-        """As an epoch starts, the queue is as it was, before anyone is granted or admitted.
-
-        Orders keep those places while their grants are closed and their readers return.
-        """
-        end = self._end
-        self._kept.clear()
-        self._places.recall(end.book.open.values())
-        if not (self._epochs.is_equipped() and end.clock.known):
-            return
-        for order, rank in self._places.in_turn(end.book.open.values()):
-            record = order.record
-            if record.ended or record.verdict or order.failing or order.standing:
-                continue
-            if rules.missing(record) <= 0 or deadlines.is_outdated(order, end.clock):
-                continue
-            if now < end.clock.local_after(order.due) and self.may_serve(order, now):
-                self._plan_again(order, self.policy.restore, now, rank)
-            if job := self.jobs.get(order.name):
-                self._kept.add(order)
-                if not (order.stored or job.is_suspended):
-                    self.pace(order, job, False, now)
-        if self._kept:
-            end.alarms[self._give_up_places, None] = now + _RETURN_WITHIN_NS
-        for order in self._kept:
-            if order.stored and not (job := self.jobs[order.name]).is_suspended:
-                job.returns_by = min(end.clock.at_least(now) + _RETURN_WITHIN_NS, job.deadline)
-
-    def _give_up_places(self, _: None, now: int) -> None:
-        kept, self._kept = self._kept, set()
-        for order in sorted(kept, key=lambda order: order.record.opened):
-            if not order.stored:
-                self._advance(order, now)
-            elif not ((job := self.jobs.get(order.name)) and job.is_suspended):
-                self.remove(order, now)
+    def lapse_vacated(self) -> None:
+        """Call when an order has been judged without them, and before anything else is stamped."""
+        for order in sorted(self._vacated, key=_opened) if self._vacated else ():
+            self._publish(order, Place.LAPSED)
 
     def may_serve(self, order: LinkOrder, now: int) -> bool:
-        """On the link as it is now. If not, the order fails, or waits for the link to recover.
-
-        A change of the link opens an epoch, which leaves no order with a job.
-        """
+        """Whether the link can serve the order as it is now. If not, the order fails or waits."""
+        if not self._is_restored:
+            self._restore_all(now)
         if job := self.jobs.get(order.name):
             return not job.is_suspended
+        if order.record.ended:  # An abandoned order may still have a grant to close.
+            return False
         end, terms = self._end, limits.to_judge(order.record.ticket.terms)
         links = end.config.calibration, end.calibration
-        reason = self.guarded(order, now, limits.obstacle, *links, end.host.reserve, terms)
+        reserve = _reservation(order).reserve_within(end.host.reserve)
+        reason = self._guarded(order, now, limits.obstacle, *links, reserve, terms)
         if reason in (None, Reason.LINK_NOISY) and now >= end.clock.local_after(order.due):
             reason = Reason.DEADLINE
-        if reason and reason is not Reason.LINK_NOISY:
-            self._fail(order, reason, now)
-        elif self._must_follow_standing(order, now):
-            self._pacing.defer(order, now)
-            return False
+        if reason is Reason.LINK_NOISY:
+            self._restore(order, now, is_suspended=True)
         elif reason:
-            self._plan_again(order, self.policy.suspend, now)
+            self._fail(order, reason, now)
         return not (reason or order.failing)
 
-    def _must_follow_standing(self, order: LinkOrder, now: int) -> bool:
-        """A stored order that has lost its place is judged beside them, so they are planned first.
-
-        Returns whether some are left for the next turn.
-        """
-        if order.standing or not (order.stored and self._places.has_lapsed(order)):
-            return False
-        unplanned = [
-            other
-            for other in self._end.book.open.values()
-            if other.standing
-            and not (other.name in self.jobs or other.failing or other.record.ended)
-            and not (other.record.verdict or rules.has_had_every_period(other.record))
-        ]
-        for other in unplanned:
-            self.job_of(other, now)
-        return not all(other.name in self.jobs or other.failing for other in unplanned)
-
-    def guarded(
-        self, order: LinkOrder, now: int, step: Callable[..., _Result], *args: Any
-    ) -> _Result | None:
-        """A fault in planning one order fails that order, and must not end the node."""
-        try:
-            return step(*args)
-        except Exception:
-            _log.exception("order %s fails, as it could not be planned", order.name)
-            self._fail(order, Reason.LINK_DOWN, now)
-            return None
-
     def job_of(self, order: LinkOrder, now: int) -> Job | None:
-        """After a restart, or while its applications were away, an order has to get a new one."""
+        """The order's job, which is restored if need be. With None, the order fails or waits."""
         if not self.may_serve(order, now):
             return None
         needs_plan = order.standing and not (order.record.grant and order.name in self.jobs)
         if needs_plan and not self._pacing.may_plan(order, now):
             return None
-        job = self.jobs.get(order.name) or self._plan_again(order, self.policy.restore, now)
-        if order in self._kept and order.stored:  # Its old grant has been closed.
-            self._kept.remove(order)
-            job.remaining, job.returns_by = max(rules.missing(order.record), 0), -NEVER
-        if order.stored and not order.standing and self.timings.has_outlived_spell(order, job, now):
-            self.remove(order, now)  # It is between two grants.
-            job = self._plan_again(
-                order, self.policy.restore, now, 0 if job.has_lapsed else job.rank
-            )
+        if order.stored and order in self._awaited:  # Its last grant has now been counted.
+            self.remove(order, now)
+        job = self.jobs.get(order.name) or self._restore(order, now)
         return None if order.failing else job
 
-    def streams(self, job: Job, now: int) -> None:
-        self.policy.streams(job)
-        if self._held_back:
-            self._end.alarms[self._let_go, None] = now
-
-    def _plan_again(
-        self, order: LinkOrder, take_on: Callable[[Job, int], None], now: int, rank: int = 0
-    ) -> Job:
-        """Without the ends' stalls. Those may have been the very pauses that it has waited out."""
-        record = order.record
-        ticket, terms = record.ticket, limits.to_judge(record.ticket.terms)
-        delays = self.timings.delays(ticket, now, with_stalls=False)
-        job = Job(order.flow, ticket.weight, terms, order.due, terms.pairs, delays)
-        self.jobs[order.name] = job
-        if order.standing:
-            job.starts, job.share = record.starts, record.chance
-            if record.taking and not order.first_delays:  # The lead has restarted.
-                order.first_delays = job.delays._replace(taking=record.taking)
-            job.first_delays = order.first_delays
-        else:
-            job.remaining, job.made = max(rules.missing(record), 0), record.committed
-        job.has_lapsed, job.allotted = self._places.has_lapsed(order), record.allotted
-        job.rank = rank
-        self.guarded(order, now, take_on, job, self._end.clock.at_least(now))
-        self._watch_the_lines()
-        return job
-
     def pace(self, order: LinkOrder, job: Job, attended: bool, now: int) -> None:
+        """Tell the policy how far a measured order has got, and whether its readers keep up."""
         record = order.record
         job.remaining, job.made = max(rules.missing(record), 0), record.committed
         if attended:
-            self._kept.discard(order)
-        attended |= order in self._kept
+            self._awaited.discard(order)
+        attended |= order in self._awaited
         keeps_up = attended and record.committed - rules.acknowledged(record) < WINDOW
-        self.guarded(order, now, self.policy.pace, job, keeps_up, self._end.clock.at_least(now))
-        self._watch_the_lines()
+        self._guarded(order, now, self.policy.pace, job, keeps_up, self._end.clock.at_least(now))
+        self._follow(order, job)
+
+    def streams(self, job: Job, now: int) -> None:
+        self.policy.queue.granted(job, job.remaining)
+        self._let_go_soon(now)
 
     def grant(self, order: LinkOrder, job: Job, now: int) -> tuple[int, Slot] | None:
+        """Whatever began a later epoch may have slowed hand-overs, so the grant allows for that.
+
+        It does not allow for the ends' stalls, which may be the pauses that the order waited out.
+        """
         end = self._end
-        end.alarms.pop((self.remove, order), None)
-        planned = self.guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
+        end.alarms.pop((self.vacate, order), None)
+        if order.standing or _opened(order) >> STAMP_BITS != end.book.epoch:
+            job.delays = self.timings.delays(order.record.ticket, now, with_stalls=order.standing)
+        planned = self._guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
         if planned and planned[0]:
-            if self._held_back:
-                end.alarms[self._let_go, None] = now
+            self._let_go_soon(now)
             return planned
         self._await_grant(order, job)
         return None
 
     def bound(self, order: LinkOrder, job: Job, herald: Herald, now: int) -> None:
         bound = herald.halves, herald.spare, herald.bound_at
-        self.guarded(order, now, self.policy.bound, job, *bound)
+        self._guarded(order, now, self.policy.bound, job, *bound)
         if not job.remaining:
             self.remove(order, now)
         elif not order.standing and herald.stamp not in self._end.grants.queue:
-            self._end.alarms[self.remove, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
+            self._end.alarms[self.vacate, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
+
+    def vacate(self, order: LinkOrder, now: int) -> None:
+        """A stored order cannot use its place. It keeps it if only the link is in the way."""
+        job = self.jobs.get(order.name)
+        is_kept = not job or job.is_suspended or order in self._awaited
+        if order.failing or order.record.ended:
+            self.remove(order, now)
+        elif self._epochs.is_equipped() and not is_kept:
+            self.remove(order, now)
+            self._publish(order, Place.VACATED)
 
     def remove(self, order: LinkOrder, now: int) -> None:
-        """But its place is kept from a change of the hardware until the new epoch has served it."""
-        is_kept = order in self._kept or not self._epochs.is_equipped()
-        if is_kept and not (order.failing or order.record.ended):
-            return
+        self._awaited.discard(order)
         if job := self.jobs.pop(order.name, None):
-            self._places.lose(order, job)
-            self.guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
+            self._guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
             self._watch_the_lines()
             self._left(now)
-            if self._held_back:
-                self._end.alarms[self._let_go, None] = now
+            self._let_go_soon(now)
+
+    # Restoring
+
+    def _restore_all(self, now: int) -> None:
+        end = self._end
+        if not self._epochs.is_equipped():
+            return
+        self._is_restored = True
+        for order in sorted(filter(_needs_pairs, end.book.open.values()), key=_opened):
+            if (place := _reservation(order).place) is Place.VACATED and order.stored:
+                self._vacated.add(order)
+            if place is not Place.HELD or not (job := self.job_of(order, now)) or order.standing:
+                continue
+            self._awaited.add(order)
+            end.alarms[self._give_up_places, None] = now + _RETURN_WITHIN_NS
+            if order.stored:
+                job.returns_by = min(end.clock.at_least(now) + _RETURN_WITHIN_NS, job.deadline)
+            else:
+                self.pace(order, job, False, now)
+
+    def _restore(self, order: LinkOrder, now: int, *, is_suspended: bool = False) -> Job | None:
+        """Put the order back into the policy, unless it must wait for its qubits."""
+        record, reservation, link_now = (
+            order.record,
+            _reservation(order),
+            self._end.clock.at_least(now),
+        )
+        ticket, has_lapsed = record.ticket, reservation.place is Place.LAPSED
+        terms = limits.to_judge(ticket.terms)
+        job = Job(order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays)
+        job.reservation, job.is_suspended = reservation, is_suspended
+        if order.standing:
+            job.starts, job.share = record.starts, record.chance
+        else:
+            job.remaining, job.made = max(rules.missing(record), 0), record.committed
+        if has_lapsed and not self.are_restored(now):
+            self._pacing.defer(order, now)
+            return None
+        self.jobs[order.name] = job
+        if self._guarded(order, now, self.policy.restore, job, link_now) is False:
+            del self.jobs[order.name]
+            self._end.alarms[self._advance, order] = now + _TRIES_EVERY_NS
+            return None
+        if has_lapsed:
+            self.lapse_vacated()
+        self._follow(order, job)
+        return job
+
+    def _give_up_places(self, _: None, now: int) -> None:
+        awaited, self._awaited = self._awaited, set()
+        for order in sorted(awaited, key=_opened):
+            if order.stored:
+                self.vacate(order, now)
+            else:
+                self._advance(order, now)
+
+    # Following the policy
+
+    def _follow(self, order: LinkOrder, job: Job) -> None:
+        if job.reservation and job.reservation != order.record.reservation:
+            self._publish(order, job.reservation.place, job.reservation)
+        self._watch_the_lines()
+
+    def _publish(self, order: LinkOrder, place: Place, new: Reservation | None = None) -> None:
+        self._vacated.discard(order)
+        if order.name in self._end.book.open and (old := order.record.reservation):
+            reserved = Reserved(order.name, self._epochs.stamp(), new or replace(old, place=place))
+            self._end.replica.publish(reserved, Pace.LATER)
+            if place is Place.VACATED and order.stored:
+                self._vacated.add(order)
 
     def _watch_the_lines(self) -> None:
         end = self._end
@@ -251,7 +256,7 @@ class Reservations:
             end.alarms.pop((self._review, None), None)
 
     def _review(self, _: None, now: int) -> None:
-        """Between epochs there is nothing to do, as the next one plans every order anew."""
+        """Between epochs there is nothing to do, as the next one restores every order."""
         end = self._end
         if self._epochs.is_equipped():
             behind = self.policy.review(end.clock.at_least(now))
@@ -261,11 +266,14 @@ class Reservations:
             self._watch_the_lines()
 
     def _await_grant(self, order: LinkOrder, job: Job) -> None:
-        end = self._end
         if job.grant_at == NEVER:
             self._held_back[order] = job
         elif job.grant_at:
-            end.alarms[self._ask_again, order] = end.clock.local_after(job.grant_at)
+            self._end.alarms[self._ask_again, order] = self._end.clock.local_after(job.grant_at)
+
+    def _let_go_soon(self, now: int) -> None:
+        if self._held_back:
+            self._end.alarms[self._let_go, None] = now
 
     def _let_go(self, _: None, now: int) -> None:
         held_back, self._held_back = self._held_back, {}
@@ -276,7 +284,34 @@ class Reservations:
         if order.name in self.jobs:
             self._advance(order, now)
 
+    def _guarded(
+        self, order: LinkOrder, now: int, step: Callable[..., _Result], *args: Any
+    ) -> _Result | None:
+        """A fault in planning one order fails that order, and must not end the node."""
+        try:
+            return step(*args)
+        except Exception:
+            _log.exception("order %s fails, as it could not be planned", order.name)
+            self._fail(order, Reason.LINK_DOWN, now)
+            return None
+
     def _fail(self, order: LinkOrder, reason: Reason, now: int) -> None:
         if not order.failing:
             order.fail(reason)
             self._end.alarms[self._expire, order] = now
+
+
+def _needs_pairs(order: LinkOrder) -> bool:
+    record = order.record
+    if record.ended or record.verdict or order.failing:
+        return False
+    return not rules.has_had_every_period(record) if order.standing else rules.missing(record) > 0
+
+
+def _reservation(order: LinkOrder) -> Reservation:
+    assert order.record.reservation, "an order has a reservation until it ends"
+    return order.record.reservation
+
+
+def _opened(order: LinkOrder) -> int:
+    return order.record.opened

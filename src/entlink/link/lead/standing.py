@@ -8,14 +8,14 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.reservations import Reservations
 from entlink.link.order import LinkOrder
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy.interface import Delays, Job
+from entlink.policy.job import Job
 from entlink.wire.records import Grant, Record
 
 _PATIENCE_NS = 2 * SECOND
-"""A first period may start so late."""
+"""A standing order's first period may start this late."""
 _LAST_WAIT_NS = SECOND // 2
 _RETIME_EVERY = 4
-"""Periods. Other orders' chances allow for how long its applications keep their qubits."""
+"""Delays are read again after so many periods, as other orders' chances depend on the holds."""
 
 
 class StandingOrders:
@@ -33,7 +33,7 @@ class StandingOrders:
         self._rate = 1.0
 
     def is_over(self, order: LinkOrder, attended: bool, now: int) -> bool:
-        """Whether both applications have had its last period, or are there after its end."""
+        """Whether both applications have had the order's last period, or are there after it."""
         end, record = self._end, order.record
         if rules.has_had_every_period(record):
             return True
@@ -46,7 +46,7 @@ class StandingOrders:
         return attended and now >= over_at
 
     def is_overdue(self, order: LinkOrder, now: int) -> bool:
-        """Whether its receiver has had its time, after the last period, to acknowledge its sets."""
+        """Whether the receiver has had its time, after the last period, to acknowledge its sets."""
         end, record = self._end, order.record
         if not self._epochs.is_equipped():
             return False
@@ -59,21 +59,19 @@ class StandingOrders:
     def _watch(self, order: LinkOrder, job: Job, now: int) -> None:
         """A grant that misses its periods is planned anew."""
         end, record, terms = self._end, order.record, order.record.ticket.terms
-        order.first_delays = job.first_delays = order.first_delays or job.delays
         if (grant := record.grant) and grant.stamp != order.watched_grant:
             order.watched_grant, sets = grant.stamp, len(grant.bells) // terms.pairs
             end.alarms[self._plan_anew, order] = now + _PATIENCE_NS + 2 * sets * terms.period_ns
-            order.planned_for_ns = _hand_over_ns(job.delays)
+            order.planned_for_ns = job.delays.hand_over_ns
         elif grant and self._is_too_hasty(order, grant, now):
             order.planned_for_ns, end.alarms[self._plan_anew, order] = NEVER, now + MS
 
-    def regranting(self, order: LinkOrder, job: Job, now: int) -> None:
+    def regranting(self, order: LinkOrder, job: Job) -> None:
         """No period that has had a set, or that an application has given up, is served again."""
         record = order.record
         job.period = max(order.period, record.cursors[0].period, record.cursors[1].period)
         job.period += job.period == order.rests_in
         job.starts = record.starts
-        job.delays = self._reservations.timings.delays(record.ticket, now)
 
     def heralded(self, order: LinkOrder, job: Job, now: int) -> None:
         job.period = order.period
@@ -102,7 +100,7 @@ class StandingOrders:
         self._end.alarms.pop((self._plan_anew, order), None)
 
     def set_rate(self, rate: float, now: int) -> None:
-        """A new grant plans for it. On a dim link the turns would otherwise take the reserve."""
+        """Each order is granted anew, or on a dim link its turns would take the reserve."""
         if rate != self._rate:
             self._rate = rate
             for order in [order for order in self._end.book.open.values() if order.standing]:
@@ -113,11 +111,11 @@ class StandingOrders:
         record = order.record
         if not any(each.lost and each.lost[-1].end > grant.position for each in record.cursors):
             return False
-        slow_ns = _hand_over_ns(self._reservations.timings.delays(record.ticket, now))
+        slow_ns = self._reservations.timings.delays(record.ticket, now).hand_over_ns
         return slow_ns > max(2 * order.planned_for_ns, order.margin_ns)
 
     def _plan_anew(self, order: LinkOrder, now: int) -> None:
-        """Its grant misses periods, perhaps for a plan that is out of date."""
+        """The order's grant is missing periods, perhaps because its plan is out of date."""
         self._reservations.timings.retime(order.record.ticket, now)
         self._end.fence(order, now)
 
@@ -126,7 +124,3 @@ def _ends(record: Record) -> int:
     """When the last period's set can no longer come."""
     terms = record.ticket.terms
     return record.starts + (terms.periods or 0) * terms.period_ns + terms.period_grace_ns
-
-
-def _hand_over_ns(delays: Delays) -> int:
-    return delays.herald.slow_ns + delays.taking.slow_ns

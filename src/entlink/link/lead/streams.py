@@ -8,7 +8,7 @@ from entlink.link.history import rules
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.time import NEVER, SECOND
-from entlink.policy.interface import Job
+from entlink.policy.job import Job
 from entlink.wire.peer_messages import StreamTable
 from entlink.wire.records import STAMP_BITS
 
@@ -22,11 +22,11 @@ class _Running:
     order: LinkOrder
     job: Job
     count: int = 0
-    """Successes heard of."""
+    """The successes that the lead has heard of."""
     until: int = 0
-    """How far its readers let that go."""
+    """How far the order's readers let `count` go."""
     row: tuple[int, Stream] | None = None
-    """Its rank and its stream, as the devices have them."""
+    """The order's rank and its stream, as the devices have them."""
     has_run: bool = False
 
 
@@ -54,7 +54,7 @@ class MeasuredStreams:
             earlier = running.until
             until = earlier if running.count + credit // 2 < earlier <= until else until
         running.until = until
-        if job.owed_until:  # Its batch closes there, so the lead hears at once.
+        if job.owed_until:  # The batch closes with the instalment, so the lead hears at once.
             until = min(until, running.count + job.owed_until - job.made)
         is_resuming = not running.count and record.opened >> STAMP_BITS != self._end.book.epoch
         batch_ns = min(job.batch_ns, FIRST_BATCH_NS) if is_resuming else job.batch_ns
@@ -86,7 +86,7 @@ class MeasuredStreams:
             alarms[self._publish, None] = at
 
     def _publish(self, _: None, now: int) -> None:
-        """Once for all of a turn's changes, since each table has every stream."""
+        """Send one table for all of a turn's changes, since each table has every stream."""
         rows = sorted(
             (bool(r.row[1].weight), r.row[0], stream, r.row[1], r.order.name)
             for stream, r in self._running.items()

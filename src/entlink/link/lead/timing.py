@@ -4,12 +4,10 @@ import math
 
 from entlink.link.end import End
 from entlink.link.hardware.heralds import shortfall_ns_of
-from entlink.link.order import LinkOrder
-from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Lag, coarse
+from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, coarse
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Cause
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy.interface import Delays, Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import FollowerTiming, Retime
 from entlink.wire.records import Ticket
@@ -18,7 +16,6 @@ _QUICK = Lag()
 _GAP_HALVES_NS = 100 * MS
 _SPELL_NS = 20 * MS
 """A lost message does not explain a later answer."""
-_FAR = 4
 _WAITS_PER_SYNC = 8
 FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 SLOW_ROUND_TRIP_NS = 4 * MS
@@ -95,13 +92,6 @@ class Timings:
             self._keeping(ticket, is_recent, now),
             *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )
-
-    def has_outlived_spell(self, order: LinkOrder, job: Job, now: int) -> bool:
-        """Whether the job allows for far slower heralds than now, and than at its admission."""
-        slow_ns, first = job.delays.herald.slow_ns, order.first_delays or Delays()
-        if slow_ns <= max(_SPELL_NS, _FAR * first.herald.slow_ns):
-            return False
-        return slow_ns > _FAR * self.delays(order.record.ticket, now).herald.slow_ns
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""

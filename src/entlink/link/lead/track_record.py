@@ -14,9 +14,9 @@ from entlink.model.time import MS, SECOND
 from entlink.wire.records import Record, Ticket
 
 _FORGIVEN = 1.5
-"""Luck alone runs up about so much."""
+"""Luck alone runs up a debt of about this many failures."""
 _ORDERS = 64
-"""A debt is spread over this many."""
+"""A debt is spread over this many orders."""
 _TOGETHER = 3
 """Orders that were open together may fail for one cause, and count as at most so many."""
 _MOST, _REST_NS = 8, 3 * SECOND // 2
@@ -29,7 +29,7 @@ _REMEMBERED = 1024
 class _Debt:
     failures: float = 0.0
     failed_at: int = 0
-    """On the link's clock."""
+    """This time is on the link's clock."""
     together: int = 0
     rests_until: int = 0
 
@@ -44,7 +44,7 @@ class TrackRecord:
         self._counted = Recent[int, None](_REMEMBERED)  # by the stamp of their admission
 
     def failed(self, record: Record, now: int, *, by_the_link: bool) -> None:
-        """It may be called again for the same order. An application's own lateness stops none."""
+        """Count a failure once. If an application's own lateness caused it, it stops no orders."""
         if record.opened in self._counted:
             return
         self._counted.put(record.opened, None, now)
@@ -86,6 +86,6 @@ class TrackRecord:
 
 
 def _applications(ticket: Ticket) -> tuple[str, str]:
-    """A quote names no receiver."""
+    """The requester and the receiver. A quote names no receiver, so it counts as a namesake."""
     flow = flow_of(ticket.name)
     return flow, ticket.receiver or flow.partition("/")[2]

@@ -1,0 +1,78 @@
+"""An order as a policy sees it. All times are on the link's clock."""
+
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from entlink.model.delays import Delays
+from entlink.model.orders import CounterOffer, Terms
+from entlink.model.reservation import Reservation
+from entlink.model.time import NEVER
+
+
+class Job(Struct, eq=False):
+    # The lead sets these.
+    flow: str
+    """Who is asking, for fairness: `node/application`."""
+    weight: float
+    terms: Terms
+    deadline: int
+    """When the holder must have heard that the order is complete."""
+    remaining: int
+    """The pairs that it still needs. The policy counts a stored job's down as they are bound."""
+    delays: Delays
+    came_late: bool = False
+    """Whether the order had lost much of its time on the way to the policy."""
+    made: int = 0
+    """The pairs that a measured order has had, the lost ones included."""
+    stands_for: int = 1
+    """How many of its flow's orders it counts as, if a full machine has refused others unseen."""
+    returns_by: int = -NEVER
+    """After an epoch starts, a stored job's place is kept for its readers until this time."""
+    is_suspended: bool = False
+    """Whether the job only keeps its place, until the link is less noisy."""
+    not_before: int = -NEVER
+    """A standing order's periods cannot start before this time, when the order came."""
+    period: int = 0
+    """A standing order's first period that may yet be served."""
+    leaves_search: bool = False
+    """Whether the policy may leave slow work to the lead, in `search` and `steps`."""
+
+    # The policy sets these when it admits the job. The lead sets them if it restores the job.
+    reservation: Reservation | None = None
+    starts: int | None = None
+    """When a standing order's first period starts."""
+    share: float = 0.0
+    """The part of its periods that a standing order was promised."""
+
+    # The policy sets these.
+    rank: int = 0
+    """The job's place in the queue. The lowest is served first."""
+    stream_weight: int = 0
+    """If above 0, a measured job has no place in the queue, but this part of the gaps."""
+    owed_until: int = 0
+    """If above 0, a measured job has its place only until `made` reaches this."""
+    batch_ns: int = 0
+    """How long a measured job's pairs may wait to be committed together."""
+    setting: float = 1.0
+    """The setting at which a measured job's attempts are made."""
+    judge_at: int = 0
+    """If the job's answer is put off, the time until which it is."""
+    grant_at: int = 0
+    """If it was granted no pairs, when to ask again. `NEVER` means after another job's turn."""
+    search: Iterator[CounterOffer | None] | None = None
+    """A refusal's counter-offers, of which each step tries one."""
+    steps: Iterator[object] | None = None
+    """If set, a refusal means only that the lead must take these steps and then ask again."""
+    trial: object = None
+    """What the `steps` work out."""
+
+    @property
+    def submitted(self) -> int:
+        """About when the order was placed."""
+        return self.deadline - self.terms.deadline_ns
+
+    def like(self, terms: Terms, submitted: int) -> "Job":
+        """A fresh job of the same flow, for these terms if they were submitted at that time."""
+        deadline = submitted + terms.deadline_ns - terms.verdict_margin_ns
+        return Job(self.flow, self.weight, terms, deadline, terms.pairs, self.delays)
