@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.errors import InvalidRequest
+from entlink.client.stream import Cursor
 from entlink.lab.bench.load.player import Player
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Bell, X, Z, werner_fidelity
@@ -210,3 +211,14 @@ def test_a_lost_block_its_pairs_and_its_record_say_whether_they_are_in_doubt(ter
     assert [(each.lost, each.in_doubt) for each in (block, *block)] == [(True, in_doubt)] * 3
     player.handle(*script.told(events.PairsReported))
     assert [record.in_doubt for record in history] == [in_doubt]
+
+
+def test_a_resumed_client_goes_back_no_further_than_the_last_pair_that_was_lost():
+    script = Script()
+    cursor = Cursor(INCOMING, "b", 2, (lost_run(0, 2),))
+    order = script.session.resume(cursor, script.now)
+    script.say(wire.Status(INCOMING, "running", holding=True, terms=MEASURE, claim=order.claim))
+    script.say(wire.LostPairs(INCOMING, 2, PREFIX, [10], [0]))  # Old disks give it another past.
+    assert script.reports() == []
+    script.say(lost(INCOMING, 2, 1))
+    assert script.reports() == [(2, 1, True)]

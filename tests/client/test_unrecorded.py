@@ -74,6 +74,13 @@ def test_it_gives_up_on_a_silent_node_and_forgets_nothing():
     assert left(script) == [(INCOMING, 4)] and script.session.settled
 
 
+def test_a_client_that_is_denied_keeps_the_cancel_that_it_had_no_answer_to():
+    script = Script()
+    script.session.cancel(script.acknowledged(MEASURE), script.now)
+    script.say(wire.Error("denied", "wrong token"))
+    assert [report.cancel.order for report in script.session.unrecorded(script.now)] == [OWN]
+
+
 def test_an_acknowledgement_after_a_detach_is_repeated_too():
     order = saved(script := Script())
     script.say(measured(INCOMING, 4, 2))

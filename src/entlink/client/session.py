@@ -21,7 +21,7 @@ from entlink.client.order import Order
 from entlink.client.outbox import Outbox
 from entlink.client.questions import Question as Question
 from entlink.client.questions import Questions
-from entlink.client.stages import HEIR
+from entlink.client.stages import HEIR, READER
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Reports, Unrecorded
 from entlink.model.names import order_name, origin_of
@@ -430,6 +430,8 @@ class Session:
         self.rejection = error
         self.connection_lost(now)
         for order in list(self._orders.open.values()):
+            if order.role is not READER:
+                self._reports.keep(order, now, with_ack=False)  # A cancel may be on its way.
             order.lose_authority(now)
             self._orders.review(order)
         self._shut(Reason.NODE_UNREACHABLE, now, detach=True)

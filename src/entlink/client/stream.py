@@ -110,8 +110,10 @@ class PairStream(Struct, eq=False, gc=False):
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
             self.last_seen = last_seen or self.last_seen
-            if last_seen and last_seen[0] < position and (last := split_pair_id(last_seen[1])):
-                self._last_pair = max(self._last_pair, last)
+            passed = [run.last_pair for run in lost if run.end <= position]
+            if last_seen and last_seen[0] < position:
+                passed.append(last_seen[1])
+            self._last_pair = max([self._last_pair, *filter(None, map(split_pair_id, passed))])
             self.settle(settled)
 
     def gap(self, order: str, start: int, now: int) -> Block:
