@@ -2,6 +2,7 @@
 
 import pytest
 
+from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.injector import IS_PAUSED, REBOOTS, RUNS_ON
 from entlink.lab.virtual.search.sweep import sweep
@@ -9,7 +10,7 @@ from entlink.link.history.succession import Succession
 from entlink.model.orders import Reason, Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
-from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
+from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 
 either_end = pytest.mark.parametrize("node", "ab")
 
@@ -199,6 +200,22 @@ def test_a_removed_link_does_not_wait_and_its_moved_end_learns_its_orders():
     cluster.nodes["b"].revive()
     cluster.run(1)
     assert told(cluster, order) == {"fulfilled"}
+
+
+def test_the_audit_allows_a_doubt_while_the_station_has_yet_to_hear_of_a_move():
+    cluster = without_operator(link(success_prob=1e-5))
+    order = cluster.app("b").order("a", Terms("keep", 20, 0.9, 5000))
+    cluster.run(0.2)
+    cluster.moves.neighbours = lambda _: []
+    cluster.inject("move", "a", for_s=3)
+    cluster.moves.reload("b")
+    cluster.moves.redirect(cluster.app("a"))
+    cluster.app("b").cancel(order)
+    cluster.run(3)
+    cluster.moves.reload("a:b")
+    cluster.run(3)
+    assert any(each.in_doubt for each in recorded(cluster, records.Lost))
+    audited(cluster)
 
 
 def failures(seeds):

@@ -20,7 +20,7 @@ from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, reload_here
 from entlink.model.names import ends_of
-from entlink.monitor.probe import DEFAULT_TIMEOUT_S, NodeProbe, Reading, ask_each
+from entlink.monitor.probe import NodeProbe, Reading, ask_each
 from entlink.runtime.config import changes, incarnations, placement
 from entlink.runtime.config.addresses import machine
 from entlink.runtime.config.layout import Layout
@@ -29,6 +29,9 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import listed
 from entlink.runtime.linux import raise_open_file_limit
 from entlink.wire.client_messages import Report
+
+_ANSWER_WITHIN_S = 5
+"""A node that is silent for this long counts as lost, and is not drained."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -118,7 +121,7 @@ def _ask_around(layout: Layout, network: Network, hosts: Mapping[str, str]) -> d
     links = [ends for ends in map(ends_of, network.links) if not hosts.keys().isdisjoint(ends)]
     nodes = sorted({end for ends in links for end in ends})
     raise_open_file_limit()
-    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect, DEFAULT_TIMEOUT_S))
+    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect, _ANSWER_WITHIN_S))
 
 
 def _links_that_would_wait(

@@ -63,8 +63,9 @@ def forgets_count(fault: Fault) -> bool:
 
 
 def silences_station(fault: Fault) -> bool:
-    """Whether it may not be heard for long."""
+    """Whether it may not be heard for long. It ignores a moved node until it has the new files."""
     silences = fault.action in ("pause", "pause_station", "cut", "loss", "delay", "reorder")
+    silences |= fault.action in _MOVES_NODE
     return silences and holds_up_news(fault) and fault.until - fault.t >= _COUNT_PATIENCE_NS
 
 
