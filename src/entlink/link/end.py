@@ -1,6 +1,7 @@
 """One end of a link: a handler for each thing that can happen to it."""
 
 import logging
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, Protocol
 
@@ -90,6 +91,7 @@ class End:
         node, random_bytes = host.node, host.random_bytes
         self.host = host
         self.config = config
+        self.is_removed = config.is_removed
         self.calibration = config.calibration
         """The latest epoch's, lowered by `fidelity_loss`."""
         self.fidelity_loss = 0.0
@@ -158,6 +160,8 @@ class End:
         self._sessions = (0, 0, 0)
         self.was_silent = False
         """The hardware, when the role last looked. It is told of each change from that."""
+        self._is_in_round = False
+        self._next_rounds: deque[LinkOrder] = deque()
         self._to_arm: list[int] = []  # the stamps of safe grants
 
     def join(self, role: Role, applications: Applications) -> None:
@@ -193,6 +197,7 @@ class End:
         """Its orders and fences stay, whatever has changed. Its holds stay with their device."""
         old, parties = self.config, config.parties
         self.config = self.succession.config = config
+        self.is_removed = config.is_removed
         self.peer.readdress(config.peer_address, config.peer_secrets, parties.with_peer)
         if self.replica.awaits_operator and self.succession.may_serve(has_whole_history=False):
             self.peer.reset()
@@ -238,8 +243,8 @@ class End:
             alarms.ring(now)
             if self.unnoted:
                 self.note_herald()
-        if self.link in self.book.lacking and self.replica.state is SERVING and to_peer.session:
-            to_peer.reset()  # The next catch-up asks for what is damaged.
+        if self.book.lacking:
+            self._ask_for_damaged_orders()
         if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
             self.follow_sessions(now)
         if self.was_silent or to_station.silent_since < now or to_device.silent_since < now:
@@ -260,7 +265,7 @@ class End:
 
     def trouble(self, now: int) -> Reason | None:
         """Why this end would refuse any order now."""
-        if self.config.is_removed and self.replica.caught_up:  # Until then it may be a repeat.
+        if self.is_removed and self.replica.caught_up:  # Until then it may be a repeat.
             return Reason.NO_SUCH_LINK
         if self.disks.stop_orders(now):  # which also keep a link from catching up
             return Reason.DISK_TROUBLE
@@ -308,16 +313,32 @@ class End:
     # What the lead and the applications' side call
 
     def changed(self, order: LinkOrder, now: int) -> None:
-        if self.replica.caught_up:  # Every open order is gone through once it has.
-            record = order.record
-            if record.failure and self.leads:
-                self.old_disks.bear_witness(order)
-            elif record.both_ends_restarted:
-                self.old_disks.review(order, now)
-            if record.notes.cancelled and not record.ended:  # which a restart may have undone
-                self.cancel(order, Reason.CANCELLED, now)
-            self.applications.report(order, now)
-            self.role.advance(order, now)
+        """Have each part compare the order with what it has done about it.
+
+        A part may change an order again meanwhile. That gets a round of its own afterwards, so no
+        part is ever entered twice. Before this end has caught up nothing is done, as every open
+        order gets a round then.
+        """
+        if self._is_in_round:
+            self._next_rounds.append(order)
+        elif self.replica.caught_up:
+            self._is_in_round = True
+            try:
+                while True:
+                    if not (record := order.record).ended:
+                        if record.both_ends_restarted:
+                            self.old_disks.review(order, now)
+                        if record.notes.cancelled:  # A restart may have undone the request.
+                            self.cancel(order, Reason.CANCELLED, now)
+                    elif record.failure and self.leads:
+                        self.old_disks.bear_witness(order)
+                    self.applications.report(order, now)
+                    self.role.advance(order, now)
+                    if not self._next_rounds:
+                        break
+                    order = self._next_rounds.popleft()
+            finally:  # The node outlives an error of its disk.
+                self._is_in_round = False
 
     def opened(self, order: LinkOrder, slot: Slot | None, now: int) -> None:
         """The lead has admitted an order, or has given it another grant."""
@@ -413,6 +434,11 @@ class End:
         self.role.tell(peer.Overstay(hold.order.name, first, count, for_ns), now)
 
     # The peer
+
+    def _ask_for_damaged_orders(self) -> None:
+        """The catch-up of a new session does that."""
+        if self.link in self.book.lacking and self.replica.state is SERVING and self.peer.session:
+            self.peer.reset()
 
     def _on_news(self, fact: records.Fact, now: int) -> None:
         if order := self.replica.receive(fact):

@@ -77,7 +77,7 @@ class ServedLink:
         A removed link may have no peer to ask, and admits no orders that this end could miss.
         """
         end = self.end
-        if end.config.is_removed:
+        if end.is_removed:
             return not end.replica.caught_up
         return not (end.peer_word.is_since(since) and end.book.is_whole)
 
@@ -105,20 +105,20 @@ class ServedLink:
             self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
 
     def report(self, order: LinkOrder, now: int) -> None:
-        fences = self.end.fences
-        if order.record.notes.removed or self.end.config.is_removed:
+        end, record = self.end, order.record
+        if record.notes.removed or end.is_removed:
             self.removal.review(order, now)
             self.verdicts.count_if_peers(order, now)
-        if fences.inherited and fences.has_just_closed(
-            order, is_open=order.name in self.end.book.open
+        if end.fences.inherited and end.fences.has_just_closed(
+            order, is_open=order.name in end.book.open
         ):
-            self.end.alarms[self._find_readers, None] = now
+            end.alarms[self._find_readers, None] = now
         if self.placing.asked:
             self.placing.acknowledged(order, now)
         if self.claims.pending:
             self.claims.review(order, now)
         self.readers.report(order, now)
-        if order.record.both_ends_restarted:
+        if record.both_ends_restarted:
             self.verdicts.speak_for_reading_heir(order, now)
         if self.verdicts.unrecorded:
             self.verdicts.confirm(order)
@@ -126,7 +126,7 @@ class ServedLink:
             self.waits.review(order, now)
         if not order.attended:
             self._void_if_unread(order)
-        if order.record.failure:
+        if record.failure:
             self.verdicts.await_verdict(order, now)
 
     def caught_up(self, now: int) -> None:
@@ -173,9 +173,10 @@ class ServedLink:
             self.last_words.keep_house(now)
             end.old_disks.keep_house()
         if not (end.book.open and end.replica.caught_up):
-            return end.config.is_removed
+            return end.is_removed
         for order in end.book.open.values():
-            deadlines.refine(order, end.clock)
+            if not order.record.verdict:
+                deadlines.refine(order, end.clock)
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
             self._void_if_unread(order)

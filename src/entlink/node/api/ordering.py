@@ -39,7 +39,7 @@ class Ordering:
             return
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         deadline = min(request.submitted, request.now) + request.terms.deadline_ns
-        is_removed = link.end.config.is_removed
+        is_removed = link.end.is_removed
         is_new = connection.is_first_with(name, request.submitted)
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on and link.is_caught_up and (order := link.end.book.find(name)):
@@ -63,7 +63,7 @@ class Ordering:
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.use(link_name(self._node, request.peer))
-        if link is None or link.end.config.is_removed:  # Unlike an order, it is never a repeat.
+        if link is None or link.end.is_removed:  # Unlike an order, it is never a repeat.
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
         elif reason := link.end.trouble(now):
             connection.send(client.Quoted(request.ref, refusal(reason)))

@@ -14,8 +14,10 @@ def ask_for_room(book: Book, readers: Readers) -> None:
     """Tell the readers of all but each application's newest such orders."""
     orders, pairs = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
     for order in reversed(book.open.values()):
+        if order.stored or not order.record.ended:
+            continue
         unsaved, who = order.record.committed - order.cursor.through, (order.app, order.side)
-        if order.record.ended and unsaved > 0 and not order.stored:
+        if unsaved > 0:
             orders[who] += 1
             pairs[who] += unsaved
             if orders[who] > MAX_LATE_ORDERS or pairs[who] > MAX_LATE_PAIRS:
