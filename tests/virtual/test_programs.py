@@ -12,7 +12,7 @@ from entlink.lab.virtual.search.sweep import run_seed
 from entlink.link.hardware.repeats import REMEMBERED
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Y, Z
-from entlink.node.programs.service import MAX_WAITING
+from entlink.node.programs.service import MAX_WAITING, OPERATION_PRICE_NS
 from entlink.runtime.drivers.processors import ABANDONED_NS
 from entlink.simulator.processor import driver
 from tests.support.processors import PERFECT, Programmer, op
@@ -294,6 +294,23 @@ def test_an_application_with_too_many_programs_is_busy_and_others_are_not():
     assert answers[: MAX_WAITING + 1] == [[0]] * (MAX_WAITING + 1)
     assert [answer["code"] for answer in answers[MAX_WAITING + 1 :]] == ["busy"] * 4
     assert client.run(op("measure", "q")) == [(MAX_WAITING + 1) % 2]
+
+
+def test_floods_of_programs_share_a_bounded_rate_and_hardly_delay_a_light_one():
+    cluster = Cluster([link()], ("app", "other", "light"))
+    *floods, light = (Programmer(cluster, "a", app) for app in ("app", "other", "light"))
+    for client in floods:
+        for number in range(MAX_WAITING):
+            client.submit(
+                op("new", f"q{number}"), *[op("h", f"q{number}")] * 198, op("release", f"q{number}")
+            )
+    cluster.run(0.5)
+    done = [200 * len(client.of_type("program_results")) for client in floods]
+    assert sum(done) == pytest.approx(0.5e9 / OPERATION_PRICE_NS, rel=0.1)
+    assert done[0] == pytest.approx(done[1], rel=0.1)
+    began_s = cluster.now_s
+    assert light.run(op("new", "q"), op("measure", "q"))[0] == 0
+    assert cluster.now_s - began_s < 0.001
 
 
 def test_a_restart_of_its_node_resets_the_processor():

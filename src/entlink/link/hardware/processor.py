@@ -67,6 +67,10 @@ class Processor:
             )
             self._session, self._unready_since, self.tick_at = 0, now, now + _TICK_NS
 
+    def tick_by(self, at: int) -> None:
+        if self.channel:
+            self.tick_at = min(self.tick_at, at)
+
     def new_slot(self) -> int:
         self._last_number += 1
         return self._last_number

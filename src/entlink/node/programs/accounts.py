@@ -62,6 +62,8 @@ class Account:
     forgotten_refs: ForgottenRefs = field(default_factory=dict)
     """These are of programs that allocate, whose repeat could bring back a qubit that is gone."""
     asked_at: int = 0
+    paid_until: int = 0
+    """Programs are paid for with time that passes."""
 
     @property
     def used(self) -> int:

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Sequence
 
-from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, MAX_SHOWN_STATES, Limit
+from entlink.model.processor import MAX_SHOWN_QUBITS, MAX_SHOWN_STATES, Limit
 from entlink.wire import client_messages as client
 from entlink.wire.program_messages import (
     MoveQubit,
@@ -26,11 +26,8 @@ def over_limit(limit: Limit, allowed: int | None, ref: int) -> client.Error:
     return client.Error("over_limit", _LIMITS[limit].format(allowed), ref, limit)
 
 
-def objection(program: client.RunProgram) -> client.Error | None:
+def objection(operations: Sequence[Operation], ref: int) -> client.Error | None:
     """Returns what is wrong with a program, whatever the processor holds."""
-    operations, ref = program.operations, program.ref
-    if len(operations) > MAX_OPERATIONS:
-        return over_limit("operations", MAX_OPERATIONS, ref)
     shown = [len(each.qubits) for each in operations if isinstance(each, ReadState)]
     if len(shown) > MAX_SHOWN_STATES or max(shown, default=0) > MAX_SHOWN_QUBITS:
         return over_limit("state", MAX_SHOWN_QUBITS, ref)

@@ -14,8 +14,8 @@ from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take
 from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
 from entlink.link.hardware.repeats import Asked
 from entlink.model.config import ProcessorEnd
-from entlink.model.processor import MAX_SHOWN_QUBITS, Limit
-from entlink.model.time import NEVER, SECOND
+from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, Limit
+from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -32,6 +32,9 @@ MAX_STARTED = 16
 MAX_NOTED_CLIENTS = 4096
 MOVE_WITHIN_NS = SECOND
 """A half whose device has not answered by then is gone."""
+PROGRAM_PRICE_NS, OPERATION_PRICE_NS = 100 * US, 40 * US
+"""Each is several times what the node spends, so programs leave most of its time to orders."""
+_CREDIT_NS = 4 * MS
 
 _Moves = dict[ServedLink, list[MoveQubit]]
 
@@ -45,8 +48,8 @@ class Programs:
         processor.on_change = self._review
 
     def handle(self, connection: ClientConnection, request: client.RunProgram, now: int) -> None:
-        if error := checks.objection(request):
-            connection.send(error)
+        if len(request.operations) > MAX_OPERATIONS:
+            connection.send(checks.over_limit("operations", MAX_OPERATIONS, request.ref))
             return
         app, asker, ref = connection.app, connection.client, request.ref
         account, operations = self._accounts[app], request.operations
@@ -106,9 +109,22 @@ class Programs:
             if len(account.started) >= MAX_STARTED:
                 return
             if (has_room or not program.brings_in) and named.isdisjoint(program.names):
+                if account.paid_until > now:
+                    self._processor.tick_by(account.paid_until)
+                    return
                 has_room &= self._try_to_start(program, config, ready, now)
+                if program not in account.waiting:
+                    self._charge(account, program, now)
             if program.asked.answer is None:
                 named.update(program.names)
+
+    def _charge(self, account: Account, program: Program, now: int) -> None:
+        """The applications that have programs share the node's time equally."""
+        others = sum(
+            each.paid_until > now for each in self._accounts.values() if each is not account
+        )
+        price_ns = PROGRAM_PRICE_NS + OPERATION_PRICE_NS * len(program.operations)
+        account.paid_until = max(account.paid_until, now - _CREDIT_NS) + price_ns * (1 + others)
 
     def _refuse_overdue(self, account: Account, now: int) -> None:
         why = (
@@ -166,6 +182,8 @@ class Programs:
         self, program: Program, moves: _Moves, config: ProcessorEnd, ready: Ready
     ) -> client.Error | None:
         ref, held = program.ref, self._accounts[program.app].qubits
+        if error := checks.objection(program.operations, ref):
+            return error
         for operation in program.operations:
             if isinstance(operation, NewQubit) and operation.qubit in held:
                 return client.Error("invalid", f"there already is a qubit {operation.qubit!r}", ref)

@@ -35,6 +35,8 @@ from entlink.runtime.supervision.forking import fork
 
 NODE_NICENESS = 15
 """On a full machine the nodes must be the ones to run late, as only they can refuse work."""
+SIMULATED_PROCESSORS_NICENESS = 3
+"""It is added to that of the nodes, so that a heavy program takes no CPU from an order."""
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
@@ -259,7 +261,9 @@ class Fleet:
         linux.close_files_except(reports.fileno())
         nodes = sum(not is_hardware(each) for each in self.parts)
         machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._late_ns)
-        if machine.is_crowded and not is_hardware(part):
+        if part == self._network.simulated_processors:
+            os.nice(NODE_NICENESS * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
+        elif machine.is_crowded and not is_hardware(part):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, replace(self._options, machine=machine), reports)
 
