@@ -13,3 +13,5 @@ tell, so a newcomer's chance counts the wait until the readers are back.
 **Cost.** For up to 2 s after an epoch, a hold with a near deadline can be refused.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -16,3 +16,5 @@ Measured orders now keep their part for the same 2 s as stored ones.
 **Cost.** After the lead restarts, a hold that was waiting for its grant may have to wait for a later order.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

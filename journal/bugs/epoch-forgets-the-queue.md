@@ -16,3 +16,5 @@ behind it.
 is treated as one that was away.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -13,3 +13,5 @@ on any clock and through a restart of the lead.
 **Cost.** One more field in the record. A disk of an earlier release has none, and its orders go by their deadlines.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -13,3 +13,5 @@ The check is in `may_serve`, which also comes before an order is suspended on a 
 **Cost.** A waiting order that [a restarted lead takes to have lapsed](lead-restart-lapses-waiting-set.md) now waits for standing orders too.
 
 **Test.** `test_a_restart_does_not_give_a_hold_the_qubits_of_a_standing_order`.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -15,3 +15,5 @@ no grant to have lapsed only if it is that one or an older one.
 **Test.** `test_a_set_that_waits_its_turn_keeps_it_through_a_restart_of_the_lead`.
 
 **What is left.** A waiting order still loses its place in a restart if a newer one was without a place at an admission.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -11,3 +11,5 @@
 **Cost.** A raised reserve applies to new orders only.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -13,3 +13,5 @@ before.
 **Cost.** One more field in a record.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -12,3 +12,5 @@ Then the lead restarted. The stored order went first again, and the key order mi
 **Cost.** One more field in `Granted`. Older logs have none, and leave the place as it was.
 
 **Test.** tests/virtual/test_returning_orders.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

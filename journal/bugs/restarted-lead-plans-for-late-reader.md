@@ -14,3 +14,5 @@ that was admitted with a slow reader would then lose every set.
 **Cost.** A few bytes in the record.
 
 **Test.** `test_a_restarted_lead_does_not_plan_for_a_reader_that_has_turned_late` in tests/virtual/test_missed_periods.py.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

@@ -23,3 +23,5 @@ and as at its admission, is planned anew between two grants, in its place. New o
 a sound disk, where 7 had. Restoring the delays of the admission would be simpler, but the wider margin carries an order through slow messages.
 
 **What is left.** A set has one grant, and a measured order none. They keep the slow messages of the moment when they were restored.
+
+**Since then.** [Stored reservations](../reservations.md) have replaced this fix. Its test remains.

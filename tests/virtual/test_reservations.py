@@ -80,18 +80,6 @@ def test_a_place_is_vacated_lapses_and_is_held_again_whatever_restarts(fault, ta
     assert reservation(cluster, holder) is None
 
 
-def test_a_restarted_lead_keeps_no_place_for_a_reader_that_was_already_gone():
-    cluster = Cluster([SLOW], ["gone", "later"])
-    cluster.app("a", "gone").order("b", Terms("keep", 15, 0.5, 6000, True, 1))
-    cluster.run(0.02)
-    cluster.app("b", "gone").kill()
-    cluster.run(3.5)
-    cluster.inject("kill", "a", for_s=0.1)
-    cluster.run(0.6)
-    later = cluster.app("b", "later").order("a", Terms("keep", 150, 0.5, 2200, False, 30))
-    assert run_to_end(cluster, later) == ["fulfilled"]
-
-
 @pytest.mark.parametrize("seed", range(20))
 def test_packed_delays_come_back_nearly_as_they_were(seed):
     rng = Random(seed)

@@ -1,4 +1,4 @@
-"""An order that is planned anew has what it was admitted with, and nothing that others were."""
+"""An order that is restored has what it was admitted with, and nothing that others were."""
 
 import pytest
 
@@ -155,9 +155,7 @@ def test_no_newcomer_fails_behind_the_place_of_an_order_whose_reader_is_gone(fau
     cluster.inject(fault, target, for_s=0.1)
     cluster.run(0.6)
     later = cluster.app("b", "later").order("a", Terms("keep", 150, 0.5, 2200, False, 30))
-    run_to_end(cluster, later)
-    may_return = target == "a"  # A lead that has restarted cannot tell.
-    assert (may_return and later.declined) or later.outcome.fulfilled
+    assert run_to_end(cluster, later) == ["fulfilled"]
 
 
 @pytest.mark.parametrize(("fault", "target"), RESTARTS)

@@ -2,7 +2,7 @@
 
 Every new session, with the follower or between either end and the hardware, starts an epoch. So
 within one, the station's numbering is unbroken and no herald or command has been lost. A change
-in the fidelity that test pairs show starts one too, so that every open order is planned anew.
+in the fidelity that test pairs show starts one too, so that every open order is planned for it.
 
 An epoch opens only once both disks have every earlier decision. So an old disk cannot show a later
 epoch than its peer's, and yet lack an order that was acknowledged.

@@ -18,24 +18,24 @@ from entlink.wire.station_messages import LinkHealth, Remind
 
 _CLOCK_RETRY_NS = 10 * MS
 _SAVE_EVERY_NS = SECOND
-"""At most. A fast link has many samples in that time."""
+"""Findings are saved at most this often. A fast link has many samples in that time."""
 
 
 class Findings:
     def __init__(self, end: End, changed: Callable[[int], None]) -> None:
         self.health = LinkHealth()
-        """By which the link is served."""
+        """The findings by which the link is served."""
         self.generation = 0
-        """Grows when the station is first believed, and with each new loss. Each is `changed`."""
+        """This grows when the station is first believed, and with each new fidelity loss."""
         self._lapses_at = NEVER  # on this node's clock
         self._end = end
         self._changed = changed
         self._known = LinkHealth()
-        """What the station last said, but with an earlier run's findings until it is reminded."""
-        self._known_on = 0  # the clock of its times
-        self._found_by = 0  # that run of the station
+        """What the station last said, with an earlier run's findings until it is reminded."""
+        self._known_on = 0  # the clock that those findings are timed on
+        self._found_by = 0  # the station's run that made them
         self._has_recalled = False
-        self._unanswered: LinkHealth | None = None  # until then
+        self._unanswered: LinkHealth | None = None  # heard before the disks were merged
         self._witnessed = 0, -NEVER  # a clock, and the follower's time of the last test on it
         self._saved_at = -NEVER
         self._before_removal: Calibration | None = None
@@ -93,7 +93,7 @@ class Findings:
         self._redate()
 
     def vouches(self, now: int) -> bool:
-        """For pairs as good as `health` says."""
+        """Whether the link can still vouch for pairs as good as `health` says."""
         return now < self._lapses_at or self.health.measurements.fidelity_loss == MAX_LOSS
 
     def save(self, now: int) -> None:
@@ -107,7 +107,7 @@ class Findings:
             self._saved_at = now
             end.replica.publish(replace(found, number=found.number + 1), Pace.LATER)
             overdue_at = last and last.evidence.tested_at + OVERDUE * last.calibration.vouching_ns
-            if overdue_at and overdue_at < end.clock.at_least(now):  # A kill would soon end it.
+            if overdue_at and overdue_at < end.clock.at_least(now):  # A kill would lose the tests.
                 end.host.log.hurry()
 
     def _save_if_well(self, _: None, now: int) -> None:
@@ -115,7 +115,7 @@ class Findings:
             self.save(now)
 
     def _hear(self, health: LinkHealth, now: int) -> bool:
-        """Believe it, or remind it of what an earlier run found. Returns whether that is news."""
+        """Believe the station, or remind it of earlier findings. Returns whether that is news."""
         end, known = self._end, self._known
         if known.evidence and health.run != self._found_by and not health.is_reminded:
             end.hardware.station.send(Remind(self._on_this_clock(known, known.evidence)))
