@@ -86,12 +86,13 @@ class ClientConnection:
         """Whether an order of this name would be one that its application placed at this node."""
         return flow_of(name) == f"{node}/{self.app}"
 
-    def is_first_with(self, name: str, submitted: int) -> bool:
+    def is_first_with(self, name: str, submitted: int | None) -> bool:
         """Whether no node can have seen this order's ID before this connection brought it.
 
         No other client uses an ID that starts with this one's.
         """
-        return submitted >= self.greeted_at and f"/{self.client}-" in name
+        is_first_sending = submitted is not None and submitted >= self.greeted_at
+        return is_first_sending and f"/{self.client}-" in name
 
     def ping(self, now: int) -> None:
         if not self.pinged:

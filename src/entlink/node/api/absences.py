@@ -48,7 +48,8 @@ class Absences:
         """Ask the peer that the request or a refusal names, or else every peer."""
         name, ref, links = request.order, request.ref, self._links
         named = refused_on(links, name)
-        if named and (refusal := named.tally.refusal_of(name)) and refusal.is_final:
+        refusal = named.tally.refusal_of(name) if named else None
+        if refusal and connection.is_first_with(name, refusal.submitted):
             connection.send(Ok(ref))
             return
         if request.peer and not (named := links.get(link_name(self._node, request.peer))):

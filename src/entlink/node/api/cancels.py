@@ -36,8 +36,8 @@ class Cancels:
             asked = link.placing.asked.get(name)
             if not (asked and asked.connection is None and (is_own or is_operator)):
                 links.parking.park(name, link, connection, request, arrived or now)
-            elif asked.is_new:  # It was refused, and is cancelled if it turns out to be admitted.
-                connection.send(Ok(ref))
+            elif connection.is_first_with(name, asked.request.submitted):
+                connection.send(Ok(ref))  # It was refused, and is cancelled if it was admitted.
             else:
                 connection.send(unasked([link.end.config.peer], ref))
             return

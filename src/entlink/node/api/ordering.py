@@ -38,9 +38,9 @@ class Ordering:
             connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
             return
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
-        deadline = min(request.submitted, request.now) + request.terms.deadline_ns
+        submitted = request.submitted
+        deadline = min(submitted, request.now) + request.terms.deadline_ns
         is_removed = link.end.is_removed
-        is_new = connection.is_first_with(name, request.submitted)
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on and link.is_caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, deadline, now)
@@ -51,11 +51,15 @@ class Ordering:
         elif _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif name not in link.placing.asked and connection.clock.at_least(now) >= deadline:
-            link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, final=is_new)
-        elif name not in link.placing.asked and is_removed and is_new:
-            link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, final=True)
+            link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
+        elif (
+            is_removed
+            and name not in link.placing.asked
+            and connection.is_first_with(name, submitted)
+        ):
+            link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
         elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
-            link.tally.refuse(connection, ticket, quote, now, final=is_new)
+            link.tally.refuse(connection, ticket, quote, now, submitted)
         else:
             asking = _request(link, connection, ticket, deadline, connection.client, now)
             asking = replace(asking, submitted=request.submitted, lifeline=request.lifeline)

@@ -32,8 +32,6 @@ class _Asked:
     """On the client's clock."""
     is_in_line: bool = False
     """Whether a follower has yet to send it."""
-    is_new: bool = False
-    """Whether no earlier request can have used the order's ID."""
 
 
 def is_same_order(one: Ticket, other: Ticket) -> bool:
@@ -62,7 +60,6 @@ class Placing:
         now: int,
     ) -> None:
         end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
-        asked.is_new = connection.is_first_with(ticket.name, request.submitted or 0)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
@@ -170,8 +167,8 @@ class Placing:
         if asked.connection is None:
             return
         if asked.ref is None:
-            final &= asked.is_new
-            self._tally.refuse(asked.connection, asked.request.ticket, quote, now, final=final)
+            submitted = asked.request.submitted if final else None
+            self._tally.refuse(asked.connection, asked.request.ticket, quote, now, submitted)
         else:
             asked.connection.send(Quoted(asked.ref, quote))
 

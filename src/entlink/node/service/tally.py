@@ -27,8 +27,8 @@ class Refusal(NamedTuple):
     client: str
     at: int
     """On that client's clock: after it sent the order, and before it could hear the answer."""
-    is_final: bool
-    """Whether no order can have this name, on any node."""
+    submitted: int | None
+    """That of the refused request. It is None if the request may have been admitted."""
 
 
 class SetbackSeries:
@@ -61,11 +61,12 @@ class Tally:
         ticket: Ticket,
         quote: Quote,
         now: int,
-        *,
-        final: bool = False,
+        submitted: int | None = None,
     ) -> None:
-        """The refusal is `final` if no order of this name can have been admitted."""
-        answer = Refused(ticket.name, quote, final and quote.reason is Reason.LINK_DOWN)
+        """Give the request's `submitted` only if it has surely not been admitted."""
+        answer = Refused(ticket.name, quote)
+        if quote.reason is Reason.LINK_DOWN:
+            answer.final = connection.is_first_with(ticket.name, submitted)
         connection.send(answer)
         self.answered(quote, now)
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
@@ -74,7 +75,7 @@ class Tally:
         refused_at = connection.clock.at_least(now + US)
         if (flow := flow_of(ticket.name)) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
-        refusal = Refusal(ticket.terms, answer, connection.client, refused_at, final)
+        refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
         self._refusals[flow].put(ticket.name, refusal, now)
 
     def refusal_of(self, name: str) -> Refusal | None:
