@@ -2,8 +2,6 @@
 
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable
-from typing import Any, Protocol
 
 from msgspec import msgpack
 
@@ -27,13 +25,13 @@ from entlink.link.host import Applications, Host
 from entlink.link.old_disks import OldDisks
 from entlink.link.order import LinkOrder
 from entlink.link.peer_word import PeerWord
+from entlink.link.role import Handler, Role
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
 from entlink.model.incarnations import why_it_waits
 from entlink.model.names import link_name, measuring_nonce
 from entlink.model.orders import Reason
-from entlink.model.physics import Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
 from entlink.model.time import MS
 from entlink.wire import peer_messages as peer
@@ -42,44 +40,10 @@ from entlink.wire import station_messages as station
 from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Datagram, Route
 
-Handler = Callable[[Any, int], object]
-
 _log = logging.getLogger("entlink.link")
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
 _EARLY_NS = 5 * MS
 """The lead need not hear of qubits that are freed within this of their hold's end."""
-
-
-class Role(Protocol):
-    """What an end asks of the link's lead: itself, or the peer by way of `Follower`."""
-
-    def handlers(self) -> dict[type, Handler]: ...
-
-    def tell(self, notice: peer.Notice, now: int) -> None: ...
-
-    def advance(self, order: LinkOrder, now: int) -> None:
-        """Something has happened to the order."""
-
-    def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None: ...
-
-    def new_session(self) -> None:
-        """With the peer."""
-
-    def peer_restarted(self) -> None: ...
-
-    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
-        """It is safe."""
-
-    def new_calibration(self, old: Calibration) -> None:
-        """The operator has changed it. The next epoch is the first to use it."""
-
-    def new_condition(self, now: int) -> None:
-        """This end's hardware, disk, delays or willingness may have changed."""
-
-    def new_lags(self, apps: Iterable[str], now: int) -> None: ...
-
-    def trouble(self) -> Reason | None:
-        """What stops the link from taking orders, that only this role knows."""
 
 
 class End:
@@ -352,7 +316,7 @@ class End:
 
     def attend(self, order: LinkOrder, present: bool, now: int) -> None:
         """No pairs are made for an application that is not there to get them."""
-        order.attended = present and not order.cancelled
+        order.attend(present and not order.cancelled)
         if not order.record.ended:
             self.role.tell(peer.Attendance(order.name, order.attended), now)
             if not order.attended:
@@ -361,7 +325,7 @@ class End:
     def cancel(self, order: LinkOrder, reason: Reason, now: int) -> None:
         """Ask the lead to fail the order. This end asks again in each epoch until it has ended."""
         if order.cancelled is None:
-            order.cancelled, order.attended = reason, False
+            order.cancel(reason)
             if reason is Reason.CANCELLED:
                 self.note_cancelled(order)
             self.role.tell(peer.CancelOrder(order.name, reason), now)

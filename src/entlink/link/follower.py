@@ -5,12 +5,13 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from entlink.hardware.device import Occupied
-from entlink.link.end import End, Handler
+from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.timing import RETIME_EVERY_NS, SLOW_ROUND_TRIP_NS
 from entlink.link.order import LinkOrder
+from entlink.link.role import Handler
 from entlink.link.vouching import Vouching
 from entlink.model.delays import MEMORY_NS, Lag, coarse
 from entlink.model.orders import Reason

@@ -1,7 +1,7 @@
 """An order at one end of its link: the replicated record, and what only this process knows.
 
-`stages.py` says which stages it passes through. Each field has one writer: the module that is named
-above its group, or else a method here.
+`stages.py` says which stages it passes through. Each field has one writer, which is either a single
+module or the methods here. tests/link/test_writers.py holds the source to that.
 """
 
 from bisect import insort
@@ -43,7 +43,7 @@ class LinkOrder(Struct, eq=False):
     stored: bool
     standing: bool
 
-    # Its deadline: history/deadlines.py
+    # Its deadline
     due: int
     """When the lead gives up, on the link's present clock."""
     expires: int | None = None
@@ -51,7 +51,7 @@ class LinkOrder(Struct, eq=False):
     uncertainty_ns: int = 0
     """If `expires` is only a guess, how much later the truth may be."""
 
-    # Its pairs: hardware/grants.py
+    # Its pairs
     heralded: int = 0
     """This process has heard of every stored pair before this position."""
     period: int = 0
@@ -85,7 +85,7 @@ class LinkOrder(Struct, eq=False):
     declined_by: set[str] = field(default_factory=set)
     """The receiving clients that have let go."""
     seen_unfulfilled: bool = False
-    """At the requester's end: a client that lacked pairs has resumed it from this process."""
+    """Whether a client or another witness has shown this process that it was never fulfilled."""
     saw_removal: bool = False
     """Whether this process served its link when that was removed."""
     left_at: int = 0
@@ -162,6 +162,30 @@ class LinkOrder(Struct, eq=False):
     def fail(self, reason: Reason) -> None:
         """At the lead. The first reason stands, unless the record already has a failure."""
         self.failing = self.record.failure or self.failing or reason
+
+    def attend(self, present: bool) -> None:
+        """A client at this end has begun to read the order, or has stopped."""
+        self.attended = present
+        if present and self.side == RECEIVER:
+            self.vouched = True
+
+    def attend_there(self, present: bool) -> None:
+        """At the lead, the same of a client of the follower."""
+        self.far.is_attended, self.far.is_announced = present, True
+        self.vouched |= present and self.side == REQUESTER
+
+    def cancel(self, reason: Reason) -> None:
+        assert self.cancelled is None, "the first reason stands"
+        self.cancelled, self.attended = reason, False
+
+    def note_left(self, now: int) -> None:
+        self.left_at = now
+
+    def note_holder(self, *, has_left: bool) -> None:
+        self.holder_left = has_left
+
+    def note_stated_deadline(self, deadline: int) -> None:
+        self.stated_deadline = deadline
 
     def note_unfulfilled(self) -> None:
         self.seen_unfulfilled = True

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import astuple, replace
 
 from entlink.hardware.device import Occupied
-from entlink.link.end import End, Handler
+from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
@@ -13,6 +13,7 @@ from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
+from entlink.link.role import Handler
 from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS, MAX_REPLACED_HOLDERS
 from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
@@ -320,8 +321,7 @@ class Lead:
 
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):
-            order.far.is_attended, order.far.is_announced = attendance.present, True
-            order.vouched |= attendance.present and order.side == records.REQUESTER
+            order.attend_there(attendance.present)
             self.advance(order, now)
 
     def _on_fenced(self, fenced: peer.Fenced, now: int) -> None:

@@ -83,7 +83,8 @@ class Requests:
         awaited = (link.end.book.open.get(name) for link, name in self._parking.forget(connection))
         for order in (*filter(None, awaited), *(order for _, order in read)):
             if order.record.holder == connection.client:
-                order.holder_left, order.left_at = not connection.rejected, now
+                order.note_holder(has_left=not connection.rejected)
+                order.note_left(now)
         for link, order in read:
             link.readers.detach(order, now)
         for link in [link for link in self._links if link.claims.pending]:

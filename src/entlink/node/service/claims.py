@@ -88,7 +88,7 @@ class Claims:
         elif order.side == REQUESTER and who == order.holder:
             self._holders.release(order, now)
         if order.side == RECEIVER and request.offer_again:
-            order.declined_by.discard(who)
+            self._holders.welcome_back(order, who)
         elif order.side == RECEIVER:
             self._holders.decline(order, who)
         if self._readers.connection_of(order) is connection:
@@ -166,9 +166,9 @@ class Claims:
             self._readers.watch(order, connection, now, request.claim)
             end.changed(order, now)
             return
-        order.declined_by.discard(claim.client)
+        self._holders.welcome_back(order, claim.client)
         if order.side == REQUESTER and (request.take_over or place is Place.SEAT):
-            order.holder_left = place is not Place.SEAT  # A take-over says that the holder is gone.
+            order.note_holder(has_left=place is not Place.SEAT)  # A take-over says so.
         if place is Place.REFUSE:
             claim.answer(self._holders.status(order, now))
             return
@@ -179,7 +179,8 @@ class Claims:
             end.role.tell(TakeOver(order.name, claim.client, request.lifeline), now)
         order = self._progress.acknowledge(order, connection, request, now, displaces=True)
         if place is not Place.READ_ON or outcome(end, order)[0] != "running":
-            order.seen_unfulfilled |= not scene.may_be_fulfilled
+            if not scene.may_be_fulfilled:
+                order.note_unfulfilled()
             self.pending[order.name] = claim
             self.review(order, now)
         elif self._has_room(order, claim):
@@ -205,9 +206,9 @@ class Claims:
         if holding and statements.is_short(claim.client, request, order, now):
             end.old_disks.note_short(order, is_proof=order.standing or order.side == REQUESTER)
         if holding and request.take_over:
-            order.stated_deadline = request.deadline or request.now + remaining_ns
+            order.note_stated_deadline(request.deadline or request.now + remaining_ns)
         elif holding and not order.stated_deadline:
-            order.stated_deadline = request.deadline or 0
+            order.note_stated_deadline(request.deadline or 0)
         claim.answer(answer)
         if holding or answer.reading:
             self._readers.attach(order, connection, now, request.send_from)

@@ -50,10 +50,13 @@ class Holders:
         order.declined_by = {c for c in order.declined_by if c == last or find(order.app, c)}
         order.declined_by.add(client)
 
+    def welcome_back(self, order: LinkOrder, client: str) -> None:
+        order.declined_by.discard(client)
+
     def release(self, order: LinkOrder, now: int) -> None:
         """The order's holder has let go."""
         if order.holder and order.name in self._end.book.open and not order.record.verdict:
-            order.left_at = now
+            order.note_left(now)
             self._end.replica.note(order, Notes(released=order.record.revision))
 
     def cancel_for_removed_applications(self, now: int) -> None:

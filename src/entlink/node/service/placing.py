@@ -125,12 +125,12 @@ class Placing:
         if (asked := self.asked.get(order.name)) is None:
             return
         end, connection = self._end, asked.connection
-        order.stated_deadline = asked.deadline
+        order.note_stated_deadline(asked.deadline)
         if connection is None:
             self._close(order.name)
             end.cancel(order, Reason.LINK_DOWN, now)
         elif connection.closed:
-            order.holder_left = not connection.rejected
+            order.note_holder(has_left=not connection.rejected)
             self._readers.detach(order, now)
         elif order not in self._readers:
             self._readers.open(order, connection)

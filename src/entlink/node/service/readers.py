@@ -79,10 +79,9 @@ class Readers:
         )
         reader.backlog_end = order.record.committed
         connection.reading[order.name] = self._end.link
-        order.attended = True
+        order.attend(True)
         if order.side == RECEIVER:
             connection.incoming.add(order.name)
-            order.vouched = True
             self._note_reader(order, connection)
         elif resume_from is not None:
             self._note_successor(order, connection)
@@ -109,7 +108,7 @@ class Readers:
 
     def detach(self, order: LinkOrder, now: int) -> None:
         self._unlink(order.name)
-        order.left_at = now
+        order.note_left(now)
         self._end.replica.flush()
         self._end.attend(order, False, now)
         self._end.changed(order, now)
