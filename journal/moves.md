@@ -56,6 +56,20 @@ A node now greets a peer that has long been silent.
 The first draft compared bare numbers. But a link can pass to another station, whose incarnations count apart, and a node would then have stopped a sound
 station with all its other links. A greeting therefore has a checksum of the name of the part that it means.
 
+## What the seed search found
+
+The first 18,000 seeds of the draw `moves` served no link in two places. With the rule for waiting switched off, the first 40 do.
+
+| Finding | Cause |
+|---|---|
+| Held qubits were reset early. | The audit excused that only at the end of a fault, but a successor starts while its move goes on. |
+| Pairs were in doubt after one node's move. | The station ignores the new node until it has the new files, so nobody can count them. The audit now allows that. |
+| A link stood still, or was `noisy`, after its station moved and both ends restarted. | It cannot tell how old its tests are, as after a reboot. |
+| A void pair was later handed over. | [An older bug](bugs/lost-outcomes-come-back.md), now mended. |
+
+One wrong guess was found by reading. A node's credential shows its former host in every copy of the first folder, so a copy that got the new
+`network.json` numbered the move again. A credential now counts only as evidence of a first stay.
+
 ## What is left out
 
 - A planned move drains stored orders, but does not pause measured ones. Their unsaved outcomes are lost and made up, as with any lost disk.

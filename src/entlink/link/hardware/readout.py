@@ -5,7 +5,7 @@ wait for too many others are dropped, here or at the device, and their pairs are
 """
 
 from entlink.hardware import device
-from entlink.link.history.entries import SavedOutcomes
+from entlink.link.history.entries import DroppedOutcomes, SavedOutcomes
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
 from entlink.wire.channel import Channel
@@ -52,10 +52,15 @@ class Readout:
         return None
 
     def forgo_unshared(self, revisions: dict[str, int]) -> None:
-        """The peer has no outcomes for a commit that it missed, so neither end hands it over."""
+        """The peer has no outcomes for a commit that it missed, so neither end hands it over.
+
+        The next epoch's sync saves that before any client is told that the pairs are lost.
+        """
         replica = self._replica
         for order in replica.book.open.values():
-            order.drop_outcomes_after(max(replica.safe_stamp, revisions.get(order.name, 0)))
+            shared = max(replica.safe_stamp, revisions.get(order.name, 0))
+            if any(stamp > shared for stamp in order.outcomes):
+                replica.save(DroppedOutcomes(order.name, shared))
 
     def keep_house(self, channel: Channel, now: int) -> list[LinkOrder]:
         """Returns the orders whose outcomes have not come in a round, though the device answers."""

@@ -11,7 +11,14 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from entlink.link.history import deadlines, rules
-from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, Untold
+from entlink.link.history.entries import (
+    DroppedOutcomes,
+    Entry,
+    Lacks,
+    Paired,
+    SavedOutcomes,
+    Untold,
+)
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
@@ -155,6 +162,10 @@ class Book:
             case SavedOutcomes(name):
                 if order := self.open.get(name):
                     order.keep_outcomes(entry)
+                return order
+            case DroppedOutcomes(name, after):
+                if order := self.open.get(name):
+                    order.drop_outcomes_after(after)
                 return order
             case Forgotten(name):
                 return self._close(name)

@@ -18,6 +18,13 @@ class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
     bits: bytes
 
 
+class DroppedOutcomes(Struct, frozen=True, array_like=True, tag=25):
+    """This end gives up its results for an order's commits after this stamp, as they are lost."""
+
+    name: str
+    after: int
+
+
 class Lacks(Struct, frozen=True, array_like=True, tag=22):
     """What this end knows that it has yet to get from its peer. By default, it lacks nothing."""
 
@@ -42,5 +49,7 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
     record: Record
 
 
-Entry = Fact | Forgotten | Marks | SavedOutcomes | Lacks | Paired | Removed | Untold
+Entry = (
+    Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
+)
 """The log stores each entry with the name of its link."""
