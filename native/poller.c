@@ -15,6 +15,7 @@ typedef struct {
     int epoll, timer;
     Ns timer_at; /* NEVER once it has rung */
     long long turns;
+    char was_full; /* whether more may have been ready in the last turn */
 } Poller;
 
 /* Returns whether it could. Nothing is set if `until` has come, which `is_due` says. */
@@ -44,6 +45,7 @@ static int sleep_once(Poller *self, int timeout_ms, struct epoll_event *events) 
     Py_END_ALLOW_THREADS
     if (ready < 0 && errno == EINTR) return PyErr_CheckSignals();
     if (ready < 0) return PyErr_SetFromErrno(PyExc_OSError), -1;
+    self->was_full = ready == MAX_EVENTS;
     for (int i = 0; i < ready; i++) {
         if (events[i].data.fd == self->timer) self->timer_at = NEVER;
         else events[kept++] = events[i];
@@ -110,6 +112,7 @@ static PyMethodDef methods[] = {METHOD("wait", wait_until, METH_O), {0}};
 
 static PyMemberDef members[] = {
     {"turns", T_LONGLONG, offsetof(Poller, turns), READONLY, NULL},
+    {"was_full", T_BOOL, offsetof(Poller, was_full), READONLY, NULL},
     {0},
 };
 

@@ -134,6 +134,8 @@ class SealedStream:
 class Poller:
     turns: Final[int]
     """How often `wait` has been called."""
+    was_full: Final[bool]
+    """Whether the last `wait` may have left some descriptors that were ready for the next."""
 
     def __init__(
         self,

@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
-from entlink.link import turns
+from entlink.link import line
 from entlink.model.orders import Cause, Reason, Terms
 from entlink.wire.client_messages import VERSION
 from tests.support.raw_client import RawClient, pair_ids, terms
@@ -96,8 +96,8 @@ def test_an_applications_connections_share_a_number_of_wildcards(cluster):
 
 def test_quotes_that_nobody_awaits_do_not_pile_up(cluster, monkeypatch):
     """The node is too busy to take any out of line."""
-    monkeypatch.setattr(turns, "MAX_IN_LINE", 50, raising=False)
-    monkeypatch.setattr(turns.Turns, "step", lambda *_: "")
+    monkeypatch.setattr(line, "MAX_IN_LINE", 50)
+    monkeypatch.setattr(line.Line, "step", lambda *_: "")
     client = greeted(cluster, "a", steady=True)
     for first in range(0, 200, 20):
         asked = {"peer": "b", "terms": terms("keep", 1, 6)}
@@ -105,4 +105,4 @@ def test_quotes_that_nobody_awaits_do_not_pile_up(cluster, monkeypatch):
         client.write(b"".join(lines))
         cluster.run(0.01)
     assert len(client.of_type("quoted")) == 200
-    assert sum(map(len, cluster.nodes["a"].node._host.turns.new.values())) == 50
+    assert sum(map(len, cluster.nodes["a"].node._host.line.flows.values())) == 50

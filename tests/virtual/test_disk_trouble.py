@@ -33,7 +33,7 @@ def test_a_full_disk(node, restarts):
     if restarts:
         cluster.inject("kill", node, for_s=0.1)
         cluster.run(1)
-    assert answers(cluster) - {("link_down", "disk")} == {("disk_trouble", None)}
+    assert answers(cluster) - {("overloaded", "disk")} == {("disk_trouble", None)}
     cluster.run(21)
     assert answers(cluster) == {"fulfilled"}
 

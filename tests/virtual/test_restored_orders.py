@@ -159,6 +159,6 @@ def test_a_fault_in_planning_costs_one_order_and_is_logged(step, monkeypatch, pl
     terms = Terms("keep" if step == "bound" else "measure", 77, 0.9, 3000)
     orders = cluster.app("a").order("b", terms), cluster.app("a", "other").order("b", key(400))
     broken, other = run_to_end(cluster, *orders)
-    assert "link_down" in broken and other == "fulfilled"
+    assert "hopeless" in broken and other == "fulfilled"
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
     planning_faults.clear()

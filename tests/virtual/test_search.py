@@ -3,10 +3,11 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.cli import main
 from entlink.lab.virtual.search import trial
-from entlink.lab.virtual.search.draw import draw_case
+from entlink.lab.virtual.search.draw import draw_case, draw_standing_case
 from entlink.lab.virtual.search.sweep import run_seed, shrink, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.link.hardware.qubits import Qubits
@@ -42,8 +43,11 @@ def test_chances_hold_for_bursts_and_slow_applications(seed):
 
 
 def test_a_standing_order_keeps_its_share_when_a_restart_finds_longer_delays():
-    (result,) = sweep(range(7100553, 7100554), jobs=1, draw="standing")
-    assert result.tally["periods served"] and not result.failures
+    """Its first samples of delays decide whether it is admitted, so the case has several lives."""
+    case = draw_standing_case(7100553)
+    results = [run_case(replace(case, seed=case.seed + life)) for life in range(6)]
+    assert any(result.tally.get("periods served") for result in results)
+    assert not any(result.failures for result in results)
 
 
 def test_a_seed_gives_the_same_result_on_any_number_of_cores():

@@ -7,6 +7,7 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS
 from entlink.node.node import Node
 from entlink.policy import periods, standing
+from entlink.policy.admission import Admission
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import ONE_PAIR, link, run_to_end
 
@@ -79,3 +80,26 @@ def test_a_flow_pays_for_its_time_and_no_other_does(monkeypatch):
     cluster.run(1)
     causes = [line["quote"]["cause"] for line in heavy.of_type("quoted")]
     assert 10 <= len(judged) <= 20 and causes.count("cpu") == 200 - len(judged)
+
+
+def test_a_flow_that_has_the_node_to_itself_need_not_rest(monkeypatch):
+    cluster = Cluster([link()], ("heavy",), seed=1)
+    lead, judged, quote = cluster.nodes["a"].node, [], Admission.quote
+    monkeypatch.setattr(Admission, "quote", lambda *given: judged.append(1) or quote(*given))
+    lead.use_stopwatch(lambda: len(judged) * 55 * MS)
+    heavy = RawClient(cluster, "a", "heavy")
+    for ref in range(40):
+        heavy.send("get_quote", ref=ref, peer="b", terms=terms())
+        cluster.run(0.1)
+    assert [line["quote"]["reason"] for line in heavy.of_type("quoted")] == [None] * 40
+
+
+def test_a_defect_in_a_step_of_planning_refuses_that_order_as_hopeless(
+    monkeypatch, planning_faults
+):
+    cluster = Cluster([link(success_prob=1e-4, decay_ms=600)], seed=1)
+    monkeypatch.setattr(periods, "follow", lambda *_: 1 / 0)
+    order = cluster.app("b").order("a", Terms.standing(3, 0.8, 1234, 20))
+    run_to_end(cluster, order)
+    assert (order.declined.reason, order.declined.retry_after_ms) == (Reason.HOPELESS, None)
+    assert planning_faults.pop().exc_info[0] is ZeroDivisionError

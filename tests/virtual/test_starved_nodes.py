@@ -13,7 +13,6 @@ from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
 IDLE_TIMERS_S = 4
-MISNAMED = pytest.mark.xfail(reason="a few refusals have another cause", raises=AssertionError)
 
 
 def starved(nodes, turn_ms, seed=1):
@@ -61,7 +60,7 @@ def test_a_link_whose_parts_all_answer_late_is_not_down():
     assert {str(order.outcome) for order in orders if order.chance} == {"fulfilled"}
 
 
-@pytest.mark.parametrize("seed", [1, pytest.param(2, marks=MISNAMED)])
+@pytest.mark.parametrize("seed", range(1, 7))
 def test_syncs_that_wait_for_a_cpu_are_no_disk_trouble(seed):
     orders = offer(starved("ab", turn_ms=700, seed=seed), key(10, 20_000), per_s=1, for_s=60)
     assert {cause for _, cause in refusals(orders)} == {"cpu"}

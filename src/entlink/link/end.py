@@ -25,6 +25,7 @@ from entlink.link.host import Applications, Host
 from entlink.link.old_disks import OldDisks
 from entlink.link.order import LinkOrder
 from entlink.link.peer_word import PeerWord
+from entlink.link.ration import Ration
 from entlink.link.role import Handler, Role
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
@@ -71,7 +72,7 @@ class End:
             random_bytes=random_bytes,
             parties=config.parties.with_peer,
         )
-        self.hardware = Hardware(self.link, node, config, host.load.stalls, random_bytes)
+        self.hardware = Hardware(self.link, node, config, host.load, random_bytes)
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
         self.alarms = Alarms()
@@ -80,6 +81,7 @@ class End:
         self.replica = Replica(self.book, self.peer, host.log, self.succession)
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
+        self.ration = Ration(host.load, self.peer)
         self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
         self.grants = Grants(self.hardware, self.alarms)
@@ -142,6 +144,7 @@ class End:
             device.Outcomes: self._on_outcomes,
             peer.Synced: self._on_synced,
             peer.DiskState: self.disks.peer_says,
+            peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             peer.Echo: self.peer_word.peer_says,
             station.FailedOrderHashes: self.old_disks.station_says,
@@ -236,8 +239,10 @@ class End:
         if not self.replica.caught_up:
             is_under_way = self.peer.session and not self.replica.awaits_operator
             return Reason.CATCHING_UP if is_under_way else Reason.LINK_DOWN
-        stalls = self.host.load.stalls
-        if self.replica.state is not SERVING or self.peer.is_silent(now - stalls.trip_ns):
+        is_silent = self.peer.is_silent(now) and self.peer.is_silent(
+            now - self.ration.strain.trip_ns
+        )
+        if self.replica.state is not SERVING or is_silent:
             return Reason.LINK_DOWN
         if self.leads and not self.book.is_whole:  # It cannot tell a repeat from a new order.
             return Reason.CATCHING_UP
@@ -262,6 +267,7 @@ class End:
         if old_peer != to_peer.session:
             self.replica.restart(now)
             self.disks.new_session()
+            self.ration.new_session()
             self.watch.forget_sync()
             self.lead_drains = False
             self.role.new_session()
@@ -469,7 +475,7 @@ class End:
             if stamp in self.grants.queue:
                 self._to_arm.append(stamp)
         if self._to_arm:
-            self.host.turns.unarmed.setdefault(self, now)
+            self.host.line.unarmed.setdefault(self, now)
         if self.epoch_is_due:
             self.role.new_condition(now)
 

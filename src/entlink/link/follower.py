@@ -16,6 +16,7 @@ from entlink.link.vouching import Vouching
 from entlink.model.delays import MEMORY_NS, Lag, coarse
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration
+from entlink.model.slot import Slot
 from entlink.model.time import NEVER
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
@@ -116,7 +117,8 @@ class Follower:
     def new_lags(self, apps: Iterable[str], now: int) -> None:
         """The lead hears of the applications that use this link, and of any that are far away."""
         lags, told = self._end.host.lags.by_app, self._lags
-        if apps := [app for app in apps if app in lags and (app in told or lags[app].is_far)]:
+        apps = [app for app in apps if app in lags and (app in told or lags[app].is_far)]
+        if any(lags[app] != told.get(app) for app in apps):
             self._report_timing(apps, Pace.TWICE, now)
 
     def _report_timing(self, apps: Iterable[str], pace: Pace, now: int) -> None:
@@ -125,10 +127,10 @@ class Follower:
         lags = end.host.lags.by_app
         news = {app: lags[app] for app in apps if app in lags and lags[app] != told.get(app)}
         grace_ns = coarse(end.hardware.grace_ns)
-        busy = end.host.turns.queueing_ns(now), load.gap_ns(now)
+        arming_ns = end.host.line.arming_ns(now)
         heralds, keeping = end.herald_delays.delay, end.heralds.keeping(now)
-        waits = keeping, end.host.log.saves.delay, load.stalls.delay
-        timing = peer.FollowerTiming(load.syncs.delay, *busy, heralds, grace_ns, {}, *waits)
+        waits = keeping, end.host.log.saves.delay
+        timing = peer.FollowerTiming(load.syncs.delay, arming_ns, heralds, grace_ns, {}, *waits)
         if news or timing != self._timing or (apps and now - self._timed_at > MEMORY_NS // 2):
             self._timing, self._timed_at = timing, now
             told |= news
@@ -148,11 +150,17 @@ class Follower:
 
     def _on_serve(self, serve: peer.Serve, now: int) -> None:
         if order := self._end.replica.receive(serve.fact):
-            self._end.opened(order, serve.slot, now)
+            self._open(order, serve.slot, now)
 
     def _on_known(self, known: records.OrderOpened, now: int) -> None:
         if order := self._end.replica.receive(known):
-            self._end.opened(order, None, now)
+            self._open(order, None, now)
+
+    def _open(self, order: LinkOrder, slot: Slot | None, now: int) -> None:
+        end, record = self._end, order.record
+        if order.side == records.RECEIVER and record.revision == record.opened:
+            end.ration.order_came(end.host.line.wait_ns(now), now)  # It has passed no line here.
+        end.opened(order, slot, now)
 
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):

@@ -7,9 +7,9 @@ from typing import Protocol
 from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.log import SharedLog
+from entlink.link.line import Line
 from entlink.link.load import Load
 from entlink.link.order import LinkOrder
-from entlink.link.turns import Turns
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
 from entlink.wire.records import Ticket
@@ -42,9 +42,12 @@ class Host:
     """Have the next start admit orders. Returns why it could not."""
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
-    turns: Turns = field(default_factory=Turns)
+    line: Line = field(init=False)
     link_of_request: dict[str, str] = field(default_factory=dict)
     """For every order of this node's that a lead has yet to answer."""
+
+    def __post_init__(self) -> None:
+        self.line = Line(self.load, self.link_of_order)
 
 
 class Applications(Protocol):

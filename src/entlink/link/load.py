@@ -1,97 +1,142 @@
-"""How late a node and its machine run, and whose orders it refuses for that."""
+"""How long work waits in a node, and so how many orders the node has the time for.
+
+Every herald, message and sync waits as long as the node's timers do, so the timers measure that.
+docs/protocol.md has the whole rule, and journal/overload.md has the reasons for the numbers.
+"""
 
 import math
-from dataclasses import dataclass
+from collections import deque
+from collections.abc import Callable
 
-from entlink.link.stalls import Stalls
-from entlink.model.delays import Samples
-from entlink.model.machine import Machine
-from entlink.model.recent import Recent
+from entlink.model.delays import Delay, Samples, coarse
+from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.wire.peer_messages import Strain
 
-LATE_NS = 200 * US
-"""A machine whose nodes' timers run no later than this, on average, limits nobody."""
-RATE_WHEN_LATE, HALVING_NS = 500, 20 * US
-"""At that point a flow may place so many orders a second, and half for each step later."""
-_OWN_LEEWAY = 4
-"""One node's lateness is far noisier than the machine's, and counts for so much less."""
-_MOST_HALVINGS, _LATEST_NS = 14, 5 * MS
-_SMOOTHING_NS, _FADING_NS = 150 * MS, 400 * MS
-BURST = 3
-SPARED_PER_CORE = 30
+CALM = Strain()
+_LATE, _PRESSURE, _ROSE_AT, _SPARED_UNTIL = range(SHARED_CELLS)
+_NODE_LATE_NS, _MACHINE_LATE_NS, _LINE_NS = MS, 250 * US, 30 * MS
+"""What to aim for: the mean lateness of a node's timers and of a machine's, and a line's wait."""
+_SMOOTHING_NS, _MOST_COUNTED_NS = 30 * MS, 5 * MS
+_SPARED_PER_CORE, _SPARED_AT_ONCE = 30, 24
 """So many orders a second cannot be what fills a machine, and refusing them would not help."""
-_LONGEST_PAUSE_NS = 2 * SECOND
-"""A longer one earns no more, so that a crowd of rare flows is thinned too."""
-_REMEMBERED_FLOWS = 16_384
+_STEP, _MOST_STEPS, _FASTEST_RISE_NS = 0.007, 4, 20 * MS
+_EASING_NS, _RELEASE_NS = 2 * SECOND, 800 * MS
+_LEAST_GAP_NS, _MOST_PRESSURE = 2 * MS, 9
+_LONG_WAIT_NS, _PROBES, _LATE_PROBES = 10 * MS, 12, 3
+_PROBE_EVERY_NS, _EASE_EVERY_NS = 50 * MS, 250 * MS
+_WAITS_PER_TRIP, _BUSY_TRIP_NS = 4, 250 * MS
+"""An answer may wait in two processes, and either may be less lucky than usual."""
 
 
-@dataclass(slots=True)
-class _Flow:
-    credit: float
-    at: int = -NEVER
-    pause_ns: int = 0
-    """Between its orders, on average."""
-    refused: int = 0
+class _Gauge:
+    """Its pressure is the logarithm of the gap that each flow must leave between its orders.
+
+    Each order that comes while work is late raises the pressure by a step, and time lowers it.
+    """
+
+    def __init__(self, machine: Machine, aim_ns: int) -> None:
+        self._cells = machine.cells
+        self._aim_ns = aim_ns
+        cores = machine.cores * machine.nodes
+        self._weight, self._step = min(4 / machine.nodes, 1), _STEP * min(4 / cores, 1)
+        # A machine's gauge counts an order at both of its ends.
+        self._spared_ns = SECOND / (_SPARED_PER_CORE * cores * min(machine.nodes, 2))
+
+    def timer_ran(self, late_ns: int, weight: float) -> None:
+        self._cells[_LATE] += (late_ns - self._cells[_LATE]) * weight * self._weight
+
+    def order_came(self, line_ns: int, now: int) -> bool:
+        """Returns whether there is any pressure."""
+        cells = self._cells
+        if cells[_LATE] > self._aim_ns or line_ns > _LINE_NS:
+            if cells[_SPARED_UNTIL] < now + _SPARED_AT_ONCE * self._spared_ns:
+                cells[_SPARED_UNTIL] = max(cells[_SPARED_UNTIL], now) + self._spared_ns
+            else:
+                steps = min(max(cells[_LATE] / self._aim_ns, line_ns / _LINE_NS) - 1, _MOST_STEPS)
+                # Orders that come in one burst count for little, as the line can absorb those.
+                rise = min(self._step * steps, abs(now - cells[_ROSE_AT]) / _FASTEST_RISE_NS)
+                cells[_PRESSURE] = min(self._eased(now) + rise, _MOST_PRESSURE)
+                cells[_ROSE_AT] = now
+        return cells[_PRESSURE] > 0
+
+    def gap_ns(self, now: int) -> int:
+        """Timers that are late just now widen the gap at once, which damps its swings."""
+        if not (pressure := self._eased(now)):
+            self._cells[_PRESSURE] = 0
+            return 0
+        nudge = 1.5 * math.log(max(self._cells[_LATE] / self._aim_ns, 1))
+        pressure = min(pressure + min(nudge, 2 * pressure), _MOST_PRESSURE)
+        return int(_LEAST_GAP_NS * math.exp(pressure)) if pressure > 1 else 0
+
+    def _eased(self, now: int) -> float:
+        """The pressure falls ever faster, so it is gone within two seconds of the overload."""
+        calm_ns = max(now - self._cells[_ROSE_AT], 0)
+        return max(self._cells[_PRESSURE] - calm_ns / _EASING_NS - (calm_ns / _RELEASE_NS) ** 3, 0)
 
 
 class Load:
-    """A full machine limits each flow's rate, and so cuts its heaviest users first."""
-
     def __init__(self) -> None:
+        self.strain = CALM
+        self.began_at = 0
+        """When its gap last rose from 0."""
+        self.announce: Callable[[], None] = lambda: None
+        """Is called when it has changed enough for every peer to hear of it."""
+        self.probe_at = NEVER
+        """A strained node sets its own timers, as it may refuse all that would set others."""
         self.syncs = Samples(in_spells=True)
-        self.stalls = Stalls()
-        self.machine = Machine(1.0, 1, [0.0])
-        self._spared_until = 0
-        self._late_ns = 0.0
-        self._at = 0
-        self._flows = Recent[str, _Flow](_REMEMBERED_FLOWS)
+        self._gauges = [_Gauge(Machine(1, 1, [0.0] * SHARED_CELLS), _NODE_LATE_NS)]
+        self._probes = deque[int](maxlen=_PROBES)
+        self._timed_at, self._is_excused, self._announced = 0, False, CALM
 
-    def waited(self, ns: int, now: int) -> None:
-        """A timer ran this late. A busy machine sets off many, and one pause counts for little."""
-        late_ns, weight = self._late(now), min((now - self._at) / _SMOOTHING_NS, 0.25)
-        ns, machine = min(ns, _LATEST_NS), self.machine
-        self._late_ns, self._at = late_ns + (ns - late_ns) * weight, now
+    def share(self, machine: Machine) -> None:
+        """One node's timers say little of a crowded machine, so its nodes keep a gauge together."""
         if machine.is_crowded:
-            machine.late_ns[0] += (ns - machine.late_ns[0]) * weight * min(4 / machine.nodes, 1)
+            self._gauges[1:] = [_Gauge(machine, _MACHINE_LATE_NS)]
 
-    def gap_ns(self, now: int) -> int:
-        """The least mean time between one flow's orders, for each unit of weight; or 0."""
-        late_ns = self.machine.late_ns[0]
-        if self._late_ns > _OWN_LEEWAY * LATE_NS:
-            late_ns = max(late_ns, self._late(now) / _OWN_LEEWAY)
-        if late_ns < LATE_NS:
-            return 0
-        return SECOND // RATE_WHEN_LATE << min(int(late_ns - LATE_NS) // HALVING_NS, _MOST_HALVINGS)
+    def excuse_next_timer(self) -> None:
+        """One long step, such as a checkpoint, holds it up. That is no lack of CPU."""
+        self._is_excused = True
 
-    def wait_ns(self, flow: str, weight: float, elsewhere_ns: int, now: int) -> int:
-        """0 if the flow may order now, which this counts. Otherwise when it may."""
-        if not (gap_ns := max(self.gap_ns(now), elsewhere_ns) / weight):
-            return 0
-        if (state := self._flows.get(flow)) is None:
-            state = _Flow(now % 997 / 997)
-        self._flows.put(flow, state, now)
-        pause_ns, state.at = min(now - state.at, _LONGEST_PAUSE_NS), now
-        state.pause_ns += (pause_ns - state.pause_ns) // 4
-        state.credit = min(state.credit + pause_ns / gap_ns, BURST)
-        # The more seldom that a flow orders, the deeper it may dip into what is spared.
-        spared_ns = int(SECOND / SPARED_PER_CORE / self.machine.cores)
-        spared_until = max(self._spared_until, now) + spared_ns
-        if spared_until - now <= SECOND + spared_ns + state.pause_ns:
-            self._spared_until = spared_until
-        elif state.credit < 1:
-            state.refused += 1
-            return math.ceil(min((1 - state.credit) * gap_ns, _LONGEST_PAUSE_NS))
-        state.credit -= state.credit >= 1
-        return 0
+    def timer_ran(self, late_ns: int, now: int) -> None:
+        if self._is_excused:
+            self._is_excused, late_ns = False, 0
+        weight, self._timed_at = min((now - self._timed_at) / _SMOOTHING_NS, 0.25), now
+        for gauge in self._gauges:
+            gauge.timer_ran(min(late_ns, _MOST_COUNTED_NS), weight)
+        if now >= self.probe_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
+            self._probes.append(late_ns)
+            if max(self._probes) < _LONG_WAIT_NS:
+                self._probes.clear()
+            self.probe_at = now + _PROBE_EVERY_NS if self._probes else NEVER
+            self._restate(self._waits(), now)
 
-    def stands_for(self, flow: str, now: int) -> int:
-        """Call for an order that has passed. It stands for those refused since the last, too."""
-        if (state := self._flows.get(flow)) is None or now - state.at > _LONGEST_PAUSE_NS:
-            return 1
-        refused, state.refused = state.refused, 0
-        return 1 + refused
+    def order_came(self, line_ns: int, now: int) -> None:
+        """The orders in front of it have waited for `line_ns`."""
+        for gauge in self._gauges:
+            if gauge.order_came(line_ns, now):
+                self._restate(self.strain.waits, now)
+            line_ns = 0  # It is this node's own.
 
-    def _late(self, now: int) -> float:
-        """With no timers, it is taken to run on time."""
-        idle_ns = now - self._at - _FADING_NS // 2
-        return self._late_ns * math.exp(-idle_ns / _FADING_NS) if idle_ns > 0 else self._late_ns
+    def _waits(self) -> Delay:
+        """One or two late probes may have been pauses. A wobble changes nothing."""
+        old, probes = self.strain.waits, sorted(self._probes)
+        if sum(each >= _LONG_WAIT_NS for each in probes) < _LATE_PROBES:
+            return old if probes else CALM.waits
+        slow_ns = probes[-2]
+        usual_ns = sum(min(each, slow_ns) for each in probes) / _PROBES
+        if old.slow_ns / 2 < slow_ns <= old.slow_ns and usual_ns <= 1.3 * old.usual_ns:
+            return old
+        return Delay(coarse(usual_ns), coarse(1.15 * slow_ns))
+
+    def _restate(self, waits: Delay, now: int) -> None:
+        old, gap_ns = self.strain, max([gauge.gap_ns(now) for gauge in self._gauges])
+        if gap_ns:
+            self.probe_at = min(self.probe_at, now + _EASE_EVERY_NS)
+            self.began_at = self.began_at if old.gap_ns else now
+        if gap_ns != old.gap_ns or waits != old.waits:
+            trip_ns = max(_WAITS_PER_TRIP * waits.slow_ns, _BUSY_TRIP_NS if gap_ns else 0)
+            self.strain = Strain(gap_ns, waits, trip_ns)
+            if self.strain.is_far_from(self._announced, 2):
+                self._announced = self.strain
+                self.announce()

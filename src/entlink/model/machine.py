@@ -3,13 +3,15 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
+SHARED_CELLS = 4
+
 
 class Machine(NamedTuple):
     cores: float
     """The node's share of it, up to one."""
     nodes: int
-    late_ns: MutableSequence[float]
-    """How late their timers run: one figure for all. An update that is overwritten does no harm."""
+    cells: MutableSequence[float]
+    """The state of the gauge that its nodes share. An update that is overwritten does no harm."""
 
     @property
     def is_crowded(self) -> bool:

@@ -15,6 +15,8 @@ _RETRY_AFTER_MS = {
     Reason.NOT_ACCEPTING: 1000.0,
     Reason.TOO_MANY_ORDERS: 1000.0,
 }
+GIVEN_UP = Reason.LINK_DOWN, Reason.OVERLOADED
+"""Why a node refuses an order that got no answer in time, and fails it if it was admitted."""
 
 
 def refusal(reason: Reason) -> Quote:

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN, ends_of, links_at
 from entlink.model.orders import Cause, Reason
+from entlink.model.refusals import GIVEN_UP
 from entlink.monitor.overview import VERSION
 from entlink.monitor.probe import NoAnswer, ask
 from entlink.runtime.config.layout import Layout
@@ -30,7 +31,7 @@ _BY_FINALITY: tuple[Outcome, ...] = (
     "refused",
 )
 """A verdict reaches the two ends at different times, and a refused ID may be used again."""
-_LATE_REFUSALS = (Reason.NOT_ACCEPTING, Reason.OVER_RECEIVER_LIMIT, Reason.LINK_DOWN)
+_LATE_REFUSALS = (Reason.NOT_ACCEPTING, Reason.OVER_RECEIVER_LIMIT, *GIVEN_UP)
 """The nodes record these as failures, but the application was never acknowledged."""
 _REMOVED = NoAnswer("it has been removed from the network")
 

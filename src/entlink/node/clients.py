@@ -6,6 +6,7 @@ from hmac import compare_digest
 
 from msgspec import UNSET
 
+from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
@@ -39,7 +40,7 @@ def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
 
 
 class Clients:
-    def __init__(self, config: NodeConfig) -> None:
+    def __init__(self, config: NodeConfig, load: Load) -> None:
         self.config = config
         self.connections: dict[int, ClientConnection] = {}
         self.strangers: dict[ClientConnection, int] = {}
@@ -47,7 +48,7 @@ class Clients:
         self.outbox: dict[ClientConnection, list[Event]] = {}
         self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
         self._wildcards: Counter[str] = Counter()  # by application
-        self.lags = Lags(self._by_app)
+        self.lags = Lags(self._by_app, load)
         self.waits = WaitHistogram()
         """On all links, also those that have been removed."""
 

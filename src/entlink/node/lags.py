@@ -3,9 +3,10 @@
 Hand-overs show it. Before the first, and when its orders are refused for being slow, pings do.
 """
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
+from entlink.link.load import Load
 from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
@@ -44,13 +45,14 @@ class _Pinging:
 
 
 class Lags:
-    def __init__(self, connections: dict[str, dict[str, ClientConnection]]) -> None:
+    def __init__(self, connections: dict[str, dict[str, ClientConnection]], load: Load) -> None:
         """`connections` are by application, then by client."""
         self.by_app: dict[str, Lag] = {}
-        self.news: list[str] = []
-        """The applications whose change the leads should hear of at once. The node clears it."""
+        self.announce: Callable[[str], None] = lambda _: None
+        """Is told of each application whose change the leads should hear of soon."""
         self.wake_at = NEVER
         self._connections = connections
+        self._load = load
         self._apps: dict[str, _Application] = {}
         self._pinging: dict[ClientConnection, _Pinging] = {}
 
@@ -76,7 +78,8 @@ class Lags:
         state.last_ns = max(after_ns, _LEAST_NS) * (1 if in_time else _MISSED_BY)
         if state.taking.add(state.last_ns, now):
             self._publish(app, state)
-            self.news += [app] * (not in_time)
+            if not in_time:
+                self.announce(app)
 
     def freed(self, app: str, late_ns: int, now: int) -> None:
         """`late_ns` is from the herald and the hold that was ordered."""
@@ -125,6 +128,8 @@ class Lags:
 
     def _believe(self, app: str, pinging: _Pinging, now: int) -> None:
         round_trip_ns = min(now - (pinging.sent_at or now), pinging.last_ns)
+        # The node's own waits are no lag of the application.
+        round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _Application())
             taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
@@ -144,7 +149,8 @@ class Lags:
             state.taking.add(taking_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
-            self.news += [app] * (self.by_app[app] != before)
+            if self.by_app[app] != before:
+                self.announce(app)
 
     def _publish(self, app: str, state: _Application) -> None:
         overstay = state.overstay.delay if state.overstay.delay.slow_ns else Lag().overstay

@@ -1,6 +1,6 @@
 """A node's links, and which of them need attention."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from entlink.link.history.book import link_of_filed
 from entlink.link.history.entries import Entry
@@ -54,17 +54,9 @@ class NodeLinks:
         """The link whose lead has yet to answer for an order of this name."""
         return self._by_name.get(self._host.link_of_request.get(name, ""))
 
-    def tell_lags(self, now: int) -> None:
-        apps = self._clients.lags.news
-        for link in self if apps else ():
-            link.end.role.new_lags(apps, now)
-            if link.end.peer.wake_at <= now:
-                self.stirred[link] = None
-        apps.clear()
-
-    def tell_condition(self, now: int) -> None:
+    def tell_condition(self, links: Iterable[ServedLink], now: int) -> None:
         """Something that all links share has changed."""
-        for link in self:
+        for link in links:
             link.end.disks.tell()
             link.end.role.new_condition(now)
             self.stirred[link] = None

@@ -23,6 +23,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
+from entlink.node.rounds import Rounds
 from entlink.storage.interface import DiskError, Ledger
 from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
@@ -53,8 +54,8 @@ class Node:
     def __init__(
         self, config: NodeConfig, ledger: Ledger, random_bytes: Callable[[int], bytes], now: int
     ) -> None:
-        self._clients = clients = Clients(config)
         self.load = load = Load()
+        self._clients = clients = Clients(config, load)
         self._log = SharedLog(ledger, load, now)
         settings = config.name, config.policy, config.reserve
         self._processor = processor = Processor(config.name, random_bytes)
@@ -62,11 +63,13 @@ class Node:
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
         self._host.draining = config.starts_drained
         self._links = NodeLinks(self._host, clients)
+        self._rounds = Rounds(self._links)
+        load.announce = clients.lags.announce = self._rounds.want
         console = Console(self._links, clients, self._host, now)
         programs = Programs(processor, self._links, clients)
         self._requests = Requests(self._links, clients, console, programs)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
-        self._timers_at = self._timers_set_at = self._disk_done_at = now
+        self._timers_at = self._timers_set_at = now
         self._syncing: list[ServedLink] = []
         self._heralded: ServedLink | None = None  # whose end has an `unnoted` herald
         self._links.recover(config, now)
@@ -77,7 +80,7 @@ class Node:
         for link in self._links.wake_at:
             if link.end.qubits.by_pair or (link.end.grants.queue and link.end.grants.is_armed):
                 return True
-        return bool(self._host.turns.new)
+        return bool(self._host.line.flows)
 
     @property
     def may_block_on_sync(self) -> bool:
@@ -132,13 +135,11 @@ class Node:
             self._note_herald(self._heralded, now)
         if now >= self._timers_at:
             self._run_timers(now)
-        if clients.lags.news:
-            links.tell_lags(now)
-        turns = self._host.turns
-        if turns.unarmed or turns.new:
-            for name in turns.step(len(links.stirred), now):
+        line = self._host.line
+        if line.unarmed or line.flows:
+            for name in line.step(len(links.stirred), now):
                 links.use(name)
-        turns.is_taken = False
+        line.is_taken = False
         output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
         while stirred or clients.outbox:
             while stirred:
@@ -153,31 +154,37 @@ class Node:
                 self._take_lines(output, now)
         if now >= (disk_at := log.due_at(now)):
             disk_at = self._use_the_disk(output, now)
-        own_at = min(self._housekeeping_at, disk_at, clients.wake_at, self.load.stalls.look_at)
+        own_at = min(self._housekeeping_at, disk_at, clients.wake_at, self._rounds.wake_at)
         if self._processor.channel:
             own_at = min(own_at, self._processor.transmit(output.commands, now))
-        output.wake_at = self._timers_at = min([own_at, *wake_at.values()])
+        output.wake_at = self._timers_at = min([own_at, self.load.probe_at, *wake_at.values()])
         self._timers_set_at = now
-        if turns.unarmed or turns.new:
-            output.wake_at = max(min(turns.wake_at, output.wake_at), now + _NEXT_TURN_NS)
+        if line.unarmed or line.flows:
+            output.wake_at = max(min(line.wake_at, output.wake_at), now + _NEXT_TURN_NS)
         return output
 
     def synced(self, error: DiskError | None, now: int) -> None:
         if self._heralded:
             self._note_herald(self._heralded, now)
         log, had_trouble = self._log, self._log.trouble
-        is_news, self._disk_done_at = log.end_sync(error, now), now
+        is_news = log.end_sync(error, now)
         for link in self._syncing if error is None else ():
             if self._links.use(link.end.link) is link:
                 try:
                     link.end.synced(now)
                 except DiskError as unreadable:
                     self._fall_out_of_step(link, unreadable, now)
-        if is_news or log.trouble != had_trouble:
-            self._links.tell_condition(now)
+        if log.trouble != had_trouble:
+            self._links.tell_condition(self._links, now)
+        elif is_news:
+            self._rounds.want(has_disk_news=True)
+
+    def note_blocked(self, now: int) -> None:
+        """The host has run a sync on the node's own thread. That wait was not for a CPU."""
+        self._timers_set_at = now
 
     def checkpoint(self, now: int) -> None:
-        self.load.stalls.note_blocked()
+        self.load.excuse_next_timer()
         try:
             self._log.checkpoint(self._links.snapshot(), now)
         except DiskError as error:
@@ -205,7 +212,7 @@ class Node:
 
     def use_stopwatch(self, cpu_ns: Callable[[], int]) -> None:
         """With it, each flow pays for the time that its orders take to judge."""
-        self._host.turns.cpu_ns = cpu_ns
+        self._host.line.cpu_ns = cpu_ns
 
     def note_restored(self, noted: Callable[[], None]) -> None:
         """It has started from a backup. `noted` is called once its disk says so of each link."""
@@ -263,10 +270,10 @@ class Node:
         return NEVER
 
     def _run_timers(self, now: int) -> None:
-        links, load = self._links, self.load
-        load.waited(late_ns := now - max(self._timers_at, self._disk_done_at), now)
-        if load.stalls.waited(min(late_ns, now - self._timers_set_at), now):
-            links.tell_condition(now)
+        links = self._links
+        self.load.timer_ran(now - max(self._timers_at, self._timers_set_at), now)
+        if now >= self._rounds.wake_at:
+            self._rounds.advance(now)
         for link, wake_at in links.wake_at.items():
             if wake_at <= now:
                 links.stirred[link] = None
@@ -279,7 +286,7 @@ class Node:
 
     def _report(self, error: DiskError, now: int) -> None:
         self._log.report(error, now)
-        self._links.tell_condition(now)
+        self._links.tell_condition(self._links, now)
 
     def _fall_out_of_step(self, link: ServedLink, error: DiskError, now: int) -> None:
         """The archive could not be read, so a fact may be half applied: catch up afresh."""

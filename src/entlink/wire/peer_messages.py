@@ -76,6 +76,21 @@ class Echo(Struct, frozen=True, array_like=True, tag=39):
     is_answer: bool = False
 
 
+class Strain(Struct, frozen=True, array_like=True, tag=36):
+    """How short of CPU the sender is, until it says otherwise. A session starts with none."""
+
+    gap_ns: int = 0
+    """The least mean time that the sender allows between a flow's orders, for a weight of one."""
+    waits: Delay = Delay()
+    """How long its work waits for a CPU, if that is long."""
+    trip_ns: int = 0
+    """What both may add to a round trip, or to a sync on its thread."""
+
+    def is_far_from(self, other: "Strain", factor: int) -> bool:
+        low, high = sorted((self.gap_ns, other.gap_ns))
+        return high > factor * low or self.waits != other.waits
+
+
 # To the lead
 
 
@@ -90,7 +105,7 @@ class Request(Struct, frozen=True, array_like=True, tag=40):
     submitted: int | None = None
     lifeline: str = ""
     stands_for: int = 1
-    """Itself, and the flow's orders that a full follower has refused since the last."""
+    """Itself, and the flow's orders that its full node has refused since the last."""
 
 
 class CancelOrder(Struct, frozen=True, array_like=True, tag=41):
@@ -158,8 +173,6 @@ class FollowerTiming(Struct, frozen=True, array_like=True, tag=47):
 
     sync: Delay = Delay()
     queueing_ns: int = 0
-    gap_ns: int = 0
-    """The least time that it wants between a flow's orders."""
     heralds: Delay = Delay()
     grace_ns: int = 0
     lags: dict[str, Lag] = {}
@@ -167,8 +180,6 @@ class FollowerTiming(Struct, frozen=True, array_like=True, tag=47):
     keeping: Delay = Delay()
     """Until its device answers `Keep`."""
     saves: Delay = Delay()
-    stalls: Delay = Delay()
-    """Its waits for a CPU. They hold until it says otherwise."""
 
 
 # From the lead
@@ -240,6 +251,7 @@ PeerMessage = (
     | DiskState
     | QubitsHeld
     | Echo
+    | Strain
     | Notice
     | FromLead
 )

@@ -25,7 +25,7 @@ from entlink.lab.virtual.process import Step
 from entlink.lab.virtual.processor import ProcessorProcess
 from entlink.lab.virtual.station import StationProcess
 from entlink.lab.virtual.timing import Timing
-from entlink.model.machine import Machine
+from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import link_name
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.model.time import MS, SECOND
@@ -160,9 +160,9 @@ class Cluster:
     def confine(self, cpus: int, turn_ns: int) -> Cpus:
         """From now on all processes share this many CPUs, and a turn costs about `turn_ns`."""
         shared = Cpus(cpus, turn_ns)
-        machine = Machine(min(cpus / len(self.nodes), 1), len(self.nodes), [0.0])
+        machine = Machine(min(cpus / len(self.nodes), 1), len(self.nodes), [0.0] * SHARED_CELLS)
         for node in self.nodes.values():
-            node.node.load.machine = machine
+            node.node.load.share(machine)
         for group in (self.stations, self.nodes, self.applications):
             for process in group.values():
                 process.cpus = shared

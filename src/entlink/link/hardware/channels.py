@@ -6,7 +6,7 @@ from collections.abc import Callable
 from msgspec import msgpack
 
 from entlink.hardware.device import FromDevice
-from entlink.link.stalls import Stalls
+from entlink.link.load import Load
 from entlink.model.config import LinkEnd
 from entlink.model.time import MS, NEVER, US
 from entlink.wire.channel import KEEPALIVE_NS, Channel, device_channel_name, station_channel_name
@@ -26,10 +26,10 @@ class Hardware:
         link: str,
         node: str,
         end: LinkEnd,
-        stalls: Stalls,
+        load: Load,
         random_bytes: Callable[[int], bytes],
     ) -> None:
-        self._stalls = stalls
+        self._load = load
         self.clock = RemoteClock()
         self.station = Channel(
             station_channel_name(link, node),
@@ -106,5 +106,5 @@ class Hardware:
         self._unanswered_bytes = backlog
 
     def is_silent(self, now: int) -> bool:
-        now -= self._stalls.trip_ns
+        now -= self._load.strain.trip_ns
         return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)

@@ -54,7 +54,7 @@ class SharedLog:
         self.syncs = 0
         self.saves = Saves()
         self._urgent_since = self._waited_ns = self._told_saves_ns = 0
-        self._times, self._stalls = load.syncs, load.stalls
+        self._times, self._load = load.syncs, load
         self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first is only to be timed.
         self._began_at: int | None = None
@@ -107,7 +107,7 @@ class SharedLog:
         return f"the disk is too slow: a sync takes {self.disk.sync_ns / SECOND:.2g} s"
 
     def is_stuck(self, now: int) -> bool:
-        patience_ns = _DELAYS_ORDERS_NS + self._stalls.trip_ns
+        patience_ns = _DELAYS_ORDERS_NS + self._load.strain.trip_ns
         return self._began_at is not None and now - self._began_at >= patience_ns
 
     def hurry(self) -> None:
@@ -170,7 +170,7 @@ class SharedLog:
             self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
-        sync_ns -= self._stalls.trip_ns
+        sync_ns -= self._load.strain.trip_ns
         self.disk = (
             SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else DiskState(sync_ns=coarse(sync_ns))
         )

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -13,13 +14,13 @@ from entlink.link.lead.offers import Search
 from entlink.link.lead.reservations import Reservations
 from entlink.link.lead.timing import FOR_DELAYS
 from entlink.link.lead.track_record import TrackRecord
+from entlink.link.line import Judge, last_call
 from entlink.link.order import LinkOrder
-from entlink.link.turns import Judge
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import MAX_LOSS
-from entlink.model.refusals import kept_waiting, refusal, too_busy
+from entlink.model.refusals import kept_waiting, refusal
 from entlink.model.slot import Warmth
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits
@@ -33,7 +34,9 @@ _SLOW_NS = 20 * MS
 _PREPARE_WITHIN_NS = 850 * MS
 _UNUSED_NS = 5 * SECOND
 _log = logging.getLogger("entlink.policy")
+_UNPLANNABLE = refusal(Reason.HOPELESS)
 _Step = Callable[[LinkOrder, int], None]
+_Result = TypeVar("_Result")
 
 
 class Admissions:
@@ -46,7 +49,7 @@ class Admissions:
         self._track_record = TrackRecord()
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
-        self._in_line: dict[str, tuple[Request, Epoch | None]] = {}  # for the node's turns
+        self._in_line: dict[str, tuple[Request, Epoch | None]] = {}
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
@@ -60,38 +63,43 @@ class Admissions:
             return
         if ticket.name in self._in_line:
             return
-        turns, flow = self._end.host.turns, flow_of(ticket.name)
-        is_slow = ticket.terms.periods or turns.is_resting(flow, now)
-        if self._epochs.active and (is_slow or turns.must_wait()):
-            self._put_off(request, self._take_late, now)
+        line, flow = self._end.host.line, flow_of(ticket.name)
+        must_wait = line.must_wait(flow, now)
+        self._end.ration.order_came(line.wait_ns(now) if must_wait else 0, now)
+        if self._epochs.active and (must_wait or ticket.terms.periods):
+            self._put_off(request, self._take_late, now, self._last_call(request, now))
         else:
-            began = turns.cpu_ns()
+            began_ns = line.cpu_ns()
             self._take(request, now)
-            turns.charge(flow, began, now)
+            line.charge(flow, began_ns, now)
 
-    def _put_off(self, request: Request, judge: Judge, now: int, wait_ns: int = 0) -> None:
-        end, name = self._end, request.ticket.name
-        self._in_line[name] = request, self._epochs.current
-        end.host.turns.put_off(end.link, flow_of(name), request, judge, now, wait_ns)
+    def _last_call(self, request: Request, now: int) -> int:
+        """Its time in the follower's line and on the way counts too."""
+        clock, terms = self._end.clock, request.ticket.terms
+        if request.clock != clock.name:
+            return last_call(request, now)
+        return last_call(request, min(clock.local_after(request.deadline) - terms.deadline_ns, now))
+
+    def _put_off(self, request: Request, judge: Judge, now: int, until: int = 0) -> None:
+        end = self._end
+        self._in_line[request.ticket.name] = request, self._epochs.current
+        end.host.line.join(end.link, request, judge, until or last_call(request, now), now)
 
     def _take_late(
         self, request: Request, is_too_late: bool, now: int, job: Job | None = None
     ) -> None:
         """A new session asks again. A new epoch may have taken the order for unanswered."""
-        ticket = request.ticket
+        end, ticket = self._end, request.ticket
         if self._in_line.get(ticket.name, (None,))[0] is not request:
             return
         if self._in_line.pop(ticket.name)[1] is not self._epochs.current:
-            self._answer(ticket, refusal(Reason.LINK_DOWN), now)
+            self._answer(ticket, refusal(end.trouble(now) or Reason.CATCHING_UP), now)
         elif is_too_late:
             self._answer(ticket, kept_waiting(ticket.terms), now)
         else:
             self._take(request, now, job)
-        if (
-            ticket.name not in self.reservations.jobs
-            and origin_of(ticket.name) == self._end.config.peer
-        ):
-            self._end.peer.probe()  # The follower no longer repeats its request, if this is lost.
+        if ticket.name not in self.reservations.jobs and origin_of(ticket.name) == end.config.peer:
+            end.peer.probe()  # The follower no longer repeats its request, if this is lost.
 
     def _take(self, request: Request, now: int, job: Job | None = None) -> None:
         ticket = request.ticket
@@ -99,7 +107,7 @@ class Admissions:
             self._answer(ticket, quote, now)
         else:
             job = job or self._job(ticket, request.deadline, now)
-            job.stands_for = request.stands_for * self._end.host.load.stands_for(job.flow, now)
+            job.stands_for = request.stands_for
             if ticket.terms.periods and job.not_before == -NEVER:
                 job.not_before, job.leaves_search = self._end.clock.at_most(now), True
             self._judge(request, job, now)
@@ -137,7 +145,7 @@ class Admissions:
         end, ticket = self._end, request.ticket
         flow, book = flow_of(ticket.name), end.book
         is_unready = request.clock != end.clock.name or not self.reservations.are_restored(now)
-        reason = end.trouble(now) or (Reason.LINK_DOWN if is_unready else None)
+        reason = end.trouble(now) or (Reason.CATCHING_UP if is_unready else None)
         if reason is None and request.holder is not None:
             if origin_of(ticket.name) == end.config.peer:
                 reason = end.applications.objection(ticket)
@@ -152,23 +160,14 @@ class Admissions:
                 return quote
         if reason:
             return refusal(reason)
-        if quote := self._track_record.objection(ticket, end.clock.at_least(now)):
-            return quote
-        elsewhere_ns = self.timings.follower_gap_ns(now)
-        wait_ns = end.host.load.wait_ns(flow, ticket.weight, elsewhere_ns, now)
-        return too_busy(wait_ns) if wait_ns else None
+        return self._track_record.objection(ticket, end.clock.at_least(now))
 
     def _judge(self, request: Request, job: Job, now: int) -> None:
         end, ticket = self._end, request.ticket
         link_now = end.clock.at_least(now)
         warmth = self.policy.warmth
-        try:
-            judge = self.policy.quote if request.holder is None else self.policy.admit
-            quote = judge(job, link_now)
-        except Exception:
-            _log.exception("order %s is refused, as it could not be planned", ticket.name)
-            self.policy.remove(job, link_now)
-            quote = refusal(Reason.LINK_DOWN)
+        judge = self.policy.quote if request.holder is None else self.policy.admit
+        quote = self._guarded(ticket, job, now, judge, job, link_now)
         self._follow_warmth(warmth)
         if quote is None:
             self._waiting[job] = request
@@ -201,9 +200,8 @@ class Admissions:
                 self.policy.remove(job, link_now)
             elif trouble or job not in self.policy.waiting:
                 self.policy.remove(job, link_now)
-                self._answer(
-                    self._waiting.pop(job).ticket, refusal(trouble or Reason.LINK_DOWN), now
-                )
+                quote = refusal(trouble or Reason.CATCHING_UP)
+                self._answer(self._waiting.pop(job).ticket, quote, now)
             elif has_room or job.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
             if job not in self._waiting and origin_of(job.flow) == end.config.peer:
@@ -255,40 +253,54 @@ class Admissions:
             self._put_off(request, partial(self._prepare, job), now)
         elif job.search:
             search = Search(quote, job.search, job.terms, now)
-            self._put_off(request, partial(self._search, search), now, search.until - now)
+            self._put_off(request, partial(self._search, search), now, search.until)
         else:
             self._answer(ticket, limits.bounded(quote), now)
 
     def _prepare(self, job: Job, request: Request, is_too_late: bool, now: int) -> None:
         """One of the steps that a judgement needs, or else the judgement."""
-        line, steps = self._in_line.get(request.ticket.name), job.steps or iter(())
+        ticket, steps = request.ticket, job.steps or iter(())
         is_too_late |= self._end.clock.at_least(now) - job.not_before > _PREPARE_WITHIN_NS
-        try:
-            is_wanted = line and line[0] is request and line[1] is self._epochs.current
-            if is_wanted and not is_too_late and next(steps, None):
+        waiting, epoch = self._in_line.get(ticket.name, (None, None))
+        if waiting is request and epoch is self._epochs.current and not is_too_late:
+            if (step := self._guarded(ticket, job, now, next, steps, None)) is _UNPLANNABLE:
+                self._answer_from_line(ticket, _UNPLANNABLE, now)
+                return
+            if step:
                 self._put_off(request, partial(self._prepare, job), now)
                 return
-        except Exception:  # The judgement meets it again, and says so.
-            job.trial, job.leaves_search = None, False
         job.steps = None
         self._take_late(request, is_too_late, now, job)
 
     def _search(self, search: Search, request: Request, is_too_late: bool, now: int) -> None:
         """When the time is up, the refusal goes with the offers that it has."""
-        ticket = request.ticket
-        if self._in_line.get(ticket.name, (None,))[0] is not request:
+        if self._in_line.get(request.ticket.name, (None,))[0] is not request:
             return
         if not is_too_late and now < search.until and search.step():
-            self._put_off(request, partial(self._search, search), now, search.until - now)
-            return
+            self._put_off(request, partial(self._search, search), now, search.until)
+        else:
+            self._answer_from_line(request.ticket, limits.bounded(search.quote), now)
+
+    def _guarded(
+        self, ticket: Ticket, job: Job, now: int, step: Callable[..., _Result], *args: object
+    ) -> _Result | Quote:
+        """A defect in planning one order refuses that order, and must not end the node."""
+        try:
+            return step(*args)
+        except Exception:
+            _log.exception("order %s is refused, as it could not be planned", ticket.name)
+            self.policy.remove(job, self._end.clock.at_least(now))
+            return _UNPLANNABLE
+
+    def _answer_from_line(self, ticket: Ticket, quote: Quote, now: int) -> None:
         del self._in_line[ticket.name]
-        self._answer(ticket, limits.bounded(search.quote), now)
+        self._answer(ticket, quote, now)
         if origin_of(ticket.name) == self._end.config.peer:
             self._end.peer.probe()
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end
-        if self.timings.is_due_to_stalls(quote.cause):
+        if self.timings.is_due_to_cpu(quote.cause):
             quote = replace(quote, cause=Cause.CPU)
         if origin_of(ticket.name) == end.config.peer:
             end.peer.send(Answer(ticket.name, quote), Pace.TWICE)

@@ -292,7 +292,7 @@ class Reservations:
             return step(*args)
         except Exception:
             _log.exception("order %s fails, as it could not be planned", order.name)
-            self._fail(order, Reason.LINK_DOWN, now)
+            self._fail(order, Reason.HOPELESS, now)
             return None
 
     def _fail(self, order: LinkOrder, reason: Reason, now: int) -> None:

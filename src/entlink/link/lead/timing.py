@@ -13,7 +13,6 @@ from entlink.wire.peer_messages import FollowerTiming, Retime
 from entlink.wire.records import Ticket
 
 _QUICK = Lag()
-_GAP_HALVES_NS = 100 * MS
 _SPELL_NS = 20 * MS
 """A lost message does not explain a later answer."""
 _WAITS_PER_SYNC = 8
@@ -38,19 +37,14 @@ class Timings:
         self._lags |= timing.lags
         self._end.alarms.setdefault((self._retime_channels, None), now)
 
-    def follower_gap_ns(self, now: int) -> int:
-        """It wears off, as a follower that gets no orders says no more."""
-        gap_ns = self._follower.gap_ns
-        return gap_ns and gap_ns >> min((now - self._heard_at) // _GAP_HALVES_NS, 63)
-
-    def is_due_to_stalls(self, cause: Cause | None) -> bool:
+    def is_due_to_cpu(self, cause: Cause | None) -> bool:
         """Waits for a CPU make every delay long, but a sync only by a few of its own end's."""
-        load, follower = self._end.host.load, self._follower
+        load, ration = self._end.host.load, self._end.ration
         if cause is Cause.DISK:
-            ends = (load.syncs.delay, load.stalls.delay), (follower.sync, follower.stalls)
-            sync, stalls = max(ends, key=lambda end: end[0].slow_ns)
-            return sync.slow_ns < _WAITS_PER_SYNC * stalls.slow_ns
-        return cause in FOR_DELAYS and self._stalls.slow_ns > 0
+            ends = (load.syncs.delay, load.strain), (self._follower.sync, ration.theirs)
+            sync, strain = max(ends, key=lambda end: end[0].slow_ns)
+            return sync.slow_ns < _WAITS_PER_SYNC * strain.waits.slow_ns
+        return cause in FOR_DELAYS and ration.strain.waits.slow_ns > 0
 
     def delays(self, ticket: Ticket, now: int, *, with_stalls: bool = True) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
@@ -59,7 +53,7 @@ class Timings:
         if max(peer_ns, station_ns, device_ns) > SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_channels, None), now + RETIME_EVERY_NS)
         is_recent = now - self._heard_at < MEMORY_NS
-        queueing_ns = max(end.host.turns.queueing_ns(now), follower.queueing_ns * is_recent)
+        queueing_ns = max(end.host.line.arming_ns(now), follower.queueing_ns * is_recent)
         if now - end.herald_delays.at < MEMORY_NS:
             heralds = end.herald_delays.delay, follower.heralds
         else:
@@ -75,8 +69,9 @@ class Timings:
         # The station's answers show a slow spell before its heralds do.
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
             herald = Delay(*map(max, herald, [coarse(trip_ns / 2)] * 2))
-        if is_stalling := with_stalls and self._stalls.usual_ns:
-            herald = Delay(*map(max, herald, self._stalls))
+        strain = end.ration.strain
+        if is_stalling := with_stalls and strain.waits.slow_ns:
+            herald = Delay(*map(max, herald, strain.waits))
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
@@ -88,7 +83,7 @@ class Timings:
             Delay(*map(max, load.syncs.delay, follower.sync)),
             queueing_ns,
             self._grace_ns,
-            bool(is_stalling or load.gap_ns(now) or (follower.gap_ns and is_recent)),
+            bool(is_stalling or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
             *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )
@@ -104,10 +99,6 @@ class Timings:
         self._end.host.lags.retime(here, now)
         self._end.herald_delays.doubt(now)
         self._end.peer.send(Retime(there), Pace.TWICE)
-
-    @property
-    def _stalls(self) -> Delay:
-        return Delay(*map(max, self._end.host.load.stalls.delay, self._follower.stalls))
 
     def _keeping(self, ticket: Ticket, is_recent: bool, now: int) -> Delay:
         """An end that finds its device slower than the shortfall does not wait for it."""

@@ -43,7 +43,7 @@ class Console:
         for link in self._links:
             link.end.far_holds.ask_again()
         host.draining = request.draining
-        self._links.tell_condition(now)
+        self._links.tell_condition(self._links, now)
         return Ok(request.ref)
 
     def _report(self, request: Inspect, now: int) -> Report:

@@ -4,10 +4,10 @@ from msgspec.structs import replace
 
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
-from entlink.model.names import flow_of, link_name, order_name
+from entlink.model.names import link_name, order_name
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.refusals import refusal, too_busy
+from entlink.model.refusals import refusal
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -69,12 +69,13 @@ class Ordering:
         link = self._links.use(link_name(self._node, request.peer))
         if link is None or link.end.is_removed:  # Unlike an order, it is never a repeat.
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
-        elif reason := link.end.trouble(now):
-            connection.send(client.Quoted(request.ref, refusal(reason)))
+            return
+        self._quotes += 1
+        name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
+        ticket = self._ticket(name, connection, request.terms, "", ())
+        if quote := _objection(link, ticket, now):
+            connection.send(client.Quoted(request.ref, quote))
         else:
-            self._quotes += 1
-            name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
-            ticket = self._ticket(name, connection, request.terms, "", ())
             deadline = request.now + request.terms.deadline_ns
             asking = _request(link, connection, ticket, deadline, None, now)
             link.placing.ask(asking, connection, request.ref, deadline, now)
@@ -92,12 +93,9 @@ class Ordering:
 
 
 def _objection(link: ServedLink, ticket: Ticket, now: int) -> Quote | None:
-    """A follower refuses what it can before the lead has any work."""
-    end = link.end
-    if reason := end.trouble(now):
-        return refusal(reason)
-    wait_ns = 0 if end.leads else end.host.load.wait_ns(flow_of(ticket.name), ticket.weight, 0, now)
-    return too_busy(wait_ns) if wait_ns else None
+    """The requester's node refuses what it can, before any planning or message."""
+    reason = link.end.trouble(now)
+    return refusal(reason) if reason else link.end.ration.objection(ticket, now)
 
 
 def _may_have_been_forgotten(
@@ -138,5 +136,5 @@ def _request(
 ) -> Request:
     clock, terms = link.end.clock, ticket.terms
     gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)
-    count = 1 if link.end.leads else link.end.host.load.stands_for(flow_of(ticket.name), now)
+    count = link.end.ration.stands_for(ticket)
     return Request(ticket, clock.at_least(gives_up), holder, clock.name, stands_for=count)

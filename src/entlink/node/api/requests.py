@@ -161,10 +161,10 @@ class Requests:
         if not _is_valid(connection, objection, None):
             return
         name = order_name(self._node, connection.app, request.id)
-        if connection.owes_pong:
-            self._clients.lags.ordered(connection, now)
-            self._links.tell_lags(now)
         link = self._links.use(link_name(self._node, request.peer))
+        if link and connection.owes_pong:
+            self._clients.lags.ordered(connection, now)
+            link.end.role.new_lags([connection.app], now)
         is_retry = request.submitted < connection.greeted_at
         if link and (
             link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)

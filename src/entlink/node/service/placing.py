@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from entlink.link.end import End
+from entlink.link.line import last_call
+from entlink.link.load import CALM
 from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
@@ -20,6 +22,8 @@ from entlink.wire.client_messages import Quoted, Refused
 from entlink.wire.peer_messages import Attendance, Request
 from entlink.wire.records import Ticket
 
+_LINK_DOWN = refusal(Reason.LINK_DOWN)
+
 
 @dataclass(slots=True)
 class _Asked:
@@ -30,6 +34,9 @@ class _Asked:
     """The client's reference, for a quote."""
     deadline: int
     """On the client's clock."""
+    at: int
+    refusal: Quote = _LINK_DOWN
+    """What the client was told for want of an answer."""
     is_in_line: bool = False
     """Whether a follower has yet to send it."""
 
@@ -59,13 +66,14 @@ class Placing:
         deadline: int,
         now: int,
     ) -> None:
-        end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
+        end, ticket = self._end, request.ticket
+        asked = _Asked(request, connection, ref, deadline, now)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
         elif earlier and not (earlier.connection and _is_retry(request, earlier.request)):
             # The first request's fate is not yet known, and this one may be made again.
-            connection.send(Refused(ticket.name, refusal(Reason.LINK_DOWN)))
+            connection.send(Refused(ticket.name, earlier.refusal))
         elif not earlier and (
             len(self.asked) >= MAX_OPEN_PER_LINK or self._by_flow[flow] >= MAX_OPEN_PER_APPLICATION
         ):
@@ -77,11 +85,15 @@ class Placing:
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
                 asked.is_in_line = earlier.is_in_line
-            elif end.leads or not end.host.turns.must_wait():
+            elif end.leads:
                 end.role.tell(request, now)
-            else:
+            elif (line := end.host.line).must_wait(flow, now):
                 asked.is_in_line = True
-                end.host.turns.put_off(end.link, flow, request, self._ask_late, now)
+                end.ration.order_came(line.wait_ns(now), now)
+                line.join(end.link, request, self._ask_late, last_call(request, now), now)
+            else:
+                end.ration.order_came(0, now)
+                end.role.tell(request, now)
 
     def is_asking(self, name: str, client: str, submitted: int) -> bool:
         """Whether the lead may yet admit the order that this client submitted at that time."""
@@ -128,7 +140,7 @@ class Placing:
         order.note_stated_deadline(asked.deadline)
         if connection is None:
             self._close(order.name)
-            end.cancel(order, Reason.LINK_DOWN, now)
+            end.cancel(order, asked.refusal.reason or Reason.LINK_DOWN, now)
         elif connection.closed:
             order.note_holder(has_left=not connection.rejected)
             self._readers.detach(order, now)
@@ -145,10 +157,8 @@ class Placing:
 
     def _give_up(self, name: str, now: int) -> None:
         asked = self.asked[name]
-        cause = self._end.disks.cause_of_delay(now)
-        if not cause and self._end.host.load.stalls.explain(_patience_ns(asked.request)):
-            cause = Cause.CPU
-        self._tell(asked, replace(refusal(Reason.LINK_DOWN), cause=cause), now, final=False)
+        asked.refusal = self._why_unanswered(asked, now)
+        self._tell(asked, asked.refusal, now, final=False)
         asked.connection = None
         if asked.ref is not None:
             self._close(name)
@@ -156,6 +166,15 @@ class Placing:
             self.admitted(order, now)
             self._readers.detach(order, now)
         self._given_up(name, now)
+
+    def _why_unanswered(self, asked: _Asked, now: int) -> Quote:
+        """A link is not down for being slow, if an end has said why or the peer has been heard."""
+        end = self._end
+        cause = end.disks.cause_of_delay(now) or (Cause.CPU if end.ration.strain != CALM else None)
+        is_up = end.trouble(now) in (None, Reason.DISK_TROUBLE, Reason.DRAINING)
+        if not (is_up and (cause or end.peer.heard_at > asked.at)):
+            return replace(_LINK_DOWN, cause=cause if cause is Cause.DISK else None)
+        return replace(kept_waiting(asked.request.ticket.terms), cause=cause or Cause.DELAY)
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)

@@ -10,7 +10,7 @@ from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.model.limits import MAX_REPLACED_HOLDERS, VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
-from entlink.model.refusals import refusal
+from entlink.model.refusals import GIVEN_UP, kept_waiting, refusal
 from entlink.model.runs import Runs, covers
 from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
@@ -237,7 +237,7 @@ class Readers:
         record, replica, connection = order.record, self._end.replica, reader.connection
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
-        given_up = order.side == REQUESTER and Reason.LINK_DOWN in (order.cancelled, record.failure)
+        given_up = (order.side == REQUESTER and _why_given_up(order)) or None
         if given_up or not _is_accepted(record):  # the client may have missed that refusal
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
@@ -246,7 +246,7 @@ class Readers:
             if record.committed or (record.both_ends_restarted and not given_up):
                 reader.announced = True  # Lost disks may have taken its acceptance with them.
                 return True
-            failure = None if given_up else record.failure  # Its periods may just have run out.
+            failure = given_up or record.failure  # Its periods may just have run out.
             self._refuse(order, connection, failure or Reason.LINK_DOWN, now)
             return False
         if order.side == REQUESTER:
@@ -286,7 +286,9 @@ class Readers:
             replica.publish(Decided(order.name, verdict), Pace.LATER)
         recorded = replica.state is SERVING and order.name not in replica.unsafe_verdicts
         if recorded or order.name not in self._end.book.open:
-            self._tally.refuse(connection, order.record.ticket, refusal(reason), now)
+            ticket = order.record.ticket
+            quote = kept_waiting(ticket.terms) if reason is Reason.OVERLOADED else refusal(reason)
+            self._tally.refuse(connection, ticket, quote, now)
             self._unlink(order.name)
 
     def _send_period(self, order: LinkOrder, reader: _Reader, now: int) -> None:
@@ -395,6 +397,12 @@ class Readers:
         if reader := self._readers.pop(name, None):
             reader.connection.reading.pop(name, None)
             reader.connection.incoming.discard(name)
+
+
+def _why_given_up(order: LinkOrder) -> Reason | None:
+    if order.cancelled in GIVEN_UP:
+        return order.cancelled
+    return order.record.failure if order.record.failure in GIVEN_UP else None
 
 
 def _is_accepted(record: Record) -> bool:

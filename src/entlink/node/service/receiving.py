@@ -39,6 +39,8 @@ class Receiving:
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
             self._end.cancel(order, receiver, now)
+        elif not self._end.leads and self._end.host.line.is_jammed(now):  # Nor did it know this.
+            self._end.cancel(order, Reason.OVERLOADED, now)
         else:
             self._accept(order, receiver, Pace.LATER)
             self._readers.open(order, receiver)

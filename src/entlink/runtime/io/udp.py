@@ -41,6 +41,10 @@ class UdpPort(BatchPort):
             self.wake_at = impairment.wake_at
         self._send_all(datagrams)
 
+    def read(self) -> None:
+        """As the loop does when a datagram has come."""
+        self._drain(0)
+
     def close(self, loop: Loop) -> None:
         loop.forget(self._socket.fileno())
         self._socket.close()

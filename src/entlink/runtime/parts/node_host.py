@@ -36,6 +36,7 @@ _TESTED_WITHIN_NS = 30 * SECOND
 
 class NodeHost:
     def __init__(self, loop: Loop, layout: Layout, name: str, machine: Machine | None) -> None:
+        self._loop = loop
         self._layout = layout
         self._settings = settings = read_node_settings(layout, name)
         self._names = NameBook(loop, settings.address.host, self._configure)
@@ -57,7 +58,7 @@ class NodeHost:
         self._node.use_kept_drains(self._end_kept_drain)
         self._node.use_stopwatch(time.thread_time_ns)
         if machine:
-            self._node.load.machine = machine
+            self._node.load.share(machine)
         self._syncer = Syncer(loop, self._node.synced)
         address = listening_address(settings.address)
         self.udp = UdpPort(loop, address, self._node.datagram_received)
@@ -68,6 +69,8 @@ class NodeHost:
 
     def turn(self) -> int:
         node, udp, listener = self._node, self.udp, self._listener
+        if self._loop.was_full:  # Heralds and peers' answers must not wait behind many clients.
+            udp.read()
         while True:
             now = now_ns()
             if listener.wake_at <= now:
@@ -86,6 +89,7 @@ class NodeHost:
                 node.checkpoint(now)
             elif out.sync and node.may_block_on_sync:
                 self._syncer.run(out.sync)
+                node.note_blocked(now_ns())
             elif not out.more:
                 if out.sync:
                     self._syncer.start(out.sync)

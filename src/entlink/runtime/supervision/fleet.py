@@ -17,7 +17,7 @@ from typing import NamedTuple, cast
 
 import msgspec
 
-from entlink.model.machine import Machine
+from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
@@ -100,7 +100,8 @@ class Fleet:
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(os.sched_getaffinity(0))
         self._cpus = min(len(cpus), linux.cpu_quota())
-        self._late_ns = cast(MutableSequence[float], memoryview(mmap.mmap(-1, 8)).cast("d"))
+        shared = memoryview(mmap.mmap(-1, 8 * SHARED_CELLS))
+        self._gauge = cast(MutableSequence[float], shared.cast("d"))
         """Shared across each fork."""
         self._options = options
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
@@ -260,12 +261,17 @@ class Fleet:
             os.setpgid(0, 0)  # so that a driver's workers can be ended with it
         linux.close_files_except(reports.fileno())
         nodes = sum(not is_hardware(each) for each in self.parts)
-        machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._late_ns)
+        machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
         if part == self._network.simulated_processors:
             os.nice(NODE_NICENESS * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
-        elif machine.is_crowded and not is_hardware(part):
+        elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
             os.nice(NODE_NICENESS)
         run_part(self._layout, part, replace(self._options, machine=machine), reports)
+
+    def _is_hub(self, node: str) -> bool:
+        """A node with a whole CPU's share of the links must not give way to its neighbours."""
+        ends = [end for link in self._network.links for end in ends_of(link) if end in self.parts]
+        return ends.count(node) >= len(ends) / self._cpus
 
     def _hear(self, child: _Child, _events: int = 0) -> None:
         with suppress(OSError):

@@ -1,0 +1,155 @@
+"""The work that waits in a node for a calm turn, so that no herald waits behind it.
+
+Handing over comes first, then arming, and then new orders. Each calm turn takes one such step. So
+the orders in front finish, and those behind are judged on the time that they really have left.
+"""
+
+from collections import deque
+from collections.abc import Callable, Collection
+from typing import NamedTuple, Protocol
+
+from entlink.link.load import Load
+from entlink.model.allowance import CREDIT_NS, Allowance
+from entlink.model.delays import MEMORY_NS, Samples
+from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
+from entlink.model.names import flow_of
+from entlink.model.time import MS, NEVER
+from entlink.wire.peer_messages import Request
+
+CALM_LINKS = 8
+"""A turn is calm if no more links than this have news."""
+_LONGEST_UNARMED_NS = 30 * MS
+_JAMMED_NS = 60 * MS
+_WAITS_PART = 0.7
+MAX_IN_LINE = MAX_OPEN_PER_LINK
+"""Of one flow, with those that nobody awaits any more."""
+_SLOW_NS = 2 * MS
+
+Judge = Callable[[Request, bool, int], None]
+"""Is told whether it is too late."""
+
+
+class Arming(Protocol):
+    link: str
+
+    def arm(self, now: int) -> None: ...
+
+
+class _Waiting(NamedTuple):
+    link: str
+    request: Request
+    judge: Judge
+    since: int
+    until: int
+
+
+def last_call(request: Request, placed_at: int) -> int:
+    """When a waiting order is refused, so that its requester's node still hears that in time."""
+    return placed_at + int(_WAITS_PART * min(request.ticket.terms.deadline_ns, ANSWER_PATIENCE_NS))
+
+
+class Line:
+    def __init__(self, load: Load, open_orders: Collection[str]) -> None:
+        self.unarmed: dict[Arming, int] = {}
+        """Since when each end has had a grant to arm."""
+        self.flows: dict[str, deque[_Waiting]] = {}
+        """New orders. Their flows take turns, so a flood keeps only itself waiting."""
+        self.is_taken = False
+        """Whether this turn has judged an order. The node clears it."""
+        self.cpu_ns: Callable[[], int] = lambda: 0
+        self._load = load
+        self._open_orders = open_orders
+        self._head_since = self._expires_at = NEVER
+        self._armings = Samples(in_spells=True)
+        self._allowances: dict[str, Allowance] = {}  # of the flows that have had slow steps
+        self._last_flow, self._shared_until = "", 0
+
+    @property
+    def wake_at(self) -> int:
+        """When there is a step to take, if there is any."""
+        return 0 if self.unarmed else min(self._expires_at, *map(self._ready_at, self.flows))
+
+    def must_wait(self, flow: str, now: int) -> bool:
+        """Call for each new order. If it need not join the line, the caller judges it now."""
+        is_taken, self.is_taken = self.is_taken, True
+        if flow != self._last_flow:
+            self._shared_until = now + MEMORY_NS if self._last_flow else 0
+            self._last_flow = flow
+        return is_taken or bool(self.flows or self.unarmed) or flow in self._allowances
+
+    def wait_ns(self, now: int) -> int:
+        """How long the orders in front have waited for the node. A flow's own rest is left out."""
+        return now - min(now, self._head_since, *self.unarmed.values())
+
+    def is_jammed(self, now: int) -> bool:
+        """Whether an order that a peer has admitted must not get in ahead of those in line."""
+        return self.wait_ns(now) > _JAMMED_NS
+
+    def arming_ns(self, now: int) -> int:
+        """How long an admitted order may wait to be armed."""
+        return self._armings.delay.slow_ns if now - self._armings.at < MEMORY_NS else 0
+
+    def join(self, link: str, request: Request, judge: Judge, until: int, now: int) -> None:
+        waiting = self.flows.setdefault(flow_of(request.ticket.name), deque())
+        if len(waiting) >= MAX_IN_LINE:
+            judge(request, True, now)
+        else:
+            waiting.append(_Waiting(link, request, judge, now, until))
+            self._expires_at = min(self._expires_at, max(until, now + MS))
+
+    def charge(self, flow: str, began_cpu_ns: int, now: int) -> None:
+        """A flow rests after slow steps, unless it has the node to itself."""
+        if (took_ns := self.cpu_ns() - began_cpu_ns) > _SLOW_NS:
+            self._load.excuse_next_timer()
+            owing, allowance = self._allowances.items(), self._allowances.get(flow, Allowance())
+            self._allowances = {name: a for name, a in owing if a.ready_at > now - CREDIT_NS}
+            self._allowances[flow] = allowance
+            if self._shared_until > now or {*map(flow_of, self._open_orders)} - {flow}:
+                allowance.charge(took_ns, now + took_ns)
+
+    def step(self, links_with_news: int, now: int) -> list[str]:
+        """Returns the links that it has worked on."""
+        links = self._refuse_expired(now) if now >= self._expires_at else []
+        links.append(self._take_one(links_with_news <= CALM_LINKS, now))
+        if not self.flows:
+            self._head_since = self._expires_at = NEVER
+        else:
+            self._head_since = NEVER if self.wake_at > now else min(self._head_since, now)
+        return links
+
+    def _refuse_expired(self, now: int) -> list[str]:
+        """All at once, wherever they stand. At one a turn they could fill the line."""
+        expired = [each for waiting in self.flows.values() for each in waiting if each.until <= now]
+        for flow in {flow_of(each.request.ticket.name) for each in expired}:
+            self.flows[flow] = deque(each for each in self.flows[flow] if each.until > now)
+            if not self.flows[flow]:
+                del self.flows[flow]
+        untils = [each.until for waiting in self.flows.values() for each in waiting]
+        self._expires_at = max(min(untils, default=NEVER), now + MS)
+        for each in expired:
+            each.judge(each.request, True, now)
+        return [each.link for each in expired]
+
+    def _take_one(self, is_calm: bool, now: int) -> str:
+        """Returns its link, if there is a step to take."""
+        for end, since in self.unarmed.items():
+            if not is_calm and now - since < _LONGEST_UNARMED_NS:
+                return ""
+            del self.unarmed[end]
+            if now - since > MS:
+                self._armings.add(now - since, now)
+            end.arm(now)
+            return end.link
+        for flow in self.flows if is_calm else ():
+            if self._ready_at(flow) <= now:
+                waiting, began_ns = self.flows.pop(flow), self.cpu_ns()
+                link, request, judge, self._head_since, _ = waiting.popleft()
+                if waiting:
+                    self.flows[flow] = waiting
+                judge(request, False, now)
+                self.charge(flow, began_ns, now)
+                return link
+        return ""
+
+    def _ready_at(self, flow: str) -> int:
+        return allowance.ready_at if (allowance := self._allowances.get(flow)) else 0

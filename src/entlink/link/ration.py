@@ -1,0 +1,103 @@
+"""One link's part in shedding load: its ends tell each other their strain, and both obey it.
+
+An order is refused at its requester's own node, before any planning or message. Every flow may
+order equally often for its weight, so those that ask most are refused first.
+"""
+
+from dataclasses import dataclass
+from zlib import crc32
+
+from msgspec.structs import astuple
+
+from entlink.link.load import CALM, Load
+from entlink.model.names import flow_of
+from entlink.model.orders import Quote
+from entlink.model.refusals import too_busy
+from entlink.model.time import SECOND
+from entlink.wire.channel import Channel, Pace
+from entlink.wire.peer_messages import Strain
+from entlink.wire.records import Ticket
+
+_LONGEST_WAIT_NS = 2 * SECOND
+"""A refusal names no later time to retry, as the overload may be over by then."""
+_MOST_CREDIT = 2
+_HEAD_START_NS = SECOND // 4
+"""Every flow counts as having paused for so long when a gap begins."""
+
+
+@dataclass(slots=True)
+class _Flow:
+    credit: float
+    pause_ns: int
+    """The mean time between its orders, the refused ones included."""
+    ordered_at: int
+    refused: int = 0
+
+
+class Ration:
+    def __init__(self, load: Load, peer: Channel) -> None:
+        self.theirs = self._told = CALM
+        self._theirs_began_at = 0
+        self._load = load
+        self._peer = peer
+        self._flows: dict[str, _Flow] = {}  # of this node's applications
+
+    @property
+    def strain(self) -> Strain:
+        """The worse of both ends."""
+        own, theirs = self._load.strain, self.theirs
+        if theirs is CALM:
+            return own
+        return Strain(*map(max, astuple(own), astuple(theirs)))
+
+    def new_session(self) -> None:
+        self.theirs = self._told = CALM
+        self.tell()
+
+    def tell(self) -> None:
+        """A small change is not worth a datagram, and waits for the link's next order."""
+        if self._load.strain.is_far_from(self._told, 4):
+            self._send(Pace.URGENT if self._load.strain == CALM else Pace.TWICE)
+
+    def order_came(self, line_ns: int, now: int) -> None:
+        self._load.order_came(line_ns, now)
+        if self._load.strain != self._told:
+            self._send(Pace.LATER)
+
+    def peer_says(self, strain: Strain, now: int) -> None:
+        if not self.theirs.gap_ns:
+            self._theirs_began_at = now
+        self.theirs = CALM if strain == CALM else strain
+
+    def objection(self, ticket: Ticket, now: int) -> Quote | None:
+        """A flow earns credit only in the pauses between its orders, so a new gap acts at once."""
+        if not (self._load.strain.gap_ns or self.theirs.gap_ns):
+            return None
+        own = self._load.strain.gap_ns, self._load.began_at
+        gap_ns, began_at = max(own, (self.theirs.gap_ns, self._theirs_began_at))
+        since = began_at - _HEAD_START_NS
+        if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
+            # Flows start with unlike credits, or a crowd of them would all pass at one moment.
+            flow = self._flows[name] = _Flow(
+                crc32(ticket.name.encode()) / 2**32, now - since, since
+            )
+        pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
+        flow.pause_ns += (pause_ns - flow.pause_ns) // 4
+        earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns
+        flow.credit = min(flow.credit + earned, _MOST_CREDIT)
+        if flow.credit >= 1:
+            flow.credit -= 1
+            return None
+        flow.refused += 1
+        return too_busy(int(min((1 - flow.credit) * gap_ns / ticket.weight, _LONGEST_WAIT_NS)))
+
+    def stands_for(self, ticket: Ticket) -> int:
+        """An order that has passed also stands for those of its flow refused since the last."""
+        if not (self._flows and (flow := self._flows.get(flow_of(ticket.name)))):
+            return 1
+        refused, flow.refused = flow.refused, 0
+        return 1 + refused
+
+    def _send(self, pace: Pace) -> None:
+        self._told = self._load.strain
+        self._peer.send(self._told, pace)
