@@ -58,8 +58,34 @@ A listener without a session announces itself four times a second, which would w
 the channel only at the first program, and drop it when idle. While it is open its keep-alive is 200 ms and not 10 s, or the
 first program after a restart of the register would lose its halves.
 
+That leaves two tests in each of a node's turns, which add 0.2 to 0.3% to an order's bytecodes. Seeded histories are as before, but
+for the line that says that the process starts.
+
+## Leaving time for orders
+
+I first thought that a process of its own was enough to keep programs from delaying orders. But a long program on few qubits
+costs the node about as much as the register. These are median times of single-pair orders, on three cores of a busy machine,
+beside 20 loops of programs with 200 operations:
+
+| Programs | At first | Paced, and with the register below the nodes |
+|---|---|---|
+| none | 3.7 ms | 3.9 to 4.6 ms |
+| on 12 qubits | 5.7 ms | 3.4 to 5.0 ms |
+| on 2 qubits | 26 ms | 4.2 to 7.0 ms |
+| refused, as they entangle 13 | 13 ms | 4.9 to 6.9 ms |
+
+The price of a program is a constant for each operation, and not its measured time, so the virtual cluster paces it as a real node does.
+The register's lower priority was not measured apart. Without it, a crowded machine would run the register ahead of its nodes.
+
+## Searching seeds
+
+The draw `programs` found nothing in 4,000 seeds, so I planted faults to see what it can find in 200. The label on the wrong end's parcel failed 64.
+A repeat that is done again failed 3, and a pair made anew after the register's restart failed 1, since both need a fault within a
+millisecond or so. Named tests pin those two. On real processes, 21 kills and pauses under the repeater example left 1,868
+pairs of perfect links with a measured fidelity of exactly 1.
+
 ## No NumPy
 
 A prototype used NumPy, which is only an optional extra. The engine is plain lists: it brings a qubit to the front with
-`itertools.compress`, and then works on the two halves of the list. A gate on 12 qubits is slow enough that
+`itertools.compress`, and then works on the two halves of the list. A gate takes 2 µs on 2 qubits and 440 µs on 12, so
 programs run in slices, and applications take turns. A program waits only for another that has one of its states.

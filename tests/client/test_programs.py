@@ -3,6 +3,7 @@
 import asyncio
 import re
 import sys
+from contextlib import ExitStack
 
 import pytest
 from msgspec.structs import replace
@@ -10,10 +11,11 @@ from msgspec.structs import replace
 import entlink
 from entlink.cli import main
 from entlink.model.processor import ProcessorSettings
-from entlink.runtime.config import rotation, upkeep
+from entlink.runtime.config import changes, rotation, upkeep
 from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.setup import create_network
 from tests.client.test_examples import ENTLINK, EXAMPLES, numbers, output_of, started
+from tests.runtime.test_moves import NEW, OLD, OTHER, Hosts
 from tests.support.cluster import APPS, FAST
 
 PERFECT = replace(FAST, fidelity=1.0, decay_ms=1e12)
@@ -176,6 +178,27 @@ def test_the_operator_changes_one_nodes_settings(perfect, capsys):
             p.state(p.new())
     assert command("processor", "set", "--two-qubit-error", "1.5") == 2
     assert "two_qubit_error" in capsys.readouterr().err
+
+
+def test_halves_cross_hosts_before_and_after_the_processors_move(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, {("a", "b"): PERFECT}, a=OLD, b=OTHER)
+        a, b = (stack.enter_context(client_at(hosts.first, node)) for node in "ab")
+        assert main(["processor", "set", "--decay-ms", "none", "-d", str(tmp_path / "first")]) == 0
+        stale = []
+        for host in (OTHER, NEW):
+            changes.move_parts(hosts.first, {"processor.0": host})
+            hosts.reload(OLD, OTHER)
+            if host == NEW:
+                hosts.start(NEW)
+                with pytest.raises(entlink.QubitGone), a.program() as p:
+                    p.measure(*stale)
+            for _ in range(8):
+                near, far = share(a, b)
+                with a.program() as p:
+                    bits = p.measure(qubit := p.move(near, phi_plus=True), keep=True)
+                assert b.measure(far) == bits
+                stale.append(qubit)
 
 
 def without_processors(layout):

@@ -44,9 +44,12 @@ class Processor:
         self._unanswered: dict[int, tuple[Execute, Then]] = {}
 
     def configure(self, config: ProcessorEnd | None, now: int) -> None:
-        """New settings need a new run."""
+        """New settings need a new run, and a processor at a new address has none of the qubits."""
         old, self.config = self.config, config
-        if self.channel and old and config and old.settings == config.settings:
+        is_same = (
+            old and config and (old.settings, old.address) == (config.settings, config.address)
+        )
+        if self.channel and config and is_same:
             self.channel.readdress(config.address, config.secrets)
             self._follow_session(self.channel, now)
         elif self.channel:
