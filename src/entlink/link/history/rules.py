@@ -102,8 +102,6 @@ def merge(one: Record, other: Record) -> Record:
         if one.revision != other.revision
         else max(one.landmark, other.landmark),
     )
-    if one.revision == other.revision:  # a record of disk format 1 may lack these
-        merged.clock, merged.replaced = one.clock or other.clock, one.replaced or other.replaced
     _trim(merged)
     return with_later_pairs(merged, older)
 
