@@ -33,4 +33,5 @@ The client had the same fault. A holder that was cut off for the retention time 
 **Cost.** `resume` by name in a client of 0.3.0 takes `catching_up` for a link that is starting, and raises `NodeBusy` until the order has a
 verdict. A cursor still works.
 
-**Tests.** tests/virtual/test_overdue_orders.py. The audit's `left_running` checks every look-up of the seed search.
+**Tests.** tests/virtual/test_overdue_orders.py. The audit's `left_running` checks every look-up of the seed search, whose draw
+`overdue` asks about an order throughout a fault that outlasts its deadline.

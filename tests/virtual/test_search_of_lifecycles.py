@@ -29,6 +29,12 @@ def test_no_removal_breaks_a_promise(share):
     assert {result.seed: result.failures for result in results if result.failures} == {}
 
 
+@pytest.mark.parametrize("share", range(SHARES))
+def test_no_overdue_order_breaks_a_promise(share):
+    results = sweep(range(share, 48, SHARES), jobs=1, draw="overdue")
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+
+
 @pytest.mark.parametrize(
     ("draw", "seed"),
     [

@@ -375,7 +375,7 @@ class Session:
                 self._orders.review(order)
             return
         if order:  # The nodes have forgotten it, and its name is now another order's.
-            order.end("unconfirmed", Reason.HISTORY_LOST, now)
+            order.end("unconfirmed", Reason.FORGOTTEN, now)
             self._orders.review(order)
         self._leavings.discard(name)
         order = self._orders.add(name, incoming.peer, False, is_standing)

@@ -8,6 +8,7 @@ from entlink.link.history.replica import SERVING
 from entlink.model.config import History
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER, SECOND
+from entlink.node.api.look_up import qualified
 from entlink.node.link import ServedLink
 from entlink.node.service.status import status
 from entlink.wire.client_messages import (
@@ -101,7 +102,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         counter = f"{outcome}:{reason}"
         report.counters[counter] = report.counters.get(counter, 0) + series.count
     if detailed:
-        report.queue = [status(end, order, now) for order in running[:_MAX_QUEUE_SHOWN]]
+        shown = running[:_MAX_QUEUE_SHOWN]
+        report.queue = [qualified(link, order, status(end, order, now), now) for order in shown]
     return report
 
 

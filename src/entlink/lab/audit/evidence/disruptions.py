@@ -279,6 +279,12 @@ class Disruptions:
         since = self.clocks.earliest(story.submitted)
         return all(self._struck((node, "*"), STOPS_NODE, since) for node in story.link.split(":"))
 
+    def disks_may_be_old(self, story: Story) -> bool:
+        """Whether the requester's node may have restarted with no running peer to vouch for it."""
+        since = self.clocks.earliest(story.submitted)
+        is_removed = self._on_link(story.link, faults.removes_link).touch(since, FOREVER)
+        return self.both_restarted(story) or (is_removed and self.requesters_node_restarted(story))
+
     def deadline_hidden(self, story: Story) -> bool:
         """Whether a node may have restarted, and then lacked the clock of the order's deadline."""
         since = self.clocks.earliest(story.submitted)

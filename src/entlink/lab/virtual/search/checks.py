@@ -8,6 +8,7 @@ from msgspec import Struct
 from entlink.client.order import Order
 from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import retesting_ns
+from entlink.lab.audit.promises.outcomes import PEER_RETURN_NS
 from entlink.lab.audit.report import AuditReport
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.computing import basis_for, parity_of
@@ -17,7 +18,7 @@ from entlink.lab.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
 from entlink.lab.virtual.search.noise import usual_notice_s
 from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
-from entlink.model.names import flow_of, link_name, link_of, order_name, pair_id
+from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.runs import covers
 from entlink.model.time import MS, SECOND
@@ -143,7 +144,9 @@ def living_holders_heard(case: Case, cluster: Cluster) -> Iterator[Failure]:
     faults = [strike.fault for strike in case.strikes]
     struck = {f.target for f in faults if f.action == "kill_app" or not case.timing.lifelines}
     refused = {r.order for r in cluster.history if isinstance(r, records.Refused)}
+    spells = [r for r in cluster.history if isinstance(r, records.Fault) and r.action == "unlink"]
     answers = [r for r in cluster.history if isinstance(r, records.LookedUp)]
+    answers = [answer for answer in answers if not any(_has_left(s, answer) for s in spells)]
     for name in sorted({a.order for a in answers if a.state == "unconfirmed"} - refused):
         if flow_of(name) not in struck:
             yield Failure("holder_not_heard", f"{name} is unconfirmed")
@@ -285,3 +288,9 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
             and not both_disks_lost(case.strikes, links[answer.order])
         ):
             yield Failure("order_forgotten", detail)
+
+
+def _has_left(removal: records.Fault, answer: records.LookedUp) -> bool:
+    """Whether the holder's node had long been out of the answering node's network."""
+    is_holders = removal.value and removal.target == f"{answer.node}>{origin_of(answer.order)}"
+    return bool(is_holders) and removal.t + PEER_RETURN_NS <= answer.t <= removal.until + SECOND

@@ -21,6 +21,7 @@ from entlink.lab.virtual.search.closing import with_unheard_close
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
 from entlink.lab.virtual.search.noise import with_noise
+from entlink.lab.virtual.search.overdue import with_overdue_order
 from entlink.lab.virtual.search.programs import with_programs
 from entlink.lab.virtual.search.standing import with_standing
 from entlink.lab.virtual.search.strikes import (
@@ -126,6 +127,11 @@ def draw_removal_case(seed: int) -> Case:
     return _with_enough_retention(with_removal(Random(f"removal/{seed}"), case))
 
 
+def draw_overdue_case(seed: int) -> Case:
+    case = _perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed)
+    return _with_enough_retention(with_overdue_order(Random(f"overdue/{seed}"), case))
+
+
 def draw_forgetful_case(seed: int) -> Case:
     """A plain case, whose nodes forget finished orders sooner than most faults end."""
     return replace(_on_one_machine(_draw_plain_case(seed)), retention_s=SHORT_RETENTION_S)
@@ -164,6 +170,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "removal": draw_removal_case,
     "forgetful": draw_forgetful_case,
     "closing": draw_closing_case,
+    "overdue": draw_overdue_case,
     "programs": draw_programs_case,
     "moves": draw_moves_case,
 }
