@@ -56,12 +56,13 @@ Fulfilled orders in `entlink bench --virtual`, for three seeds of each scenario,
 
 | Scenario | 0.3.0 | With reservations |
 |---|---|---|
-| `overload` | 17,053; 17,093; 17,028 | 17,082; 17,127; 17,046 |
-| `uneven` | 20,140; 20,103; 19,976 | 20,058; 20,166; 20,052 |
-| `crowded` | 14,573; 14,575; 14,626 | 14,590; 14,575; 14,622 |
+| `overload` | 17,053; 17,093; 17,028 | 17,101; 17,091; 17,000 |
+| `uneven` | 20,140; 20,103; 19,976 | 20,115; 20,124; 20,015 |
+| `crowded` | 14,573; 14,575; 14,626 | 14,601; 14,572; 14,574 |
 
 ## Costs
 
 - An order that loses its place costs a sync at each end, and another if it lapses or returns.
 - An open order of an earlier release kept no delays. It gets usual ones, and wider margins if the link is far slower than those.
 - A booking's progress, an order's unused allowance of risk and a standing order's credit are not stored. They start afresh in each epoch, as before.
+- The change took only about 100 lines from `policy/` and `link/`, where 500 were hoped for. The rebuilding was small beside the rules of admission, which it left alone.
