@@ -38,3 +38,7 @@ more pairs than that copy has. That answer now waits too.
 
 A cancel that names no peer cannot ask a neighbour that the node has never heard of. A node with the old file and a node of a network that never
 had the link are the same in every respect, and the second must be able to answer `ok`.
+
+An order that a client placed before its present connection may have reached another node, so the verdict on its refusal does wait for the peer. A client
+that reconnected with 5,000 such orders for a dead link was hung up on once, and then went on. Holding those orders back in the client would avoid that,
+but would leave all but 256 of them with no answer until their deadlines.

@@ -3,12 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
 from entlink.model.time import MS, SECOND
 from entlink.wire import client_messages as wire
+from tests.support.disks import acknowledged
 from tests.support.virtual import ONE_PAIR, audited, key, link, recorded, run_to_end
 
 ENDS = pytest.mark.parametrize(("requester", "receiver"), ["ab", "ba"])
@@ -245,3 +247,34 @@ def test_a_first_reading_from_a_paused_station_does_not_shorten_a_deadline(
     cluster.run(6)
     for node in "ab":
         assert_remaining(cluster, node, order)
+
+
+def resumed_during_a_reboot(requester, receiver, restarted, wall_clock_error_s):
+    """How much earlier than the order's own the new holder's deadline is, in s, and if guessed."""
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, requester, receiver, key(12_000, 100_000))
+    deadline, app = order.cursor.deadline, cluster.app(requester)
+    app.post(lambda: app.session.detach(order, app.now()))
+    cluster.run(1)
+    cluster.inject("power_cut_station", "a:b", for_s=1.5, value=1000 * wall_clock_error_s)
+    for node in restarted:
+        cluster.inject("kill", node, for_s=0.1)
+    heir = app.second_client(lambda _: None)
+    heir.player.handle = lambda _: None
+    resumed = heir.session.resume(Cursor(order.name, receiver), heir.now())
+    cluster.run_until(lambda: resumed.chance, within_s=3)
+    early_s = (deadline - resumed.cursor.deadline) / SECOND
+    return early_s, look_up(cluster, requester, order).guessed
+
+
+@ENDS
+@pytest.mark.parametrize("error_s", [60, -60])
+def test_a_new_holder_waits_for_the_deadline_that_the_peer_knows(requester, receiver, error_s):
+    early_s, is_guessed = resumed_during_a_reboot(requester, receiver, requester, error_s)
+    assert 0 <= early_s < 0.5 and not is_guessed
+
+
+@ENDS
+def test_a_new_holder_is_told_that_a_deadline_which_nobody_knows_is_a_guess(requester, receiver):
+    early_s, is_guessed = resumed_during_a_reboot(requester, receiver, "ab", 20)
+    assert 20 <= early_s < 20.5 and is_guessed

@@ -121,6 +121,8 @@ class End:
         """It ignores its peer until then, as catching up at once would fail in the same way."""
         self.lead_drains = False
         """As the follower has been told. Only the lead refuses orders for it."""
+        self.deadlines_moved_to = 0
+        """The clock on which a deadline that is still a guess will get no correction."""
         self.epoch_is_due = False
         """Whether the lead is waiting for a sync, to open one."""
         self._sessions = (0, 0, 0)
@@ -249,6 +251,12 @@ class End:
         if (own := self.own_trouble(now)) is Reason.DRAINING:  # which must hide no fault
             return self.role.trouble() or own
         return own or self.role.trouble()
+
+    def is_timed(self, order: LinkOrder) -> bool:
+        """Whether this end has the order's deadline, or a guess that the peer cannot better."""
+        may_move = order.uncertainty_ns and deadlines.is_outdated(order, self.clock)
+        is_final = not may_move or self.deadlines_moved_to == self.clock.name
+        return order.expires is not None and is_final
 
     def own_trouble(self, now: int) -> Reason | None:
         if self.host.log.trouble:

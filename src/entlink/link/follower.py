@@ -46,6 +46,7 @@ class Follower:
             ),
             Occupied: lambda occupied, _: end.peer.send(occupied),
             peer.Draining: self._on_draining,
+            peer.DeadlinesMoved: self._on_deadlines_moved,
             peer.Fence: self._on_fence,
             peer.StreamTable: self._on_table,
             peer.Retime: self._on_retime,
@@ -187,6 +188,11 @@ class Follower:
 
     def _on_draining(self, draining: peer.Draining, now: int) -> None:
         self._end.lead_drains = draining.is_on
+
+    def _on_deadlines_moved(self, moved: peer.DeadlinesMoved, now: int) -> None:
+        self._end.deadlines_moved_to = moved.clock
+        for order in list(self._end.book.open.values()):
+            self._end.changed(order, now)
 
     def _on_fence(self, fence: peer.Fence, now: int) -> None:
         if order := self._end.book.open.get(fence.name):

@@ -493,6 +493,8 @@ class Status(_Event):
     """At the requester's end, with `attended` and `awaited`: the holder's."""
     released: bool = False
     """Its holder has let go."""
+    guessed: bool = False
+    """The node does not know the deadline since a reboot, so `remaining_ms` is only a guess."""
     opened: int = 0
     """As in `acknowledged`."""
     void_in_doubt: tuple[Lost, ...] = ()

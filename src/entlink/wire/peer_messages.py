@@ -229,6 +229,12 @@ class Draining(Struct, frozen=True, array_like=True, tag=56):
     is_on: bool
 
 
+class DeadlinesMoved(Struct, frozen=True, array_like=True, tag=59):
+    """Every deadline that either end knows is now on the clock of this name."""
+
+    clock: int
+
+
 Notice = (
     Request
     | CancelOrder
@@ -240,7 +246,7 @@ Notice = (
     | Condition
     | FollowerTiming
 )
-FromLead = Answer | Serve | Fence | StreamTable | Retime | Warm | Draining
+FromLead = Answer | Serve | Fence | StreamTable | Retime | Warm | Draining | DeadlinesMoved
 PeerMessage = (
     Occupied
     | Fact

@@ -121,6 +121,10 @@ class Lead:
         self._streams.clear()
         self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
         self._rebase(self._epochs.follower.deadlines, now)
+        has_guesses = any(deadlines.is_outdated(o, end.clock) for o in end.book.open.values())
+        if has_guesses and self._epochs.is_equipped():
+            end.deadlines_moved_to = end.clock.name
+            end.peer.send(peer.DeadlinesMoved(end.clock.name))
         self._reservations.begin_epoch(now)
 
     def new_calibration(self, old: Calibration) -> None:

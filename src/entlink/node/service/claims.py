@@ -100,7 +100,7 @@ class Claims:
             return
         request, record, replica = claim.request, order.record, self._end.replica
         if claim.place is Place.WAIT:
-            if order.expires is not None or record.ended or not claim.is_wanted:
+            if self._end.is_timed(order) or record.ended or not claim.is_wanted:
                 self._start_over(order.name, now)
             return
         if request.send_from < order.cursor.through and not replica.is_safely_settled(order):
@@ -112,7 +112,7 @@ class Claims:
             is_decided = outcome(self._end, order)[0] != "running"
             if not (holding or is_over) or not replica.is_safe(order):
                 return
-            if holding and order.expires is None and claim.is_wanted and not is_decided:
+            if holding and claim.is_wanted and not (is_decided or self._end.is_timed(order)):
                 return  # The new holder needs the time to its deadline.
             if not holding:  # The order ended before it could be taken over.
                 is_gone = request.if_abandoned or not self._readers.has_holder(order)
@@ -157,6 +157,7 @@ class Claims:
             stage=end.replica.stage(order),
             state=outcome(end, order)[0],
             reader=reader.client if reader else "",
+            is_timed=end.is_timed(order),
             is_alive=end.host.is_alive(present.lifeline),
             may_be_fulfilled=statements.may_be_fulfilled(end, claim.client, request, order, now),
         )

@@ -64,6 +64,8 @@ class Scene(Struct, frozen=True, kw_only=True):
     stage: stages.Stage
     state: State
     """The outcome that the node may report, or `running`."""
+    is_timed: bool = True
+    """Whether the node knows the order's deadline as well as it ever will."""
     reader: str = ""
     """The client that is connected and reading, if there is one."""
     is_alive: bool | None = None
@@ -84,8 +86,7 @@ def place_for(client: str, request: Resume, seat: Seat, order: LinkOrder, scene:
         return Place.SEAT
     is_resumable = record.ticket.terms.is_resumable
     if request.take_over and is_resumable:
-        is_untimed = order.standing and record.both_ends_restarted and order.expires is None
-        if is_untimed and not record.ended:
+        if order.standing and record.both_ends_restarted and not (scene.is_timed or record.ended):
             return Place.WAIT
         # A new holder could contradict a verdict that two old disks have lost.
         is_settled = record.verdict or stages.is_complete(order) or stages.is_past_knowing(order)

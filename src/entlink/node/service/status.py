@@ -25,6 +25,8 @@ def status(
 ) -> Status:
     found = described(end.link, end.config.peer, order, *outcome(end, order), ref)
     found.holding, found.remaining_ms = holding, deadlines.remaining_ns(order, now) / MS
+    is_unknown = order.expires is None or order.uncertainty_ns > 0
+    found.guessed = is_unknown and found.state == "running"
     return found
 
 
