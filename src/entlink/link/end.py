@@ -19,6 +19,7 @@ from entlink.link.hardware.readout import Readout
 from entlink.link.history import deadlines
 from entlink.link.history.book import Book
 from entlink.link.history.disks import Disks
+from entlink.link.history.entries import Removed
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.succession import Succession
 from entlink.link.host import Applications, Host
@@ -475,7 +476,7 @@ class End:
             if isinstance(fact, records.Epoch):
                 self._begin_epoch(fact, now)
                 continue
-            if isinstance(fact, records.Removed):
+            if isinstance(fact, Removed):
                 self._begin_alone(now)
                 continue
             if order := self.book.open.get(fact.name):

@@ -8,7 +8,7 @@ from typing import assert_never
 from msgspec import msgpack
 from msgspec.structs import asdict
 
-from entlink.link.history.entries import Entry, Lacks, SavedOutcomes, Untold
+from entlink.link.history.entries import Entry, Lacks, Removed, SavedOutcomes, Untold
 from entlink.model import orders, physics
 from entlink.upgrade import released as old
 from entlink.upgrade import reservations
@@ -60,7 +60,7 @@ def _entry(entry: old.Entry) -> Entry:
                 is_restored=entry.is_restored,
             )
         case old.Removed():
-            return new.Removed(
+            return Removed(
                 through=entry.through,
                 lineage=entry.lineage,
                 count=entry.count,

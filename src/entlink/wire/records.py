@@ -361,16 +361,3 @@ class Marks(Struct, frozen=True, array_like=True, tag=21):
     origins: tuple[int, ...] = ()
     """The first lineage of each history that it has merged, which outlasts `ancestry`."""
     found: Found | None = None
-
-
-class Removed(Struct, frozen=True, array_like=True, tag=23):
-    """The link's last removal, as this end has had it."""
-
-    through: int = 0
-    """Any order that this end lacks is over, if it was opened up to this stamp."""
-    lineage: int = 0
-    """The history in which stamps compare with that one."""
-    count: int = 0
-    """How often the link has been removed."""
-    is_whole: bool = False
-    """Whether this disk has every order from before that."""

@@ -16,6 +16,7 @@ from entlink.link.history.entries import (
     Entry,
     Lacks,
     Paired,
+    Removed,
     SavedOutcomes,
     Untold,
 )
@@ -34,7 +35,6 @@ from entlink.wire.records import (
     OrderArchived,
     OrderOpened,
     Record,
-    Removed,
 )
 
 _MAX_ANCESTRY = 32

@@ -6,7 +6,7 @@ Entries are stored by position, so a release that changes one needs a new disk f
 from msgspec import Struct
 
 from entlink.model.time import NEVER
-from entlink.wire.records import Fact, Forgotten, Marks, Record, Removed
+from entlink.wire.records import Fact, Forgotten, Marks, Record
 
 
 class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -41,6 +41,19 @@ class Paired(Struct, frozen=True, array_like=True, tag=24):
 
     own: int = 0
     peer: int = 0
+
+
+class Removed(Struct, frozen=True, array_like=True, tag=23):
+    """The link's last removal, as this end has had it."""
+
+    through: int = 0
+    """Any order that this end lacks is over, if it was opened up to this stamp."""
+    lineage: int = 0
+    """The history in which stamps compare with that one."""
+    count: int = 0
+    """How often the link has been removed."""
+    is_whole: bool = False
+    """Whether this disk has every order from before that."""
 
 
 class Untold(Struct, frozen=True, array_like=True, tag=30):

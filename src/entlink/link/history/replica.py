@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from entlink.link.history.book import Book
 from entlink.link.history.catch_up import CatchUp
-from entlink.link.history.entries import Entry
+from entlink.link.history.entries import Entry, Removed
 from entlink.link.history.log import SharedLog
 from entlink.link.history.succession import Succession
 from entlink.link.order import LinkOrder
@@ -41,7 +41,6 @@ from entlink.wire.records import (
     OrderArchived,
     OrderOpened,
     RecordedVerdict,
-    Removed,
 )
 
 
