@@ -8,7 +8,8 @@ import pytest
 from entlink.lab.audit import records
 from entlink.lab.scenario import Fault
 from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.player import Habits, parity_of
+from entlink.lab.virtual.computing import parity_of
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from entlink.model.physics import X, Z
 from entlink.model.time import SECOND
