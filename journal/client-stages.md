@@ -34,3 +34,6 @@ The traces of 100 seeds of each of the 8 draws were the same before and after.
 The aim was to delete about 300 lines. The client grew by about 180 instead. The booleans had cost little code, since
 each was tested in one or two places, and the table, the assertions and the new files' imports are all additions. Taking
 lines out needs less behaviour: the four tables of ended orders in `book.py` are the place to start.
+
+An order of 8 stored pairs costs the session 12% more bytecodes, and about 41 µs where it cost 35 on the same busy
+machine. Half of those bytecodes are the assertions in `_move`, and most of the rest are properties that were fields.
