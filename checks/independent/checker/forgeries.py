@@ -83,7 +83,8 @@ def a_wrong_count_of_settled_pairs(f: Forger):
 
 @forgery("1.11")
 def a_run_forgotten_before_it_is_settled(f: Forger):
-    ends = (end for o in f.history.orders if o.terms["mode"] == "measure" for _, end, _ in o.ends)
+    keys = (o for o in f.history.orders if o.terms["mode"] == "measure" and not o.is_passed_on)
+    ends = (end for order in keys for _, end, _ in order.ends)
     said = (e for end in ends for e in end["lookup"] if e.get("final") and e.get("void"))
     f.edit(next(entry for entry in said if entry["state"] == "fulfilled"), void=[])
 
