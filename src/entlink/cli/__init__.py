@@ -21,6 +21,7 @@ COMMANDS = {
         "demo": "run a small metro with loss and a node kill, and audit it",
         "order": "order pairs from an application at a neighbouring node",
         "receive": "accept orders and print their pairs",
+        "netqasm": "run a NetQASM application",
     },
     "Run a network": {
         "init": "write a network's files from a links.csv",

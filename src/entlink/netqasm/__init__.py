@@ -1,0 +1,1 @@
+"""Runs NetQASM applications on a network. It needs the `netqasm` extra."""

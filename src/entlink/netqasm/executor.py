@@ -1,0 +1,160 @@
+"""NetQASM's interpreter, with its quantum instructions run on a node's processor."""
+
+import math
+from collections.abc import Iterator
+from contextlib import ExitStack
+from typing import Any
+
+from netqasm.backend import executor, network_stack
+from netqasm.sdk.shared_memory import SharedMemoryManager
+
+import entlink
+from entlink.model.processor import MAX_OPERATIONS
+from entlink.netqasm.application import ApplicationError
+from entlink.netqasm.pairs import ROTATION_AXES, PairSource, Role
+
+_MEASUREMENTS = dict(
+    zip(("meas_basis", "meas_basis_yzy", "meas_basis_zxz"), ROTATION_AXES, strict=True)
+)
+_MOST_OPERATIONS_OF_AN_INSTRUCTION = 4
+
+
+class _Sockets(network_stack.BaseNetworkStack):
+    """The executor makes each pair as it waits for it, so a request needs no work here."""
+
+    def get_purpose_id(self, remote_node_id: int, epr_socket_id: int) -> int:
+        return epr_socket_id
+
+    def setup_epr_socket(self, **_: Any) -> None:
+        pass
+
+    def put(self, request: Any) -> None:
+        pass
+
+
+class Executor(executor.Executor):
+    """It collects gates in one program, which runs when a result or a pair is needed."""
+
+    def __init__(self, name: str, source: PairSource, role: Role, **options: Any) -> None:
+        super().__init__(name, **options)
+        self.network_stack = _Sockets()
+        self._source, self._role = source, role
+        self._qubits: dict[int, entlink.Qubit] = {}  # by NetQASM's physical address
+        self._open = ExitStack()
+        self._collected: entlink.Program | None = None
+        self._calls = 0
+        self._instruction_handlers |= dict.fromkeys(_MEASUREMENTS, self._measure_after_turns)
+
+    @property
+    def node_id(self) -> int:
+        return self._role.number
+
+    def run_collected(self) -> None:
+        self._collected, self._calls = None, 0
+        self._open.close()
+
+    def state_of(self, app_id: int, address: int, whole: bool) -> list[list[complex]]:
+        qubit = self._qubit_at(self._get_position(address=address, app_id=app_id))
+        state = self._program().state(qubit, whole=whole)
+        self.run_collected()
+        return state
+
+    def _program(self) -> entlink.Program:
+        if self._calls >= MAX_OPERATIONS // _MOST_OPERATIONS_OF_AN_INSTRUCTION:
+            self.run_collected()
+        self._calls += 1
+        if self._collected is None:
+            self._collected = self._open.enter_context(self._role.client.program())
+        return self._collected
+
+    def _qubit_at(self, position: int) -> entlink.Qubit:
+        if position not in self._qubits:
+            self._qubits[position] = self._program().new()
+        return self._qubits[position]
+
+    def _qubit(self, subroutine_id: int, address: int) -> entlink.Qubit:
+        return self._qubit_at(self._get_position(subroutine_id, address))
+
+    # The rest overrides NetQASM's hooks.
+
+    def _do_single_qubit_instr(self, instr: Any, subroutine_id: int, address: int) -> None:
+        if instr.mnemonic == "init":
+            self._clear_phys_qubit_in_memory(self._get_position(subroutine_id, address))
+        qubit, program = self._qubit(subroutine_id, address), self._program()
+        if instr.mnemonic == "k":  # (Y + Z) / √2
+            program.rotate(qubit, "z", -math.pi / 2)
+            program.h(qubit)
+            program.s(qubit)
+        elif instr.mnemonic != "init":
+            getattr(program, instr.mnemonic)(qubit)
+
+    def _do_single_qubit_rotation(
+        self, instr: Any, subroutine_id: int, address: int, angle: float
+    ) -> None:
+        qubit = self._qubit(subroutine_id, address)
+        self._program().rotate(qubit, instr.mnemonic.removeprefix("rot_"), angle)
+
+    def _do_two_qubit_instr(self, instr: Any, subroutine_id: int, *addresses: int) -> None:
+        first, second = (self._qubit(subroutine_id, address) for address in addresses)
+        if instr.mnemonic == "cnot":
+            self._program().cnot(first, second)
+        elif instr.mnemonic == "cphase":
+            self._program().cz(first, second)
+        else:  # `mov` and `swp` only exchange names.
+            positions = self._get_positions(subroutine_id, addresses)
+            self._qubits.update(zip(positions, (second, first), strict=True))
+
+    def _do_controlled_qubit_rotation(self, instr: Any, *_: Any, **__: Any) -> None:
+        raise ApplicationError(f"`{instr.mnemonic}` is not of NetQASM's vanilla flavour")
+
+    def _do_meas(self, subroutine_id: int, q_address: int) -> int | None:
+        qubit = self._qubit(subroutine_id, q_address)
+        bits = self._program().measure(qubit, keep=True)
+        self.run_collected()
+        return bits[0]
+
+    def _measure_after_turns(self, subroutine_id: int, instr: Any) -> Iterator[None]:
+        address = self._get_register(self._get_app_id(subroutine_id), instr.qreg)
+        qubit, program = self._qubit(subroutine_id, address), self._program()
+        axes: Any = _MEASUREMENTS[instr.mnemonic]
+        for axis, steps in zip(axes, (instr.imm0, instr.imm1, instr.imm2), strict=True):
+            program.rotate(qubit, axis, steps.value * math.pi / 2**instr.imm3.value)
+        yield from self._instr_meas(subroutine_id, instr)
+
+    def _clear_phys_qubit_in_memory(self, physical_address: int) -> None:
+        if qubit := self._qubits.pop(physical_address, None):
+            self._program().release(qubit)
+
+    def _clear_qubits(self, app_id: int) -> Iterator[None]:
+        self._role.left_over += self._qubits.values()
+        self._qubits = {}
+        yield from super()._clear_qubits(app_id)
+
+    def _clear_shared_memory(self, app_id: int) -> None:
+        """A role can then open another connection."""
+        super()._clear_shared_memory(app_id)
+        SharedMemoryManager._MEMORIES.pop((self._name, app_id))
+
+    def _do_wait(self) -> None:
+        waiting = len(self._pending_epr_responses)
+        self._handle_pending_epr_responses()
+        if len(self._pending_epr_responses) < waiting:
+            return
+        self.run_collected()
+        # A pair that waits for its address to be freed holds back those behind it.
+        blocked = {(each.remote_node_id, each.purpose_id) for each in self._pending_epr_responses}
+        creating, receiving = (
+            {key: queue[0] for key, queue in requests.items() if queue and key not in blocked}
+            for requests in (self._epr_create_requests, self._epr_recv_requests)
+        )
+        requests = [each.request for each in creating.values()]
+        arrival = self._source.next_arrival(self._role, receiving, requests)
+        if arrival.qubit:
+            self._qubits[arrival.response.logical_qubit_id] = arrival.qubit
+        self._handle_epr_response(arrival.response)
+
+    def _wait_to_handle_epr_responses(self) -> None:
+        """`_do_wait` tries them again."""
+
+    def _handle_command_exception(self, exc: Exception, *_: Any) -> None:
+        raise exc
