@@ -1,0 +1,82 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their figures, and what failed. The files use the names that the
+source had at the time, and the [manual](../README.md#manual) describes today's product. The bugs have [their own index](bugs/README.md).
+
+## The protocol
+
+- [A straight-line core](straight-core.md)
+- [Grant or direct](grant-or-direct.md)
+- [Holes in the hand-over on the herald](grant-holes.md)
+- [Who decides an order's outcome](outcomes.md)
+- [Two old disks, and a failure that only some had heard](old-disks.md)
+- [Deadlines that no clock remembers, and holders that only seem lost](lost-time.md)
+- [What is left of the bugs about outcomes, and why](limits-of-outcomes.md)
+- [A clock that is not slewed](clocks.md)
+- [Standing orders](standing-orders.md)
+- [How messages cross the network](channel.md)
+- [The client library](client.md)
+- [How a node makes records durable](storage.md)
+
+## Admission and physics
+
+- [One admission rule](admission.md)
+- [How long a set takes to gather](gathering-times.md)
+- [Test pairs](test-pairs.md)
+- [Rules for tunable links](tunable-links.md)
+- [A full machine, and a burst](full-machine.md)
+- [Planning from the virtual cluster](planning.md)
+
+## Processes and speed
+
+- [The baseline](baseline.md)
+- [The event loop, and what a wake-up costs](event-loop.md)
+- [Why the channel is in C](native.md)
+- [Starting and supervising 400 processes](processes.md)
+- [Which CPU runs which process](cpu-affinity.md)
+- [Waking the simulator only to send](lazy-simulator.md)
+- [Keeping the station's waking out of the physics](station-timing.md)
+- [Keeping nature across a kill](nature-file.md)
+- [What the fixes of 0.3.0 cost together](cost-of-the-fixes.md)
+- [Watching 400 nodes without slowing them](monitoring.md)
+- [Hardware drivers as plug-ins](hardware-drivers.md)
+
+## Programs on stored pairs
+
+- [Running NetQASM applications](netqasm.md)
+
+## Testing
+
+- [Searching seeds](seed-search.md)
+- [Teaching the search what users and operators do](search-of-lifecycles.md)
+- [Replaying a metro faster than real time](virtual-parts.md)
+- [The load generator](load-generator.md)
+- [Auditing times from several clocks](audit-clocks.md)
+- [Making the audit quick enough for a long run](audit-speed.md)
+- [A stricter audit](stricter-audit.md)
+- [The independent check](independent-check.md)
+- [Folding the record's checker into the independent check](one-independent-check.md)
+- [Replaying across machines](replay-across-machines.md)
+- [The checks of 0.3.0](last-checks.md)
+- [Leads that are not settled](leads.md)
+- [Five leads about removed links](leads-of-removed-links.md)
+
+## Designs that have been replaced
+
+Each of these names a commit that has its code.
+
+| Design | Replaced by |
+|---|---|
+| [Computing an order's chance](chances.md) | [One admission rule](admission.md) |
+| [Fairness](fairness.md) | [One admission rule](admission.md) |
+| [Chances on a link that has shown nothing yet](first-chances.md) | [One admission rule](admission.md) |
+| [Scheduling at the physical limit](scheduling.md) | [One admission rule](admission.md) |
+| [Warm memories, with cut-off timers](warm-memory.md) | [A straight-line core](straight-core.md) |
+| [Making a cold turn cheaper](cold-turns.md) | [Why the channel is in C](native.md) |
+| [Shortening the hand-over](hand-over.md) | [Grant or direct](grant-or-direct.md) |
+| [Counting wake-ups](wake-ups.md) | [Grant or direct](grant-or-direct.md) |
+| [A hub's burst](hubs.md) | [A full machine, and a burst](full-machine.md) |
+| [When the node is the bottleneck](strain.md) | [A full machine, and a burst](full-machine.md) |
+| [The other paths that users wait for, and what one client can cost its node](other-paths.md) | [A full machine, and a burst](full-machine.md) |
+| [The metro on separate machines](separate-machines.md) | [Grant or direct](grant-or-direct.md) |
+| [Thirty minutes at full load](soak.md) | [Grant or direct](grant-or-direct.md) |
