@@ -110,7 +110,9 @@ def fill_archives(layout: Layout, count: int) -> None:
         for number in range(count):
             stamp = (1 << records.STAMP_BITS) + 3 * number + 1
             ticket = records.Ticket(f"a/app/old-{number:012}", "app", SENSING, (), 1.0)
-            record = records.Record(ticket, 0.99, stamp, stamp + 1, 1 << 60, "0" * 16, 8, (), True)
+            record = records.Record(
+                ticket, 0.99, stamp, stamp + 1, 1 << 60, records.Seat(client="0" * 16), 8, (), True
+            )
             record.cursors, record.verdict = (done, done), records.RecordedVerdict("fulfilled")
             book.apply(records.OrderArchived(stamp + 2, record))
         SharedLog(ledger, Samples(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)

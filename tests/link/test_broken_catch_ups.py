@@ -27,7 +27,16 @@ LONG = "a/app/long"
 def record(name, opened, verdict=None, pairs=0):
     ticket = r.Ticket(name, "app", Terms("measure", 10**6, 0.9, 1000), (), 1.0)
     commit = r.Commit(opened, 0, 1, 7, list(range(pairs)), bytes(pairs), [1])
-    made = r.Record(ticket, 0.99, opened, opened, opened, "holder", pairs, (commit,) * bool(pairs))
+    made = r.Record(
+        ticket,
+        0.99,
+        opened,
+        opened,
+        opened,
+        r.Seat(client="holder"),
+        pairs,
+        (commit,) * bool(pairs),
+    )
     made.ended, made.verdict = verdict is not None, verdict
     return made
 

@@ -15,7 +15,7 @@ FIRST, SECOND = r.Grant(2, 0, 1, 11, 1, bytes(128)), r.Grant(4, 24, 2, 22, 1, by
 
 
 def after(*changes):
-    record = r.Record(r.Ticket(NAME, "app", SETS, (), 1.0), 0.99, 1, 1, 0, "holder")
+    record = r.Record(r.Ticket(NAME, "app", SETS, (), 1.0), 0.99, 1, 1, 0, r.Seat(client="holder"))
     for change in (r.Granted(NAME, FIRST), *changes):
         rules.apply(record, change)
     return record

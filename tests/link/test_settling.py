@@ -162,7 +162,7 @@ def test_it_is_answered_once_both_disks_have_the_settlement(ends, comes_by):
     pair = pair_ids(ends.receiver)[25]
     lost = [{"position": 25, "count": 1, "first_pair": pair, "last_pair": pair}]
     assert cursor_of(heir) == {"through": 30, "lost": lost, "settled": 20}
-    assert ends.record("a").holder == "raw", "a receiver's wait is no take-over"
+    assert ends.record("a").holder.client == "raw", "a receiver's wait is no take-over"
 
 
 def test_a_client_that_skips_nothing_need_not_wait_for_that(ends):

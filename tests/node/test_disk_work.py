@@ -46,7 +46,9 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
     for number in range(count):
         stamp = (9 << records.STAMP_BITS) + 3 * number + 1
         ticket = records.Ticket(f"a/app/{number}", "app", ONE_PAIR, (), 1.0)
-        record = records.Record(ticket, 0.99, stamp, stamp + 1, 0, "gone", 1, (), True)
+        record = records.Record(
+            ticket, 0.99, stamp, stamp + 1, 0, records.Seat(client="gone"), 1, (), True
+        )
         record.cursors, record.verdict = (done, done), records.RecordedVerdict("fulfilled")
         book.apply(records.OrderArchived(stamp + 2, record))
     SharedLog(ledger, Load(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from entlink.link import stages
 from entlink.link.order import LinkOrder
 from entlink.model.time import SECOND
-from entlink.node.service.seat import Place, Scene, offered_at, place_for, seat_of
+from entlink.node.service.seat import Place, Scene, offered_at, place_for
 from entlink.wire.client_messages import Resume
-from entlink.wire.records import RECEIVER, Notes, Record, RecordedVerdict, Ticket
+from entlink.wire.records import RECEIVER, Notes, Record, RecordedVerdict, Seat, Ticket
 from tests.support.virtual import SENSING, key
 
 CLIENTS = "x", "y", "z"
@@ -22,8 +22,10 @@ def drawn(rng):
         return rng.random() < 0.5
 
     ticket = Ticket("a/app/k", "app", rng.choice([SENSING, key(10)]), (), 1)
-    record = Record(ticket, 0.99, 1, 1, 0, "x", ended=flip(), both_ends_restarted=flip())
-    record.notes = Notes((1, rng.choice(CLIENTS)), released=int(flip()))
+    record = Record(
+        ticket, 0.99, 1, 1, 0, Seat(client="x"), ended=flip(), both_ends_restarted=flip()
+    )
+    record.notes = Notes((Seat(), Seat(1, rng.choice(CLIENTS))), released=int(flip()))
     if record.ended and flip():
         record.verdict = RecordedVerdict("fulfilled")
     order = LinkOrder.at(rng.choice("ab"), record)
@@ -45,7 +47,7 @@ def test_the_rules_keep_one_reader_and_one_holder(seed):
     rng, seen = Random(seed), set()
     for _ in range(2000):
         client, request, order, scene = drawn(rng)
-        seen.add(place := place_for(client, request, seat_of(order), order, scene))
+        seen.add(place := place_for(client, request, order.seat, order, scene))
         record, is_holder = order.record, order.side != RECEIVER and client == order.holder
         if is_holder and not record.verdict:  # It must be able to decide the outcome.
             assert place is Place.SEAT
@@ -62,8 +64,10 @@ def test_the_rules_keep_one_reader_and_one_holder(seed):
 
 
 def test_a_seat_is_kept_for_longer_if_its_client_was_not_seen_to_leave():
-    order = LinkOrder.at("b", Record(Ticket("a/app/k", "app", key(10), (), 1), 0.99, 1, 1, 0, "x"))
-    taken = replace(empty := seat_of(order), client="y")
+    order = LinkOrder.at(
+        "b", Record(Ticket("a/app/k", "app", key(10), (), 1), 0.99, 1, 1, 0, Seat(client="x"))
+    )
+    taken = replace(empty := order.seat, client="y")
     assert offered_at(empty, order, SECOND, is_newcomer=False) == 0
     assert offered_at(taken, order, SECOND, is_newcomer=True) == 4 * SECOND
     order.left_at = 2 * SECOND

@@ -38,7 +38,7 @@ def open_book(disk=None, node="a"):
 def new_record(rng, stamp):
     terms = Terms(rng.choice(("keep", "measure")), rng.randint(1, 12), 0.9, 1000)
     ticket = r.Ticket(f"{rng.choice('ab')}/app/{stamp}", "app", terms, (Z,), 1.0)
-    record = r.Record(ticket, 0.99, stamp, stamp, deadline=1000, holder="first")
+    record = r.Record(ticket, 0.99, stamp, stamp, deadline=1000, holder=r.Seat(client="first"))
     if terms.mode == "keep":
         record.grant = new_grant(rng, record, stamp)
     return record
@@ -61,7 +61,7 @@ def next_change(rng, record, stamp):
     if record.ended:
         return rng.choice(changes)
     changes += [
-        r.TakenOver(name, stamp, f"client{stamp}"),
+        r.TakenOver(name, stamp, r.Seat(stamp, f"client{stamp}")),
         r.Rebased(name, stamp, rng.randrange(2000)),
     ]
     if record.grant:

@@ -6,6 +6,7 @@ from msgspec import Struct, msgpack
 
 from entlink.link.history.entries import Entry
 from entlink.upgrade import conversion, released
+from entlink.wire.records import Seat
 from tests.fixtures import write_entries
 
 SAMPLE = Path(write_entries.__file__).with_name("entries-3.msgpack")
@@ -15,6 +16,12 @@ RETIRED = {"Commit.unused", "Decided.hurry", "Notes.forgetful", "Removed.unused"
 RETIRED |= {"Granted.behind_ns", "Record.behind_ns", "Record.allotted"}
 RETIRED |= {"Record.overlooked", "Record.taking"}
 """The released fields that today's types lack. A field that has moved needs a test of its own."""
+SEATED = {
+    *(f"Record.{field}" for field in ("holder", "replaced", "lifeline", "taken_over")),
+    *(f"Notes.{field}" for field in ("reader", "lifeline", "earlier", "successor")),
+    *(f"TakenOver.{field}" for field in ("holder", "replaced", "lifeline")),
+}
+"""The released fields that are now parts of seats."""
 RENAMED = {"Record.doubted": "both_ends_restarted", "Notes.forsaken": "voided_through"}
 """Today's name of each released field that has another."""
 
@@ -24,9 +31,14 @@ def released_entry(record):
 
 
 def assert_kept(old, new):
+    if isinstance(old, released.Record | released.TakenOver):
+        stamp = old.taken_over if isinstance(old, released.Record) else old.stamp
+        assert new.holder == Seat(stamp, old.holder, old.lifeline, old.replaced)
+    if isinstance(old, released.Notes):
+        assert new.seats == (Seat(*old.successor), Seat(*old.reader, old.lifeline, old.earlier))
     if isinstance(old, Struct):
         for field in old.__struct_fields__:
-            if (name := f"{type(old).__name__}.{field}") not in RETIRED:
+            if (name := f"{type(old).__name__}.{field}") not in RETIRED | SEATED:
                 assert_kept(getattr(old, field), getattr(new, RENAMED.get(name, field)))
     elif isinstance(old, list | tuple):
         for items in zip(old, new, strict=True):

@@ -21,7 +21,7 @@ def resumed_by(cluster, client, order, peer):
 
 def last_client(cluster, node, order, side):
     book = cluster.nodes[node].node.links.get("a:b").end.book
-    return book.find(order.name).record.last_client(side)[0]
+    return book.find(order.name).record.seat(side).client
 
 
 @pytest.mark.parametrize("lifelines", [False, True])

@@ -13,7 +13,7 @@ from entlink.model.orders import Lost, Reason
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER
 from entlink.wire.peer_messages import Fenced
-from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record
+from entlink.wire.records import RECEIVER, REQUESTER, AckCursor, Record, Seat
 
 
 class FarEnd(Struct):
@@ -130,23 +130,31 @@ class LinkOrder(Struct, eq=False):
         return record.ticket.bases if self.side == REQUESTER else record.receiver_bases or ()
 
     @property
+    def seat(self) -> Seat:
+        return self.record.seat(self.side)
+
+    @property
     def is_released(self) -> bool:
         """Whether its holder, or its last receiving client, has let go."""
         record = self.record
         if self.side == RECEIVER:
-            return record.notes.reader[1] in self.declined_by
+            return record.notes.seats[RECEIVER].client in self.declined_by
         return not self.holder
 
     @property
     def is_left(self) -> bool:
         """It is released, and no client has read on since, not even the one that let go."""
-        return self.is_released and (self.side == RECEIVER or not self.record.notes.successor[0])
+        return self.is_released and (
+            self.side == RECEIVER or not self.record.notes.seats[REQUESTER].generation
+        )
 
     @property
     def holder(self) -> str:
         """Empty once it has let go. To hold the order again, it must take it over."""
         record = self.record
-        return "" if record.notes.released >= (record.taken_over or 1) else record.holder
+        return (
+            "" if record.notes.released >= (record.holder.generation or 1) else record.holder.client
+        )
 
     @property
     def has_missed_pairs(self) -> bool:

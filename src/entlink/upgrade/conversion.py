@@ -83,13 +83,8 @@ def _change(change: old.Change) -> new.Change:
         case old.Ended():
             return new.OrderStopped(name=name, stamp=change.stamp, failure=_reason(change.failure))
         case old.TakenOver():
-            return new.TakenOver(
-                name=name,
-                stamp=change.stamp,
-                holder=change.holder,
-                replaced=change.replaced,
-                lifeline=change.lifeline,
-            )
+            holder = _seat(change.stamp, change.holder, change.lifeline, change.replaced)
+            return new.TakenOver(name=name, stamp=change.stamp, holder=holder)
         case old.Rebased():
             return new.Rebased(
                 name=name, stamp=change.stamp, deadline=change.deadline, clock=change.clock
@@ -126,7 +121,7 @@ def _record(record: old.Record) -> new.Record:
         opened=record.opened,
         revision=record.revision,
         deadline=record.deadline,
-        holder=record.holder,
+        holder=_seat(record.taken_over, record.holder, record.lifeline, record.replaced),
         committed=record.committed,
         commits=tuple(map(_commit, record.commits)),
         ended=record.ended,
@@ -136,15 +131,12 @@ def _record(record: old.Record) -> new.Record:
         verdict=_verdict(record.verdict) if record.verdict else None,
         both_ends_restarted=record.doubted,
         clock=record.clock,
-        replaced=record.replaced,
         settled=_settled(record.settled),
         grant=_grant(record.grant) if record.grant else None,
         span=record.span,
         submitted=record.submitted,
-        lifeline=record.lifeline,
         notes=_notes(record.notes),
         landmark=record.landmark,
-        taken_over=record.taken_over,
         run=record.run,
         reservation=reservations.of_record(record),
     )
@@ -214,9 +206,13 @@ def _reason(reason: str | None) -> orders.Reason | None:
     return orders.Reason(reason) if reason else None
 
 
+def _seat(generation: int, client: str, lifeline: str, earlier: tuple[str, ...]) -> new.Seat:
+    return new.Seat(generation=generation, client=client, lifeline=lifeline, earlier=earlier)
+
+
 def _notes(notes: old.Notes) -> new.Notes:
     return new.Notes(
-        reader=notes.reader,
+        seats=(_seat(*notes.successor, ()), _seat(*notes.reader, notes.lifeline, notes.earlier)),
         voided_through=notes.forsaken,
         short=notes.short,
         restored=notes.restored,
@@ -224,11 +220,8 @@ def _notes(notes: old.Notes) -> new.Notes:
         released=notes.released,
         removed=notes.removed,
         abandoned=notes.abandoned,
-        lifeline=notes.lifeline,
         expired=notes.expired,
         waived=notes.waived,
-        successor=notes.successor,
-        earlier=notes.earlier,
         disputed=notes.disputed,
         in_doubt=((0, notes.forsaken[0]), (0, notes.forsaken[1])),  # Any may have been sent.
     )

@@ -8,6 +8,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from entlink.model.limits import MAX_REPLACED_HOLDERS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
@@ -102,11 +103,27 @@ class RecordedVerdict(Struct, frozen=True, array_like=True):
     """The order was never acknowledged, and nobody knows whether its client heard the refusal."""
 
 
+class Seat(Struct, frozen=True, array_like=True, omit_defaults=True, order=True):
+    """The client that holds or reads an order. `node/service/seat.py` says who may have it."""
+
+    generation: int = 0
+    """It is 0 for the order's first client and then grows, so the greater of two seats is later."""
+    client: str = ""
+    lifeline: str = ""
+    """A text by which a node may be able to tell whether that client still runs."""
+    earlier: tuple[str, ...] = ()
+    """The last few clients that had the seat before."""
+
+    def passed_to(self, client: str, lifeline: str, generation: int) -> "Seat":
+        earlier = (*self.earlier, self.client)[-MAX_REPLACED_HOLDERS:]
+        return Seat(generation, client, lifeline, earlier)
+
+
 class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """What the nodes have seen of an order's clients. Each field only grows."""
 
-    reader: tuple[int, str] = (0, "")
-    """How often the receiving client has changed, and the last one."""
+    seats: tuple[Seat, Seat] = (Seat(), Seat())
+    """By side. The requester's is empty until another client than the first holder has read on."""
     voided_through: tuple[int, int] = (0, 0)
     """By side: no client is left to acknowledge its pairs before this position."""
     short: tuple[int, int] = (0, 0)
@@ -120,16 +137,10 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """It was open when its link was removed. One disk may have had its last facts alone."""
     abandoned: bool = False
     """An end of that link has failed it without the other, whatever the lead has decided."""
-    lifeline: str = ""
-    """That of the client in `reader`, with which it changes."""
     expired: bool = False
     """It has ended, and the lead has waited the retention time for its last acknowledgements."""
     waived: int = 0
     """A bit for each side that has since stopped waiting for its own client."""
-    successor: tuple[int, str, str] = (0, "", "")
-    """How often another client than the holder has read on at its end; the last; its lifeline."""
-    earlier: tuple[str, ...] = ()
-    """The last few receiving clients before that in `reader`, with which they change."""
     disputed: tuple[int, int] = (0, 0)
     """As `short`, but on the word of a receiver, whose successor an old disk may lack."""
     in_doubt: tuple[Span, Span] = (NO_SPAN, NO_SPAN)
@@ -151,7 +162,8 @@ class Record(Struct, array_like=True):
     revision: int
     deadline: int
     """On the link's clock, less the client's margin."""
-    holder: str
+    holder: Seat
+    """The client that decides the outcome. Its generation is the stamp of its take-over."""
     committed: int = 0
     commits: tuple[Commit, ...] = ()
     """Those that an application has yet to acknowledge."""
@@ -169,8 +181,6 @@ class Record(Struct, array_like=True):
 
     clock: int = 0
     """The name of the clock that `deadline` is on. Only the lead changes it."""
-    replaced: tuple[str, ...] = ()
-    """The last few holders before this one. Only the lead changes it."""
     settled: Settled = Settled()
     """Either end can move it on."""
     grant: Grant | None = None
@@ -179,13 +189,9 @@ class Record(Struct, array_like=True):
     """A standing order's periods start this long before `deadline`, and so move with it."""
     submitted: int | None = None
     """On the first holder's clock. With that client's ID, it names the admitted request."""
-    lifeline: str = ""
-    """By which others can tell that the holder is gone. Only the lead changes it."""
     notes: Notes = Notes()
     landmark: tuple[int, ...] = ()
     """Until it ends: the position, epoch, nonce and number of the pair just before `commits`."""
-    taken_over: int = 0
-    """The stamp at which the holder last changed."""
     run: int = 0
     """The station's, when it was admitted. No earlier run has served it."""
     reservation: Reservation | None = None
@@ -196,12 +202,10 @@ class Record(Struct, array_like=True):
         """No position from here on has a pair."""
         return self.grant.end if self.grant else self.committed
 
-    def last_client(self, side: int) -> tuple[str, str]:
-        """The one that last had its pairs at that end, and its lifeline."""
-        if side == RECEIVER:
-            return self.notes.reader[1], self.notes.lifeline
-        changes, client, lifeline = self.notes.successor
-        return (client, lifeline) if changes else (self.holder, self.lifeline)
+    def seat(self, side: int) -> Seat:
+        """The client that last had the order's pairs at that end, whether it is there or not."""
+        seat = self.notes.seats[side]
+        return seat if side == RECEIVER or seat.generation else self.holder
 
     @property
     def starts(self) -> int:
@@ -277,9 +281,7 @@ class TakenOver(Struct, frozen=True, array_like=True, tag=7):
 
     name: str
     stamp: int
-    holder: str
-    replaced: tuple[str, ...] = ()
-    lifeline: str = ""
+    holder: Seat
 
 
 class Accepted(Struct, frozen=True, array_like=True, tag=8):

@@ -28,6 +28,7 @@ from entlink.wire.records import (
     Record,
     RecordedVerdict,
     Reserved,
+    Seat,
     Settled,
     TakenOver,
 )
@@ -61,16 +62,16 @@ def apply(record: Record, change: Change) -> None:
             _trim(record)
         case Accepted(_, bases, client, lifeline) if record.receiver_bases is None:
             record.receiver_bases = bases
-            if (0, client) > record.notes.reader:
-                record.notes = replace(record.notes, reader=(0, client), lifeline=lifeline)
+            successor, reader = record.notes.seats
+            if not reader.generation and client > reader.client:
+                record.notes = replace(record.notes, seats=(successor, Seat(0, client, lifeline)))
         case Decided(_, verdict):
             record.verdict = _join_verdicts(record.verdict, verdict)
         case OrderStopped(_, stamp, failure) if stamp > record.revision:
             record.revision, record.ended, record.failure = stamp, True, failure
             _trim(record)
-        case TakenOver(_, stamp, holder, replaced) if stamp > record.revision:
-            record.revision, record.holder, record.replaced = stamp, holder, replaced
-            record.lifeline, record.taken_over = change.lifeline, stamp
+        case TakenOver(_, stamp, holder) if stamp > record.revision:
+            record.revision, record.holder = stamp, holder
         case Rebased(_, stamp, deadline, clock) if stamp > record.revision:
             record.revision, record.deadline, record.clock = stamp, deadline, clock
         case Noted(_, notes):
@@ -260,11 +261,8 @@ def _join_cursors(one: AckCursor, other: AckCursor) -> AckCursor:
 
 def _join_notes(one: Notes, other: Notes) -> Notes:
     requester, receiver = map(max, one.voided_through, other.voided_through)
-    reader, lifeline, earlier = max(
-        (one.reader, one.lifeline, one.earlier), (other.reader, other.lifeline, other.earlier)
-    )
     return Notes(
-        reader=reader,
+        seats=(max(one.seats[0], other.seats[0]), max(one.seats[1], other.seats[1])),
         voided_through=(requester, receiver),
         short=max(one.short, other.short),
         restored=one.restored | other.restored,
@@ -272,11 +270,8 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         released=max(one.released, other.released),
         removed=one.removed or other.removed,
         abandoned=one.abandoned or other.abandoned,
-        lifeline=lifeline,
         expired=one.expired or other.expired,
         waived=one.waived | other.waived,
-        successor=max(one.successor, other.successor),
-        earlier=earlier,
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
     )

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from entlink.model.names import app_of, flow_of, origin_of
-from entlink.wire.records import REQUESTER, Record
+from entlink.wire.records import RECEIVER, REQUESTER, Record
 
 MAX_UNTOLD = 1024
 """Of one application on a link: for its clients that are away, and as many for the others.
@@ -35,9 +35,9 @@ class UntoldOrders:
         """A holder knows its outcome, so it is owed only what one of the ends has lost."""
         name = record.ticket.name
         if origin_of(name) != self._node:
-            client = record.ticket.receiver, record.notes.reader[1]
+            client = record.ticket.receiver, record.seat(RECEIVER).client
         elif _has_losses(record):
-            client = app_of(flow_of(name)), record.last_client(REQUESTER)[0]
+            client = app_of(flow_of(name)), record.seat(REQUESTER).client
         else:
             return
         if not client[1] or (record.verdict and record.verdict.refused):

@@ -27,7 +27,7 @@ from entlink.policy import limits
 from entlink.policy.job import Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
-from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Ticket
+from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Seat, Ticket
 from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
@@ -228,10 +228,11 @@ class Admissions:
             stamp = grant.stamp
         else:
             grant, slot, stamp = None, None, self._epochs.stamp()
-        record = Record(ticket, chance, stamp, stamp, request.deadline, holder, grant=grant)
+        seat = Seat(0, holder, request.lifeline)
+        record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
         record.run = self._epochs.findings.health.run
         record.clock, record.reservation = request.clock, job.reservation
-        record.submitted, record.lifeline = request.submitted, request.lifeline
+        record.submitted = request.submitted
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)

@@ -14,7 +14,7 @@ from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
-from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS, MAX_REPLACED_HOLDERS
+from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS
 from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration, Measurements
@@ -319,9 +319,9 @@ class Lead:
     def _on_take_over(self, take_over: peer.TakeOver, now: int) -> None:
         order = self._end.book.open.get(take_over.name)
         if order and self._epochs.active and not order.record.ended and not order.record.verdict:
-            replaced = (*order.record.replaced, order.record.holder)[-MAX_REPLACED_HOLDERS:]
-            holder = take_over.client, replaced, take_over.lifeline
-            self._decide(records.TakenOver(order.name, self._epochs.stamp(), *holder))
+            stamp = self._epochs.stamp()
+            holder = order.record.holder.passed_to(take_over.client, take_over.lifeline, stamp)
+            self._decide(records.TakenOver(order.name, stamp, holder))
 
     def _on_attendance(self, attendance: peer.Attendance, now: int) -> None:
         if order := self._end.book.open.get(attendance.name):

@@ -82,7 +82,7 @@ class Requests:
         read = self._orders_read_by(connection)
         awaited = (link.end.book.open.get(name) for link, name in self._parking.forget(connection))
         for order in (*filter(None, awaited), *(order for _, order in read)):
-            if order.record.holder == connection.client:
+            if order.record.holder.client == connection.client:
                 order.note_holder(has_left=not connection.rejected)
                 order.note_left(now)
         for link, order in read:
@@ -213,7 +213,7 @@ class Requests:
             ):  # The answer would be `unknown`, but it may be this node that is out of date.
                 self._parking.await_word(link, connection, request, arrived or now, now)
             case client.Resume():
-                holds = request.take_over or order.record.holder == connection.client
+                holds = request.take_over or order.record.holder.client == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:
                     link.restate(order, request.deadline, connection.clock, now)
                 link.claims.resume(order, Claim(connection, request), now)
@@ -328,7 +328,10 @@ def _may(connection: ClientConnection, order: LinkOrder, request: _AboutPairs) -
     if not isinstance(request, client.LetGo):
         own &= is_about(order, request)
     if isinstance(request, client.Verdict) and order.side == REQUESTER:
-        return own and (request.client or connection.client) in (record.holder, *record.replaced)
+        return own and (request.client or connection.client) in (
+            record.holder.client,
+            *record.holder.earlier,
+        )
     if isinstance(request, client.Resume) and request.submitted is not None:
         return own and statements.is_placing(record, connection.client, request.submitted)
     return own

@@ -151,7 +151,7 @@ class Claims:
 
     def _place(self, order: LinkOrder, claim: Claim, now: int) -> None:
         end, connection, request = self._end, claim.connection, claim.request
-        present, reader = seat.seat_of(order), self._readers.connection_of(order)
+        present, reader = order.seat, self._readers.connection_of(order)
         scene = seat.Scene(
             now=now,
             stage=end.replica.stage(order),

@@ -36,9 +36,11 @@ class Holders:
         found = status(self._end, order, now, ref=ref)
         found.attended = order in self._readers
         if order.side == REQUESTER:
-            found.lifeline, found.released = order.record.lifeline, order.is_released
+            found.lifeline, found.released = order.record.holder.lifeline, order.is_released
             if found.state == "running" and not found.released:
-                found.attended |= self._clients.find(order.app, order.record.holder) is not None
+                found.attended |= (
+                    self._clients.find(order.app, order.record.holder.client) is not None
+                )
                 found.awaited = not found.attended and self._may_be_back(order, now)
         if found.attended:
             self._absences.pop(order, None)
@@ -46,7 +48,7 @@ class Holders:
 
     def decline(self, order: LinkOrder, client: str) -> None:
         """A receiving client has let go. Those that have since hung up will say so again."""
-        last, find = order.record.notes.reader[1], self._clients.find
+        last, find = order.seat.client, self._clients.find
         order.declined_by = {c for c in order.declined_by if c == last or find(order.app, c)}
         order.declined_by.add(client)
 
@@ -71,7 +73,7 @@ class Holders:
 
     def _may_be_back(self, order: LinkOrder, now: int) -> bool:
         """A holder that this process has not seen hang up gets longer: it has yet to find it."""
-        absence, holder = self._absences.get(order), order.record.holder
+        absence, holder = self._absences.get(order), order.record.holder.client
         if absence is None or (absence.holder, absence.left_at) != (holder, order.left_at):
             absence = self._absences[order] = _Absence(holder, order.left_at, now)
         absence.length_ns += min(now - absence.asked_at, MAX_STEP_NS)

@@ -50,7 +50,7 @@ class OwedReports:
         order = LinkOrder.at(end.host.node, record)
         state, reason = stages.report(record, record.verdict, is_open=False)
         found = described(end.link, end.config.peer, order, state, reason, None)
-        found.holding = order.side == RECEIVER or connection.client == record.holder
+        found.holding = order.side == RECEIVER or connection.client == record.holder.client
         found.reading, found.claim = not found.holding, request.claim
         found.acknowledged = found.committed, found.committed  # The rest comes as a gap.
         connection.send(found)
@@ -62,14 +62,14 @@ class OwedReports:
         if through >= record.committed:
             return True
         if (connection := self._client_of(order)) is None:
-            return order.is_left or not self._end.host.is_alive(record.last_client(order.side)[1])
+            return order.is_left or not self._end.host.is_alive(order.seat.lifeline)
         answers = self._pulses.take((order, through), connection, now) or 0
         if answers == 1:
             self._readers.urge(order, expired=True)
         return answers >= 2
 
     def _client_of(self, order: LinkOrder) -> ClientConnection | None:
-        last, _ = order.record.last_client(order.side)
+        last = order.seat.client
         return self._readers.connection_of(order) or self._clients.find(order.app, last)
 
     def _waive(self, order: LinkOrder, now: int) -> None:
@@ -99,6 +99,6 @@ class OwedReports:
         """A successor is still owed the pairs that it had not acknowledged."""
         end, last = self._end, next(reversed(records.values()))
         side = LinkOrder.at(end.host.node, last).side
-        if end.host.is_alive(last.last_client(side)[1]) is False:
+        if end.host.is_alive(last.seat(side).lifeline) is False:
             saved = [r.opened for r in records.values() if r.cursors[side].through >= r.committed]
             end.book.untold.drop(who, saved)

@@ -10,7 +10,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.orders import Lost
 from entlink.model.runs import NO_SPAN, Runs, Span, hull, overlapping, union
 from entlink.node.service import statements
-from entlink.wire.records import RECEIVER, REQUESTER, Notes, Record
+from entlink.wire.records import REQUESTER, Notes, Record
 
 
 def void(link: str, order: LinkOrder) -> Runs:
@@ -69,10 +69,8 @@ def _perhaps_sent(order: LinkOrder, start: int, end: int) -> Span:
 
 
 def _is_only_client(order: LinkOrder, client: str) -> bool:
-    record = order.record
-    if order.side == RECEIVER:
-        return record.notes.reader == (0, client)
-    return record.holder == client and not (record.replaced or record.notes.successor[0])
+    seat = order.seat
+    return seat.client == client and not (seat.generation or seat.earlier)
 
 
 def _is_whole(record: Record) -> bool:
@@ -84,5 +82,5 @@ def _is_whole(record: Record) -> bool:
 def _is_gone(end: End, order: LinkOrder) -> bool:
     """The successor of a standing order's client may have a cursor, which says what that had."""
     has_no_successor = order.side == REQUESTER and not order.standing
-    is_dead = has_no_successor and end.host.is_alive(order.record.lifeline) is False
+    is_dead = has_no_successor and end.host.is_alive(order.record.holder.lifeline) is False
     return is_dead or order.is_released

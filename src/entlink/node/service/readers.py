@@ -8,7 +8,7 @@ from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
-from entlink.model.limits import MAX_REPLACED_HOLDERS, VERDICT_GRACE_NS
+from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import GIVEN_UP, kept_waiting, refusal
 from entlink.model.runs import Runs, covers
@@ -19,7 +19,15 @@ from entlink.node.service.status import outcome, status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
 from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Decided, Noted, Notes, Record, RecordedVerdict
+from entlink.wire.records import (
+    RECEIVER,
+    REQUESTER,
+    Decided,
+    Notes,
+    Record,
+    RecordedVerdict,
+    Seat,
+)
 
 
 class _Reader(Struct):
@@ -82,9 +90,12 @@ class Readers:
         order.attend(True)
         if order.side == RECEIVER:
             connection.incoming.add(order.name)
-            self._note_reader(order, connection)
-        elif resume_from is not None:
-            self._note_successor(order, connection)
+            if self._watchers:
+                self.stop_watching(order, connection)
+            if order.record.notes.seats[RECEIVER].client != connection.client:
+                self._note_seat(order, connection)
+        elif resume_from is not None and (order.is_left or order.seat.client != connection.client):
+            self._note_seat(order, connection)  # It may be a holder that has let go, and reads on.
 
     def attach(
         self,
@@ -156,7 +167,7 @@ class Readers:
         if (reader := self._readers.get(order.name)) is None:
             return
         record, is_open = order.record, order.name in self._end.book.open
-        if record.replaced and self._dismiss_if_replaced(order, reader, now):
+        if record.holder.earlier and self._dismiss_if_replaced(order, reader, now):
             return
         if record.ended if order.standing else order.cursor.through >= record.ticket.terms.pairs:
             reader.connection.incoming.discard(order.name)  # Its end waits only for the requester.
@@ -190,23 +201,12 @@ class Readers:
         if reader := self._readers.get(order.name):
             reader.connection.send(replace(_void(order, reader), expired=expired, crowded=crowded))
 
-    def _note_reader(self, order: LinkOrder, connection: ClientConnection) -> None:
-        changes, last = order.record.notes.reader
-        if self._watchers:
-            self.stop_watching(order, connection)
-        if last != connection.client and order.name in self._end.book.open:
-            earlier = (*order.record.notes.earlier, last)[-MAX_REPLACED_HOLDERS:]
-            notes = Notes(
-                (changes + 1, connection.client), lifeline=connection.lifeline, earlier=earlier
-            )
-            self._end.replica.publish(Noted(order.name, notes), Pace.URGENT)
-
-    def _note_successor(self, order: LinkOrder, connection: ClientConnection) -> None:
-        record = order.record
-        is_new = order.is_left or record.last_client(REQUESTER)[0] != connection.client
-        if is_new and order.name in self._end.book.open:
-            successor = record.notes.successor[0] + 1, connection.client, connection.lifeline
-            self._end.replica.publish(Noted(order.name, Notes(successor=successor)), Pace.URGENT)
+    def _note_seat(self, order: LinkOrder, connection: ClientConnection) -> None:
+        if order.name in self._end.book.open:
+            last = order.record.notes.seats[order.side]
+            seat = last.passed_to(connection.client, connection.lifeline, last.generation + 1)
+            seats = (Seat(), seat) if order.side == RECEIVER else (seat, Seat())
+            self._end.replica.note(order, Notes(seats))
 
     def _report_to_watchers(self, order: LinkOrder) -> None:
         state, reason = outcome(self._end, order)
@@ -223,7 +223,7 @@ class Readers:
 
     def _dismiss_if_replaced(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
         """Tell a holder of a take-over, once that is safe. Returns whether it reads no more."""
-        is_replaced = reader.holds and reader.connection.client != order.record.holder
+        is_replaced = reader.holds and reader.connection.client != order.record.holder.client
         if not (is_replaced and self._end.replica.is_safe(order)):
             return False
         reader.holds = False

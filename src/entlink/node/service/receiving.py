@@ -9,7 +9,7 @@ from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
 from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
-from entlink.node.service.seat import offered_at, seat_of
+from entlink.node.service.seat import offered_at
 from entlink.wire.channel import Pace
 from entlink.wire.records import RECEIVER, Accepted, AckCursor, Acked, Ticket
 
@@ -109,7 +109,7 @@ class Receiving:
         self, order: LinkOrder, newcomer: ClientConnection | None, now: int
     ) -> ClientConnection | None:
         """The seat's own client, or once the seat is on offer, the newest that has room."""
-        terms, seat = order.record.ticket.terms, seat_of(order)
+        terms, seat = order.record.ticket.terms, order.seat
         own = self._clients.find(order.app, seat.client)
         if own and _wants(own, order) and takes_periods(own, terms):
             return own

@@ -4,13 +4,16 @@ Each end has one *seat* for each order. The seated client is sent the order's pa
 acknowledges them. Any other client of the application can only *watch*: it hears of voids and of
 the outcome. The client that placed the order is also its *holder*, which decides the outcome.
 
-    A client that                  gets                   if
-    places the order               the seat, and holds    always
-    accepts its sender's orders    the receiver's seat    that is empty, and no longer kept
+    A client that                  gets                   provided that
+    places the order               the seat, and holds
+    accepts its sender's orders    the receiver's seat    the seat is empty, and no longer kept
     reconnects                     its seat back          no other client has come after it
-    takes over as receiver         the seat               always
-    takes over as requester        the seat, and holds    the order can be resumed, and is open
-    is any other of the requester  the seat               that is empty, and the order has ended
+    takes over as receiver         the seat
+    takes over as requester        the seat, and holds    the order runs, and can be resumed
+    asks as any other requester    the seat               the seat is empty, and the order is over
+
+The record keeps each end's last seat, and the holder's, as a `Seat`. A client *gives up* its seat
+by `let_go`, which `LinkOrder.is_released` shows.
 
 `place_for` answers a client that asks by `resume`, and `offered_at` says when a receiving client
 gets an order unasked. Nothing here changes anything: `Claims` and `Receiving` act on the answers.
@@ -24,24 +27,7 @@ from entlink.link import stages
 from entlink.link.order import LinkOrder
 from entlink.model.limits import RECONNECT_GRACE_NS, VERDICT_GRACE_NS
 from entlink.wire.client_messages import Resume, State, Status
-from entlink.wire.records import RECEIVER
-
-
-class Seat(Struct, frozen=True):
-    generation: int
-    """How often the seat has passed to another client."""
-    client: str
-    """The last client that had it, connected or not. It is empty until a receiver has accepted."""
-    lifeline: str
-    """A text by which a node may be able to tell whether that client still runs."""
-    is_given_up: bool
-
-
-def seat_of(order: LinkOrder) -> Seat:
-    """The seat at this end."""
-    record, notes = order.record, order.record.notes
-    generation = notes.reader[0] if order.side == RECEIVER else notes.successor[0]
-    return Seat(generation, *record.last_client(order.side), order.is_released)
+from entlink.wire.records import RECEIVER, Seat
 
 
 class Place(Enum):
@@ -94,7 +80,7 @@ def place_for(client: str, request: Resume, seat: Seat, order: LinkOrder, scene:
     if request.watching or not request.claim or scene.reader not in ("", client):
         return Place.REFUSE
     # A client that could not take the order over, for that reason, may have reconnected.
-    is_heir = is_resumable and record.both_ends_restarted and client not in record.replaced
+    is_heir = is_resumable and record.both_ends_restarted and client not in record.holder.earlier
     return Place.READ_ON if is_heir or scene.state != "running" else Place.REFUSE
 
 
@@ -104,11 +90,11 @@ def _has_passed_on(
     """Whether a later client is reading the order, or has its seat and may yet reconnect."""
     if scene.reader:
         return scene.reader != client
-    if seat.is_given_up or scene.stage is stages.ARCHIVED or seat.client in ("", client):
+    if order.is_released or scene.stage is stages.ARCHIVED or seat.client in ("", client):
         return False
     if scene.is_alive is None and order.left_at:
         return scene.now < order.left_at + RECONNECT_GRACE_NS
-    is_earlier = order.left_at or request.watching or client in order.record.notes.earlier
+    is_earlier = order.left_at or request.watching or client in seat.earlier
     if is_earlier or order.side != RECEIVER:
         return scene.is_alive is not False
     # This client may be the later one, as a disk can lack the last change of seat after a restart.
@@ -130,8 +116,8 @@ def offered_at(seat: Seat, order: LinkOrder, listening_since: int, *, is_newcome
 
 def is_abandoned(client: str, gone: str, order: LinkOrder, status: Status) -> bool:
     """Whether a client may cancel with `if_abandoned`. It knows the lifeline `gone` to be dead."""
-    is_gone = bool(gone) and gone == order.record.lifeline
-    return client == order.record.holder or not (
+    is_gone = bool(gone) and gone == order.record.holder.lifeline
+    return client == order.record.holder.client or not (
         status.attended or (status.awaited and not is_gone)
     )
 
@@ -143,5 +129,7 @@ def may_be_replaced(client: str, gone: str, order: LinkOrder, status: Status) ->
     proven gone or have decided, unless it has no lifeline, when there can be no proof.
     """
     record = order.record
-    is_sure = order.is_released or record.lifeline in ("", gone) or record.verdict is not None
-    return client == record.holder or (is_sure and is_abandoned(client, gone, order, status))
+    is_sure = (
+        order.is_released or record.holder.lifeline in ("", gone) or record.verdict is not None
+    )
+    return client == record.holder.client or (is_sure and is_abandoned(client, gone, order, status))

@@ -47,7 +47,7 @@ def landmark(link: str, order: LinkOrder) -> client.Landmark | None:
 
 def is_placing(record: Record, client_id: str, submitted: int) -> bool:
     """Whether this request made the order, which has stayed with its client."""
-    is_first_holder = record.holder == client_id and not record.replaced
+    is_first_holder = record.holder.client == client_id and not record.holder.earlier
     return is_first_holder and record.submitted in (submitted, None)  # None before format 3
 
 
@@ -103,7 +103,7 @@ def knows_more(link: str, who: str, request: client.Resume, order: LinkOrder) ->
     if seen and pair_at(link, record, seen[0]) not in (None, seen[1]):
         return True
     held = order.side == REQUESTER and request.deadline is not None and not request.take_over
-    unheard_of = who != record.holder and who not in record.replaced
+    unheard_of = who != record.holder.client and who not in record.holder.earlier
     return held and unheard_of and record.both_ends_restarted and not record.verdict
 
 
@@ -132,7 +132,8 @@ def is_short(who: str, request: client.Resume, order: LinkOrder, now: int) -> bo
         return False
     if order.standing:
         return has_periods_left(order, now)
-    is_new = request.take_over or request.watching or record.notes.reader != (0, who)
+    is_first = (order.seat.generation, order.seat.client) == (0, who)
+    is_new = request.take_over or request.watching or not is_first
     if order.side == RECEIVER and (is_new or rules.missing(record) <= 0):
         return False  # Another client may have had the rest.
     return max(order.cursor.through, request.through, request.send_from) < record.ticket.terms.pairs
@@ -194,7 +195,7 @@ def _is_at_deadline(order: LinkOrder, holders_now: int, now: int) -> bool:
     record, terms = order.record, order.record.ticket.terms
     early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
     deadline = order.stated_deadline
-    if not (deadline or record.replaced) and record.submitted is not None:
+    if not (deadline or record.holder.earlier) and record.submitted is not None:
         deadline = record.submitted + terms.deadline_ns
     if deadline:
         return holders_now >= deadline - early_ns

@@ -94,7 +94,9 @@ class Tally:
     ) -> None:
         if verdict.state != "fulfilled":
             ticket, app = record.ticket, app_of(flow_of(record.ticket.name))
-            if not self.earlier_refusal(ticket, record.holder, record.submitted or 0):  # counted
+            if not self.earlier_refusal(
+                ticket, record.holder.client, record.submitted or 0
+            ):  # counted
                 self._note((app, "failed", verdict.reason, None), ticket, record.chance, now)
             return
         self.counters["fulfilled"] += 1

@@ -57,7 +57,7 @@ class Verdicts:
             if has_failed and record.both_ends_restarted and not record.ended:
                 end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
         elif request.submitted is None or statements.is_placing(record, who, request.submitted):
-            if who == record.holder:
+            if who == record.holder.client:
                 self._record(order, connection, request, now)
                 return
             if has_failed and not record.verdict:  # It gave up before it heard of its successor.
@@ -195,7 +195,9 @@ class Verdicts:
         """None if there is no telling, as of one on another machine that is not connected."""
         if order.is_released or order.app not in self._clients.config.applications:
             return False
-        return self._readers.has_holder(order) or self._end.host.is_alive(order.record.lifeline)
+        return self._readers.has_holder(order) or self._end.host.is_alive(
+            order.record.holder.lifeline
+        )
 
     def _holder_lost_at(self, order: LinkOrder, silent_since: int) -> int:
         """One that may only be cut off gets longer than one that was seen to go."""
