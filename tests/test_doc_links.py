@@ -1,0 +1,51 @@
+"""Every relative link in the project's Markdown leads to a file, and to a heading that it has."""
+
+import re
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[1]
+PAGES = sorted(
+    page for pattern in ("*.md", "docs/**/*.md", "checks/**/*.md") for page in ROOT.glob(pattern)
+)
+
+
+def prose(page):
+    return re.sub(r"^ *```.*?^ *```", "", page.read_text(), flags=re.MULTILINE | re.DOTALL)
+
+
+def anchors(page):
+    """GitHub drops a heading's punctuation, joins its words by hyphens, and numbers repeats."""
+    seen = Counter()
+    for heading in re.findall(r"^#+ (.*)", prose(page), re.MULTILINE):
+        words = re.sub(r"\]\(.*?\)|[^\w -]", "", heading.strip().lower())
+        anchor = words.replace(" ", "-")
+        yield f"{anchor}-{seen[anchor]}" if seen[anchor] else anchor
+        seen[anchor] += 1
+
+
+def broken_links(page):
+    for link in re.findall(r"\]\(([^)\s]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
+        if re.match(r"[a-z]+:", link):
+            continue
+        path, _, anchor = link.partition("#")
+        target = page.parent / path if path else page
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            yield link
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
+def test_every_link_resolves(page):
+    assert list(broken_links(page)) == []
+
+
+def test_a_missing_file_or_heading_is_found(tmp_path):
+    (tmp_path / "other.md").write_text("# 1. The `Φ+` frame\n\n```sh\n# Comment\n```\n")
+    (page := tmp_path / "page.md").write_text(
+        "# Top\n# Top\n"
+        "[a](other.md#1-the-φ-frame) [b](#top-1) [c](https://example.org/#x) `d[0](e)`\n"
+        "[f](gone.md) [`g`](other.md#comment) [h](#top-2)\n"
+    )
+    assert list(broken_links(page)) == ["gone.md", "other.md#comment", "#top-2"]
