@@ -18,7 +18,8 @@ typedef struct {
     PyObject_HEAD
     PyObject *number; /* of the session, as Python reads it */
     PyObject *route, *encode, *decode, *clock;
-    PyObject *seal, *open; /* NULL without a session */
+    PyObject *seal, *open; /* Each maps a generation to its cipher, or is NULL without a session. */
+    uint64_t datagrams_a_key;
     Ns wake_at, greet_at;
     long long rejected;
     uint8_t prefix[PREFIX_BYTES];
@@ -29,13 +30,18 @@ static PyObject *bytes(const void *from, size_t size) {
     return PyBytes_FromStringAndSize(from, (Py_ssize_t)size);
 }
 
-/* Calls `seal` or `open` on `text`, which it takes over. */
-static PyObject *apply_cipher(PyObject *cipher, const uint8_t *header, PyObject *text) {
+/* Calls the cipher of that generation on `text`, which it takes over. */
+static PyObject *apply_cipher(PyObject *ciphers, uint64_t generation, const uint8_t *header,
+                              PyObject *text) {
     PyObject *nonce = text ? bytes(header + HEADER_BYTES - NONCE_BYTES, NONCE_BYTES) : NULL;
     PyObject *clear = nonce ? bytes(header, HEADER_BYTES) : NULL;
-    Py_INCREF(cipher);
-    PyObject *done = clear ? PyObject_CallFunctionObjArgs(cipher, nonce, text, clear, NULL) : NULL;
-    Py_DECREF(cipher);
+    PyObject *which = clear ? PyLong_FromUnsignedLongLong(generation) : NULL;
+    Py_INCREF(ciphers);
+    PyObject *cipher = which ? PyObject_GetItem(ciphers, which) : NULL;
+    PyObject *done = cipher ? PyObject_CallFunctionObjArgs(cipher, nonce, text, clear, NULL) : NULL;
+    Py_XDECREF(cipher);
+    Py_DECREF(ciphers);
+    Py_XDECREF(which);
     Py_XDECREF(clear);
     Py_XDECREF(nonce);
     Py_XDECREF(text);
@@ -95,7 +101,7 @@ static PyObject *receive(Channel *self, PyObject *const *args, Py_ssize_t count)
     if (session_has_seen(session, number)) return PyList_New(0);
 
     PyObject *sealed = bytes(header + HEADER_BYTES, (size_t)size - HEADER_BYTES);
-    PyObject *frame = apply_cipher(self->open, header, sealed);
+    PyObject *frame = apply_cipher(self->open, number / self->datagrams_a_key, header, sealed);
     if (!frame || PyBytes_AsStringAndSize(frame, &data, &size) < 0) {
         Py_XDECREF(frame);
         return fail_to_receive(self);
@@ -146,7 +152,8 @@ static PyObject *seal_frame(Channel *self, PyObject *seal, uint64_t number, PyOb
     uint8_t header[HEADER_BYTES];
     memcpy(header, self->prefix, PREFIX_BYTES);
     write_big_endian(header + PREFIX_BYTES, HEADER_BYTES - PREFIX_BYTES, number);
-    PyObject *sealed = apply_cipher(seal, header, frame), *datagram = NULL, *pair = NULL;
+    PyObject *sealed = apply_cipher(seal, number / self->datagrams_a_key, header, frame);
+    PyObject *datagram = NULL, *pair = NULL;
     char *data;
     Py_ssize_t size;
     if (sealed && PyBytes_AsStringAndSize(sealed, &data, &size) == 0 &&
@@ -232,29 +239,20 @@ static PyObject *end(Channel *self, PyObject *Py_UNUSED(nothing)) {
     return none();
 }
 
-static PyObject *use_ciphers(Channel *self, PyObject *const *args, Py_ssize_t count) {
-    if (!expect(count, 2)) return NULL;
-    PyObject *seal = self->seal, *open = self->open;
-    if (!seal) return none();
-    self->seal = Py_NewRef(args[0]);
-    self->open = Py_NewRef(args[1]);
-    Py_DECREF(seal);
-    Py_DECREF(open);
-    return none();
-}
-
 static PyObject *begin(Channel *self, PyObject *args) {
     PyObject *seal, *open;
     int dials;
-    long long stamp, echo_stamp, echo_receipt, now, keepalive_ns, tick_phase_ns;
-    if (!PyArg_ParseTuple(args, "OO(LLL)LpLL", &seal, &open, &stamp, &echo_stamp, &echo_receipt,
-                          &now, &dials, &keepalive_ns, &tick_phase_ns))
+    long long datagrams_a_key, stamp, echo_stamp, echo_receipt, now, keepalive_ns, tick_phase_ns;
+    if (!PyArg_ParseTuple(args, "OOL(LLL)LpLL", &seal, &open, &datagrams_a_key, &stamp, &echo_stamp,
+                          &echo_receipt, &now, &dials, &keepalive_ns, &tick_phase_ns))
         return NULL;
-    if (!self->decode || self->seal || keepalive_ns < MS || keepalive_ns > NEVER)
+    if (!self->decode || self->seal || datagrams_a_key < 1 || keepalive_ns < MS ||
+        keepalive_ns > NEVER)
         return PyErr_Format(PyExc_ValueError, "this session cannot begin");
     Bounds *clock = self->clock == Py_None ? NULL : &((BoundsObject *)self->clock)->bounds;
     Settings settings = {dials, keepalive_ns, tick_phase_ns, clock};
     session_begin(&self->session, settings, (Stamps){stamp, echo_stamp, echo_receipt}, now);
+    self->datagrams_a_key = (uint64_t)datagrams_a_key;
     self->seal = Py_NewRef(seal);
     self->open = Py_NewRef(open);
     return none();
@@ -296,7 +294,6 @@ static PyMethodDef methods[] = {
     METHOD("probe", probe, METH_NOARGS),
     METHOD("is_silent", is_silent, METH_O),
     METHOD("_begin", begin, METH_VARARGS),
-    METHOD("_use_ciphers", use_ciphers, METH_FASTCALL),
     METHOD("_end", end, METH_NOARGS),
     {0},
 };

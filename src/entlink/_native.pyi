@@ -1,6 +1,6 @@
 """The code that runs for every datagram. Its C source is in native/."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any, Final
 
 import msgspec
@@ -119,16 +119,18 @@ class SealedStream:
 
     def _begin(
         self,
-        seal: _Cipher,
-        open: _Cipher,
+        sealers: Mapping[int, _Cipher],
+        openers: Mapping[int, _Cipher],
+        datagrams_a_key: int,
         stamps: tuple[int, int, int],
         now: int,
         dials: bool,
         keepalive_ns: int,
         tick_phase_ns: int,
         /,
-    ) -> None: ...
-    def _use_ciphers(self, seal: _Cipher, open: _Cipher, /) -> None: ...
+    ) -> None:
+        """Datagram number n is sealed or opened by the cipher at `n // datagrams_a_key`."""
+
     def _end(self) -> None: ...
 
 class Poller:

@@ -5,6 +5,7 @@ import os
 import random
 import struct
 import sys
+from collections import defaultdict
 
 import msgspec
 import pytest
@@ -34,8 +35,9 @@ class Unsealed(SealedStream):
 
     def begin(self, stamps, dials, keepalive_ns=SECOND):
         cipher = lambda _nonce, text, _header: self._pass(text)  # noqa: E731
+        ciphers = defaultdict(lambda: self._pass(cipher))
         self._end()
-        self._begin(cipher, cipher, stamps, 0, dials, keepalive_ns, 0)
+        self._begin(ciphers, ciphers, 3, stamps, 0, dials, keepalive_ns, 0)
 
     def frames(self, now):
         self.transmit(now, out := [])

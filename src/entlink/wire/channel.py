@@ -25,7 +25,7 @@ from entlink.wire.header import (
     channel_id,
     channel_prefix,
 )
-from entlink.wire.keys import SessionKeys
+from entlink.wire.keys import DATAGRAMS_A_KEY, Openers, Sealers
 
 __all__ = [
     "CHANNEL_ID",
@@ -110,7 +110,8 @@ class Channel(SealedStream):
         self._handshake = (Dialer if dials else Listener)(name, secrets, random_bytes)
         self._handshake.parties = parties
         self._announce_to: dict[Route, None] = {}
-        self._keys: SessionKeys | None = None
+        self._sealers: Sealers | None = None
+        self._openers: Openers | None = None
         self._sessions_begun = 0
         self._complaints: set[type] = set()
         self.session = 0
@@ -141,9 +142,7 @@ class Channel(SealedStream):
         is_only_added_to = bool(self.secrets) and set(self.secrets) <= set(secrets)
         self._handshake.use(secrets)
         self._greet_at = self.wake_at = 0
-        if self._keys and self._keys.accept(secrets):
-            self._use_ciphers(*self._keys.ciphers)
-        elif self._keys or not is_only_added_to:
+        if not (is_only_added_to if self._openers is None else self._openers.accept(secrets)):
             self.reset()
 
     def readdress(
@@ -200,11 +199,11 @@ class Channel(SealedStream):
         agreement = self._handshake.receive(datagram, now)
         self._greet_at = self.wake_at = 0
         self.mismatch = None
-        keys, confirmed = self._keys, self._handshake.confirmed
+        sealers, confirmed = self._sealers, self._handshake.confirmed
         if agreement:
             self._enter(agreement, now)
-        elif keys and confirmed and confirmed in self.secrets and confirmed != keys.secret:
-            keys.seal_under(confirmed)
+        elif sealers is not None and confirmed in self.secrets and confirmed != sealers.secret:
+            sealers.seal_under(confirmed)
             self.probe()  # The listener follows, and its answer shows that.
         elif was_greeting and self._handshake.wake_at == NEVER and self.backlog:
             self.probe()  # What was sent before the listener had the keys is lost.
@@ -247,14 +246,15 @@ class Channel(SealedStream):
         self.clock_name, self.calibration_name = greeting.clock_name, greeting.calibration_name
         if self.clock:
             self.clock.clear(greeting.clock_name)
-        self._keys = SessionKeys(self._handshake, agreement, dials=self._dials)
-        ciphers = self._keys.ciphers
+        self._sealers = Sealers(self._handshake, agreement)
+        self._openers = Openers(self._handshake, agreement, self._sealers, dials=self._dials)
+        ciphers = self._sealers, self._openers, DATAGRAMS_A_KEY
         stamps = greeting.stamp, greeting.echo_stamp, greeting.echo_receipt
         self._begin(*ciphers, stamps, now, self._dials, self._keepalive_ns, self._tick_phase_ns())
 
     def _leave(self) -> None:
         self._end()
-        self._keys = None
+        self._sealers = self._openers = None
         self.session = self.agreed = 0
         self._complaints.clear()
 

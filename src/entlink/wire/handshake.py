@@ -111,11 +111,11 @@ class Handshake:
     def use(self, secrets: tuple[bytes, ...]) -> None:
         self.secrets = secrets
 
-    def send_key(self, secret: bytes, challenges: bytes) -> bytes:
-        return self._derive(secret, b"key of " + self._own_role, challenges)
+    def send_key(self, secret: bytes, challenges: bytes, generation: int) -> bytes:
+        return self._derive(secret, b"key %d of %b" % (generation, self._own_role), challenges)
 
-    def receive_key(self, secret: bytes, challenges: bytes) -> bytes:
-        return self._derive(secret, b"key of " + self._peer_role, challenges)
+    def receive_key(self, secret: bytes, challenges: bytes, generation: int) -> bytes:
+        return self._derive(secret, b"key %d of %b" % (generation, self._peer_role), challenges)
 
     def receive(self, datagram: bytes, now: int) -> Agreement | None:
         signed, mac = datagram[:-_MAC_BYTES], datagram[-_MAC_BYTES:]
