@@ -29,7 +29,7 @@ def link_of(
 def link_for(
     links: NodeLinks, node: str, connection: ClientConnection, request: Ack | Cancel
 ) -> ServedLink | None:
-    """The same, unless the connection's earlier requests about the order wait for some link."""
+    """The link for which the connection's earlier requests on the order wait, or its own."""
     may_wait = links.parking.orders and request.order not in connection.reading
     if may_wait and (link := links.parking.link_of(request.order, connection)):
         return links.use(link.end.link)
@@ -101,8 +101,8 @@ def _found(
         quote = refusal(found.reason) if found.reason else Quote(0.0)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
     if record.verdict and link.verdicts.unrecorded.get(order.name) is connection:
-        found.state, found.reason = record.verdict.state, record.verdict.reason  # its own word
+        found.state, found.reason = record.verdict.state, record.verdict.reason  # It said so.
     awaits_verdict = record.failure and not (record.verdict or record.both_ends_restarted)
-    if awaits_verdict and link.readers.has_told_the_end(order, connection):  # so it is the holder
+    if awaits_verdict and link.readers.has_told_the_end(order, connection):  # It is the holder.
         found.state, found.reason = "failed", record.failure
     return qualified(link, order, found, now)

@@ -15,7 +15,7 @@ _AboutAnOrder = client.Ack | client.Resume | client.LetGo | client.Verdict | cli
 _Request = client.Order | _AboutAnOrder
 _OVERHEAD_BYTES = 512
 _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
-"""Of one application, for each kind of request."""
+"""One application's closed clients may leave so much waiting, of each kind of request."""
 
 
 class _Link(Protocol):
@@ -50,7 +50,7 @@ class _Queue:
         self.counts: Counter[ClientConnection] = Counter()
         self.bytes: Counter[str] = Counter()  # by application
         self.last_words: dict[tuple[str, str, str, type], _Parked] = {}
-        """Of clients that have hung up: the last by order, application, client and kind."""
+        """The last request of each closed client, by order, application, client and kind."""
         self._last_bytes: Counter[tuple[str, type]] = Counter()
 
     def add(self, name: str, parked: _Parked) -> None:
@@ -68,7 +68,7 @@ class _Queue:
             self.last_words[key], self._last_bytes[app, kind] = parked, size
 
     def take_last_words(self, link: _Link) -> list[tuple[str, _Parked]]:
-        """Those that need wait no longer, each with its order."""
+        """The closed clients' requests that need wait no longer, each with its order."""
         taken = []
         for key in [key for key in self.last_words if not link.must_wait(key[0])]:
             name, app, _, kind = key
@@ -77,7 +77,7 @@ class _Queue:
         return taken
 
     def take(self, name: str, sender: ClientConnection | None = None) -> list[_Parked]:
-        """Those about the order, from one connection or all."""
+        """Remove the requests about the order, of one connection or of all."""
         waiting = self.by_order.pop(name, [])
         if sender and (others := [each for each in waiting if each.connection is not sender]):
             self.by_order[name] = others
@@ -93,7 +93,7 @@ class _Queue:
 
 class Parking(Generic[L]):
     handle: Callable[[ClientConnection, _Request, int, int], None]
-    """It is given the present time, and the time at which the request first arrived."""
+    """The handler is given the present time, and the time at which the request first arrived."""
 
     def __init__(self, is_operator: Callable[[ClientConnection], bool]) -> None:
         self.orders: dict[L, _Queue] = {}
@@ -126,7 +126,7 @@ class Parking(Generic[L]):
             connection.reject(client.Error("busy", "too many requests are waiting for one link"))
 
     def link_of(self, name: str, connection: ClientConnection) -> L | None:
-        """Where this connection's requests about the order are waiting."""
+        """The link for which this connection's requests about the order are waiting."""
         for link, queue in self.orders.items():
             if name in queue.by_connection.get(connection, ()):
                 return link
@@ -146,7 +146,7 @@ class Parking(Generic[L]):
             self.orders.pop(link, None)
 
     def retry(self, link: L, name: str, now: int) -> None:
-        """Handle those about one order again. Any that must still wait are parked anew."""
+        """Handle the requests about one order again. Any that must still wait are parked anew."""
         for parked in self.orders[link].take(name) if link in self.orders else ():
             if not parked.connection.closed:  # A reload may have taken its application away.
                 self.handle(parked.connection, parked.request, now, parked.arrived)
@@ -154,7 +154,7 @@ class Parking(Generic[L]):
     def last_words_of(
         self, connection: ClientConnection
     ) -> Iterator[tuple[L, str, list[_Request]]]:
-        """Those of its requests that would outlast it, by link and order."""
+        """The connection's requests that would outlast it, by link and order."""
         for link, queue in self.orders.items() if not connection.rejected else ():
             for name in queue.by_connection.get(connection, ()):
                 own = (
@@ -163,7 +163,7 @@ class Parking(Generic[L]):
                 yield link, name, list(filter(_outlasts_its_client, own))
 
     def forget(self, connection: ClientConnection) -> list[tuple[L, str]]:
-        """Keep only its last words. Returns the orders that its requests were about."""
+        """Keep only the connection's last words. Returns the orders that it was asking about."""
         awaited = []
         for link, queue in self.orders.items():
             for name in list(queue.by_connection.get(connection, ())):
@@ -179,7 +179,7 @@ def _size(request: _Request) -> int:
 
 
 def _all_await_word(waiting: list[_Parked], link: _Link, now: int) -> bool:
-    """Whether the first request of each connection does. A cancel waits only while it can come."""
+    """Whether each connection's first request awaits the peer. A cancel awaits no silent peer."""
     first = {parked.connection: parked for parked in reversed(waiting)}
     return all(
         parked.needs_word
@@ -190,7 +190,7 @@ def _all_await_word(waiting: list[_Parked], link: _Link, now: int) -> bool:
 
 
 def _outlasts_its_client(request: _Request) -> bool:
-    """All but those that ask for an order, which nobody is left to read."""
+    """Every request does, unless it asks for an order, which nobody is left to read."""
     if isinstance(request, client.Resume):
         return not request.take_over
     if isinstance(request, client.Cancel):

@@ -67,7 +67,7 @@ class Requests:
             return
         if replaced := self._clients.greet(connection, request):
             self.hang_up(replaced, now)
-        if connection.app:  # its pong also says more of its clock than a `hello` that waited
+        if connection.app:  # A pong says more of the client's clock than a `hello` that waited.
             self._clients.lags.opened(connection, now)
 
     def _handle_again(
@@ -95,7 +95,7 @@ class Requests:
         self._syncs.add(connection, request.ref, self._save_last_words(connection, now))
 
     def _save_last_words(self, connection: ClientConnection, now: int) -> set[str]:
-        """They wait in memory for as long as the peer is away, and a restart would lose them.
+        """Parked requests wait in memory while the peer is away, and a restart would lose them.
 
         Returns the peers of the links on which some could not be saved.
         """
@@ -169,7 +169,7 @@ class Requests:
         if link and (
             link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)
         ):
-            # It may have been admitted before.
+            # The order may have been admitted before.
             self._parking.park(name, link, connection, request, arrived or now)
         else:
             self._ordering.place(name, link, connection, request, now)
@@ -221,7 +221,7 @@ class Requests:
     def _must_park(
         self, connection: ClientConnection, request: _AboutPairs, link: ServedLink
     ) -> bool:
-        """Only what could be its own order waits, and never overtakes its earlier requests."""
+        """A request waits behind its client's earlier ones, or if the order could be its own."""
         name = request.order
         if self._parking.orders and self._parking.link_of(name, connection) is link:
             return True
@@ -232,7 +232,7 @@ class Requests:
         return origin_of(name) == link.end.config.peer or connection.may_place(self._node, name)
 
     def _pong(self, connection: ClientConnection, _: client.Pong, now: int) -> None:
-        """Hand-overs may have been waiting for it, but only if it was asked for."""
+        """Hand-overs may have been waiting for a pong, but only if the node asked for one."""
         if connection.owes_pong:
             connection.owes_pong, connection.backlog_sent = False, 0
             self._clients.lags.ponged(connection, now)
@@ -312,7 +312,7 @@ def _objection_to(bases: tuple[Basis, ...]) -> str | None:
 
 
 def _is_valid(connection: ClientConnection, objection: str | None, ref: int | None) -> bool:
-    """If not, the client is told; with no `ref` to answer, by closing."""
+    """The client is told of an objection. With no `ref` to answer, the connection closes."""
     if objection is None:
         return True
     error = client.Error("invalid", objection, ref)

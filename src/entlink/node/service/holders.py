@@ -14,7 +14,7 @@ from entlink.wire.client_messages import Status
 from entlink.wire.records import REQUESTER, Notes
 
 MAX_STEP_NS = 150 * MS
-"""The most that counts of the time between two questions, as the node may have been paused."""
+"""At most so much of the time between two questions counts, as the node may have been paused."""
 
 
 class _Absence(Struct):
@@ -38,16 +38,14 @@ class Holders:
         if order.side == REQUESTER:
             found.lifeline, found.released = order.record.holder.lifeline, order.is_released
             if found.state == "running" and not found.released:
-                found.attended |= (
-                    self._clients.find(order.app, order.record.holder.client) is not None
-                )
+                found.attended |= self._clients.find(order.app, order.holder) is not None
                 found.awaited = not found.attended and self._may_be_back(order, now)
         if found.attended:
             self._absences.pop(order, None)
         return found
 
     def decline(self, order: LinkOrder, client: str) -> None:
-        """A receiving client has let go. Those that have since hung up will say so again."""
+        """A receiving client has let go. Others that have hung up since will say so again."""
         last, find = order.seat.client, self._clients.find
         order.declined_by = {c for c in order.declined_by if c == last or find(order.app, c)}
         order.declined_by.add(client)
@@ -62,7 +60,7 @@ class Holders:
             self._end.replica.note(order, Notes(released=order.record.revision))
 
     def cancel_for_removed_applications(self, now: int) -> None:
-        """No client can come back for their orders, which would keep their part of the link."""
+        """No client can come back for such orders, which would keep their part of the link."""
         for order in list(self._end.book.open.values()):
             if not (order.record.ended or order.app in self._clients.config.applications):
                 self._end.cancel(order, Reason.CANCELLED, now)
@@ -72,7 +70,7 @@ class Holders:
         self._absences = {o: absence for o, absence in self._absences.items() if is_open(o.name)}
 
     def _may_be_back(self, order: LinkOrder, now: int) -> bool:
-        """A holder that this process has not seen hang up gets longer: it has yet to find it."""
+        """A holder that was not seen to hang up gets longer, as it has yet to find this node."""
         absence, holder = self._absences.get(order), order.record.holder.client
         if absence is None or (absence.holder, absence.left_at) != (holder, order.left_at):
             absence = self._absences[order] = _Absence(holder, order.left_at, now)

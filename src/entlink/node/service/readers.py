@@ -36,9 +36,9 @@ class _Reader(Struct):
     """The position of the next pair to send."""
     announced: bool
     holds: bool
-    """Whether, for all that it has been told, it is the holder."""
+    """Whether the client is the holder, for all that it has been told."""
     backlog_end: int = 0
-    """The pairs before this were made before it came."""
+    """The pairs before this were made before the client came."""
     unsent: list[Hold] = field(default_factory=list)
     untaken: list[Hold] = field(default_factory=list)
     void: tuple[Lost, ...] = ()
@@ -104,11 +104,11 @@ class Readers:
         now: int,
         resume_from: int | None = None,
     ) -> None:
-        """The same in place of any other connection, for an order that is under way."""
+        """Send an order that is under way to this connection, in place of any other."""
         if (last := self._readers.get(order.name)) and last.connection is not connection:
             is_another, held = last.connection.client != connection.client, last.holds
             if is_another and held:
-                self.report(order, now)  # that it is replaced, or how its order ended
+                self.report(order, now)  # The old holder hears that it is replaced, or the outcome.
             _say_whether_more_may_follow(order, last, False)
             if is_another and last.announced and not held:
                 self.watch(order, last.connection, now)
@@ -125,7 +125,7 @@ class Readers:
         self._end.changed(order, now)
 
     def offer_again(self, order: LinkOrder) -> None:
-        """It has been accepted anew, perhaps in other bases than its reader was told."""
+        """The order has been accepted anew, perhaps in other bases than its reader was told."""
         if reader := self._readers.get(order.name):
             reader.announced = False
 
@@ -190,14 +190,14 @@ class Readers:
                 more = is_open and record.verdict.state != "fulfilled"
                 _say_whether_more_may_follow(order, reader, more)
         if not is_open:
-            if not (record.verdict or record.failure):  # the peer has forgotten how it ended
+            if not (record.verdict or record.failure):  # The peer has forgotten how it ended.
                 reader.connection.send(client.Status(order.name, "unknown"))
             elif reader.announced and not reader.concluded and record.failure:
-                self._conclude(order, reader)  # It has forgotten it before that was safe.
+                self._conclude(order, reader)  # The peer forgot it before its end was safe.
             self._unlink(order.name)
 
     def urge(self, order: LinkOrder, *, expired: bool = False, crowded: bool = False) -> None:
-        """Ask its reader to give up pairs."""
+        """Ask the order's reader to give up pairs."""
         if reader := self._readers.get(order.name):
             reader.connection.send(replace(_void(order, reader), expired=expired, crowded=crowded))
 
@@ -238,7 +238,7 @@ class Readers:
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
         given_up = (order.side == REQUESTER and _why_given_up(order)) or None
-        if given_up or not _is_accepted(record):  # the client may have missed that refusal
+        if given_up or not _is_accepted(record):  # The client may have missed that refusal.
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
                 self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)
@@ -270,7 +270,7 @@ class Readers:
         return True
 
     def _give_up_on_receiver(self, order: LinkOrder, now: int) -> None:
-        """A restart may have undone its node's refusal. Only this end knows that it can refuse."""
+        """A restart may have undone the receiver's refusal, so this end fails the order."""
         reader, record = self._readers.get(order.name), order.record
         is_unanswered = order.side == REQUESTER and reader and not reader.announced
         if is_unanswered and not (record.ended or _is_accepted(record)):
@@ -305,7 +305,7 @@ class Readers:
                 self._send_lost(order, reader, hold.position)
             if reader.sent == hold.position and now < hold.limit:
                 if (now - connection.heard_at) * connection.clock.drift > (hold.limit - now) / 4:
-                    connection.ping(now)  # It may have drifted through half of the time left.
+                    connection.ping(now)  # Its clock may have used up half of the time left.
                     end.alarms[self.report, order] = hold.limit
                     return False
                 connection.send(handover.stored_pairs(end, hold, connection, now))
@@ -375,14 +375,14 @@ class Readers:
         record, connection = order.record, reader.connection
         event: client.Complete | client.Ended
         if record.failure:
-            connection.incoming.discard(order.name)  # its verdict may take a while
+            connection.incoming.discard(order.name)  # The order's verdict may take a while.
         if order.side == RECEIVER or order.holder != connection.client:
             state, reason = outcome(self._end, order)
             if state == "running":
                 return
             event = client.Ended(order.name, state, reason, record.committed)
         elif record.verdict and record.verdict.state != "unconfirmed" and not record.failure:
-            return  # the holder has spoken, as only it can for a sealed order
+            return  # The holder has spoken, as only it can for a sealed order.
         elif reason := record.failure or _reason_to_give_up(order):
             event = client.Ended(order.name, "failed", reason, record.committed)
         elif stages.is_complete(order):

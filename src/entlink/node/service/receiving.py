@@ -23,9 +23,9 @@ class Receiving:
         self._clients = clients
         self.listening_since = 0
         """When this end first caught up."""
-        self._unwanted: set[LinkOrder] = set()  # that no connection accepts
+        self._unwanted: set[LinkOrder] = set()  # No connection accepts these.
         self._put_off: dict[LinkOrder, None] = {}
-        self._asked: Counter[str] = Counter()  # connections, by application
+        self._asked: Counter[str] = Counter()  # It counts connections, by application.
         self._asked_since = -NEVER
 
     def objection(self, ticket: Ticket) -> Reason | None:
@@ -54,7 +54,7 @@ class Receiving:
                 self._look_after(order, None, now)
 
     def offer_orphans(self, connection: ClientConnection, is_new: bool, now: int) -> None:
-        """It has sent `accept`. If that `is_new`, it succeeds any client that was seen to leave."""
+        """A client has sent `accept`. If that `is_new`, it succeeds any that was seen to leave."""
         for order in list(self._end.book.open.values()):
             if order.app == connection.app and connection.accepts(order.name):
                 self._unwanted.discard(order)
@@ -67,7 +67,7 @@ class Receiving:
         if order not in self._readers and order.name not in self._end.fences.inherited:
             self._adopt(order, newcomer, now)
         if order.attended and record.receiver_bases is None and not record.ended:
-            # It may have been accepted on a disk that is now lost.
+            # The order may have been accepted on a disk that is now lost.
             receiver = self._readers.connection_of(order)
             if receiver and receiver.accepts(order.name):
                 self._accept(order, receiver, Pace.URGENT)
@@ -100,7 +100,7 @@ class Receiving:
                 return
         if heir := self._heir(order, newcomer, now):
             if is_unsure and not (order.vouched or record.ended):
-                # Old disks may have lost pairs that it had. Only a client that resumes could tell.
+                # Old disks may have lost some of its pairs. Only a client that resumes could tell.
                 end.cancel(order, Reason.HANDOVER_MISSED, now)
             else:
                 self._readers.attach(order, heir, now)

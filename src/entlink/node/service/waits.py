@@ -12,7 +12,7 @@ from entlink.model.time import SECOND
 from entlink.node.connection import ClientConnection
 
 PATIENCE_NS = 3 * SECOND
-"""Less than a client's usual time-out."""
+"""This is less than a client's usual time-out."""
 
 
 @dataclass(slots=True, eq=False)
@@ -28,7 +28,7 @@ class DiskWaits:
     def __init__(self, end: End) -> None:
         self.by_order: dict[str, list[_Wait]] = {}
         self._end = end
-        self._by_age: deque[_Wait] = deque()  # with those that are over
+        self._by_age: deque[_Wait] = deque()  # It includes waits that are over.
         self._by_app: Counter[str] = Counter()
 
     def add(
