@@ -429,7 +429,7 @@ A disk is full or damaged, or an end copies what it lacks.
 - [Orders for which the archive had no room never expired](unarchived-orders-never-expire.md)
 - [A full pipe on standard error stopped a node](unread-log-stops-node.md)
 - [One unreadable archive file stopped a node](unreadable-archive-stops-node.md)
-- [Open: two ends that start with unreadable archives never finish catching up](unreadable-archives-never-catch-up.md)
+- [Two ends that start with unreadable archives never finish catching up](unreadable-archives-never-catch-up.md)
 
 ## Overload
 

@@ -13,6 +13,7 @@ from entlink.link.history.entries import Entry, SavedOutcomes
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import SECOND
 from entlink.storage.disk import READ_ATTEMPTS
+from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.storage.memory import MemoryDisk
 from entlink.wire import records as r
@@ -22,6 +23,7 @@ from tests.support.writers import Wire, Writer, catch_up
 
 FULFILLED, CANCELLED = r.RecordedVerdict("fulfilled"), r.RecordedVerdict("failed", Reason.CANCELLED)
 LONG = "a/app/long"
+FIRST_FILE = "archive-0000000000000000"
 
 
 def record(name, opened, verdict=None, pairs=0):
@@ -66,14 +68,15 @@ class SlowWire(Wire):
         return len(self.messages) << 20
 
 
-def break_off(writers, restarted, steps, rng):
+def break_off(writers, restarted, steps, rng, before_step=lambda _step: None):
     """Deliver so many messages, from either end. Returns whether the catch-up was cut short."""
     wires = [SlowWire(), SlowWire()]
     ends = [
         CatchUp(writer.book, wire, writer.save, restarted=flag)
         for writer, wire, flag in zip(writers, wires, restarted, strict=True)
     ]
-    for _ in range(steps):
+    for step in range(steps):
+        before_step(step)
         if not (senders := [at for at in (0, 1) if wires[at].messages]):
             assert all(end.done for end in ends)
             return False
@@ -174,6 +177,40 @@ def test_what_the_peer_could_not_read_stays_lacking_until_it_can(disks, first):
     assert LINK in ahead.book.lacking  # which starts a new session
     catch_up(ahead, behind)
     assert archive(behind) == archive(disks[0]) and behind.book.is_whole
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("unreadable", ["file", "entries"])
+def test_a_disk_that_recovers_after_any_message_leaves_nothing_unsent(unreadable, seed):
+    source = Writer()
+    finish(source, range(1, 4))
+    for recovers_at in range(12):
+        disk = MemoryDisk()
+        disk.restore(source.disk.snapshot())
+        read, failing = disk.read, set()
+
+        def read_unless_failing(name, *span, read=read, failing=failing):
+            if name in failing:
+                raise DiskError("I/O error")
+            return read(name, *span)
+
+        disk.read = read_unless_failing
+        if unreadable == "file":
+            failing.add(FIRST_FILE)
+        ahead, behind = Writer(disk=disk), Writer()
+        failing.add(FIRST_FILE)
+        finish(ahead, range(4, 9))
+
+        def recover(step, recovers_at=recovers_at, failing=failing, ahead=ahead):
+            if step >= recovers_at:
+                failing.clear()
+                ahead.ledger.keep_house(0)
+
+        assert not break_off([ahead, behind], [True, True], 100, Random(seed), recover)
+        recover(recovers_at)
+        if LINK in ahead.book.lacking:  # which starts a new session
+            catch_up(ahead, behind)
+        assert len(archive(behind)) == 8 and behind.book.is_whole and not ahead.book.lacking
 
 
 def test_what_both_ends_have_is_not_written_again(disks):

@@ -127,6 +127,11 @@ def start_with_an_unreadable_archive(cluster, node, monkeypatch):
     order = cluster.app("a").order("b", key(1))
     run_to_end(cluster, order)
     cluster.run(70)
+    restart_with_an_unreadable_archive(cluster, node, monkeypatch)
+    return order
+
+
+def restart_with_an_unreadable_archive(cluster, node, monkeypatch):
     disk, read = cluster.nodes[node].disk, cluster.nodes[node].disk.read
 
     def read_all_but_the_archive(name, *span):
@@ -136,7 +141,6 @@ def start_with_an_unreadable_archive(cluster, node, monkeypatch):
 
     monkeypatch.setattr(disk, "read", read_all_but_the_archive)
     cluster.inject("kill", node, for_s=0.1)
-    return order
 
 
 def look_ups(cluster, name):
@@ -157,6 +161,32 @@ def test_the_only_archive_is_read_once_it_can_be(node, restarts_again, monkeypat
     monkeypatch.undo()
     cluster.run(0.7)
     assert look_ups(cluster, order.name) == {"fulfilled"}
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+@pytest.mark.parametrize("nodes", ["ab", "ba"])
+@pytest.mark.parametrize("later_s", [0, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.8, 1, 1.5])
+def test_two_unreadable_archives_are_merged_whenever_they_can_be_read(nodes, later_s):
+    cluster, faults = Cluster([link()]), {node: pytest.MonkeyPatch() for node in nodes}
+    start_with_an_unreadable_archive(cluster, "a", faults["a"])
+    restart_with_an_unreadable_archive(cluster, "b", faults["b"])
+    cluster.inject("delay", "a:b", for_s=8, value=150)  # so that a disk recovers during a catch-up
+    cluster.run(2)
+    for fault in faults.values():
+        fault.undo()
+        cluster.run(later_s)
+    cluster.run(10)
+    assert answers(cluster, 1) == {"fulfilled"}
+
+
+@pytest.mark.xfail(reason="it takes its peer's gap for its own", raises=AssertionError)
+def test_one_of_two_unreadable_archives_is_enough_once_it_can_be_read(monkeypatch):
+    cluster = Cluster([link()])
+    with monkeypatch.context() as passing:
+        start_with_an_unreadable_archive(cluster, "a", passing)
+        restart_with_an_unreadable_archive(cluster, "b", monkeypatch)
+        cluster.run(2)
+    cluster.run(10)
     assert answers(cluster, 1) == {"fulfilled"}
 
 

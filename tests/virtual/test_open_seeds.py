@@ -16,7 +16,6 @@ SEEDS = {
     ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("closing", 18015847): "the audit wants an outcome for a receiver past the retention time",
-    ("lifecycle", 15014337): "both ends start with unreadable archives, and never catch up",
     ("turmoil", 12014129): "after three old disks, a holder's verdict is about another opening",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",

@@ -66,6 +66,8 @@ class CatchUp:
         self._they_are_behind = False
         self._they_are_left = False
         self._sent_from = self._sent_through = 0
+        self._left_out_after = NEVER
+        """This end could not read some of what it had to send after this position."""
         self._unsent_filed: deque[OrderArchived] = deque()
         self._has_read_all = False
         self._sent_open: dict[str, tuple[LinkOrder, Record]] = {}  # each as it was then
@@ -142,7 +144,9 @@ class CatchUp:
             self._has_read_all = len(unsent) < _ENTRIES_A_MESSAGE
             self._sent_through = unsent[-1].position if unsent else self._sent_through
         filed = _part_of(unsent)
-        gap_after = book.gap_after(self._sent_from)
+        gap_after = min(book.gap_after(self._sent_from), self._left_out_after)
+        if gap_after < self._sent_through or self._has_read_all:
+            self._left_out_after = gap_after  # What it has passed stays unsent, even if read later.
         if unsent or not self._has_read_all:
             self._channel.send(ArchiveBacklog(filed, gap_after=gap_after))
             return
@@ -259,7 +263,9 @@ class CatchUp:
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
         if self._book.paired != self._paired:
             self._save(self._paired)
-        self._book.mended(self._mine.marks.filed_through)
+        # If it can now read what it left out, the link stays lacking, and catches up again.
+        if self._book.gap_after(self._sent_from) <= self._left_out_after:
+            self._book.mended(self._mine.marks.filed_through)
         unread, link = self._book.unread_links, self._book.link
         if self._sent_from >= unread.get(link, NEVER) and gap_after == NEVER:
             del unread[link]
