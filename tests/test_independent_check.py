@@ -13,7 +13,7 @@ from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
 
 # These depend on how promptly the machine runs the processes, so only the long runs judge them.
-NEED_A_QUIET_MACHINE = ("3.2 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ")
+NEED_A_QUIET_MACHINE = ("3.2 ", "3.29 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ")
 SO_DO_THESE_WITH_HEIRS = ("3.17 ", "3.25 ", "3.26 ", "5.7 ", "5.19 ", "10.3 ", "10.5 ")
 
 
@@ -43,7 +43,7 @@ def test_promises_hold_while_orders_pass_between_clients(tmp_path):
         findings.passed["10.1 a refusal stands"] and findings.passed["3.24 nothing is taken back"]
     )
 
-    planted = ("1.16", "2.14", "3.9", "3.22", "3.24", "4.3", "10.1")
+    planted = ("1.16", "1.17", "1.18", "2.14", "3.9", "3.22", "3.24", "3.29", "4.3", "10.1")
     results = doctor.trial(
         records, [name for name, (check, _) in doctor.FORGERIES.items() if check in planted]
     )

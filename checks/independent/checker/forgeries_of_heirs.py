@@ -295,3 +295,38 @@ def if_abandoned_takes_from_a_connected_holder(f: Forger):
 def others_hear_of_a_failure_before_the_verdict(f: Forger):
     order = _cancelled(f)
     f.edit(order.receiver["outcome"][0], t=order.placing["t"] + 1)
+
+
+@forgery("1.17")
+def a_sure_void_for_pairs_that_the_other_end_got(f: Forger):
+    order = _stream(f)
+    first = next(iter(order.receiver.reports))
+    f.add(order.outcome, kind="void", void=[[0, 1]], sure=[[0, 1, first["id"], first["id"]]])
+
+
+@forgery("1.18")
+def a_void_in_doubt_with_no_fault(f: Forger):
+    f.forget_faults()
+    f.add(_stream(f).outcome, kind="void", void=[[0, 1]], sure=[])
+
+
+@forgery("1.19")
+def an_acknowledgement_that_was_handed_in_and_lost(f: Forger):
+    f.forget_faults()
+    order = next(o for o in f.heirs() if any(e.get("final") for e in o.receiver["lookup"]))
+    f.add(order.outcome, kind="handed_in", saved="", through=10**9)
+
+
+@forgery("3.28")
+def a_verdict_that_was_lost_after_a_close(f: Forger):
+    f.forget_faults()
+    order = next(o for o in f.heirs() if o.client.has_closed and not o.requester["unrecorded"])
+    f.edit(next(e for e in order.reports if e.get("final")), state="unconfirmed")
+
+
+@forgery("3.29")
+def an_order_that_runs_long_after_its_deadline(f: Forger):
+    f.forget_faults()
+    order = _stream(f)
+    late = order.deadline + 7 * SECOND
+    f.add(order.outcome, kind="lookup", state="running", asked=late, t=late)

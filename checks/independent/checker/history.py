@@ -29,6 +29,7 @@ class Client:
     stalls: list[tuple[int, int]] = field(default_factory=list)
     session: str = ""  # its ID at its node
     closed_at: int = FOREVER
+    has_closed: bool = False  # `close` returned, and its list is on record
     connections: list[tuple[int, bool]] = field(default_factory=list)  # when it gained or lost one
 
     @property
@@ -265,6 +266,8 @@ class History:
                 self._sessions[client.session] = client
             elif entry["kind"] == "closing":
                 client.closed_at = entry["t"]
+            elif entry["kind"] == "closed":
+                client.has_closed = True
             elif entry["kind"] in ("connected", "disconnected"):
                 client.connections.append((entry["t"], entry["kind"] == "connected"))
             else:

@@ -1,7 +1,7 @@
 """Promise 3 over time: reasons agree, no outcome is taken back, and a confirmed cancel holds."""
 
 from .findings import Findings
-from .history import SECOND, History, Order
+from .history import SECOND, Client, History, Order
 
 FINAL = ("fulfilled", "failed")
 
@@ -29,13 +29,23 @@ def check(history: History, findings: Findings) -> None:
             )
 
 
+def _binds(order: Order, told: dict, asker: Client) -> bool:
+    has_decided = any(e["client"] is told["client"] for e in order.requester["outcome"])
+    return asker is told["client"] or not has_decided
+
+
 def _nothing_is_taken_back(order: Order, finals: list[dict], findings: Findings) -> None:
-    """A holder's own outcome is not yet its node's word."""
+    """A holder's own outcome is not yet its node's word, nor is the node's echo of that to it."""
     for node, end, _ in order.ends:
         own = (entry for entry in finals if entry["client"].node == node)
-        told = next((e for e in own if e["kind"] == "lookup" or end is order.receiver), None)
-        for entry in end["lookup"] if told else ():
-            if entry.get("asked", 0) > told["t"] and entry["client"].clock == told["client"].clock:
+        said = [e for e in own if e["kind"] == "lookup" or end is order.receiver]
+        for entry in end["lookup"] if said else ():
+            told = next((e for e in said if _binds(order, e, entry["client"])), None)
+            if (
+                told
+                and entry.get("asked", 0) > told["t"]
+                and entry["client"].clock == told["client"].clock
+            ):
                 holds = entry["state"] in (*FINAL, "catching_up") or entry.get("refused")
                 evidence = order.id, node, told["state"], entry["state"]
                 findings.expect("3.24 nothing is taken back", holds, evidence)

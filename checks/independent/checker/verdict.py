@@ -1,6 +1,6 @@
 """Runs every check."""
 
-from . import fidelity, lines, outcomes, reports, same_pair, service, succession, voids
+from . import doubts, fidelity, lines, outcomes, reports, same_pair, service, succession, voids
 from .files import Records
 from .findings import Findings
 from .history import History
@@ -9,6 +9,7 @@ from .truth import Truth
 WITHOUT_HISTORY = (
     "1.2",
     "1.3",
+    "1.17",
     "2.1",
     "2.4",
     "2.14",
@@ -29,7 +30,7 @@ WITH_A_REUSED_NAME = ("1.2",)
 def _check(history: History, truth: Truth, findings: Findings) -> None:
     for checks in (same_pair, fidelity):
         checks.check(history, truth, findings)
-    for checks in (voids, outcomes, reports, succession, lines):
+    for checks in (voids, doubts, outcomes, reports, succession, lines):
         checks.check(history, findings)
 
 

@@ -2,7 +2,8 @@
 
 Each life of `heir` repeats or resumes what earlier lives left open. A *twin*, which is a second
 client in its process, repeats its orders while it runs. A *second* process can receive beside it.
-SIGTERM closes its clients, and SIGHUP closes them with `detach`.
+SIGTERM closes its clients, and SIGHUP closes them with `detach`. The next life hands in what
+`close` has returned.
 """
 
 import asyncio
@@ -30,6 +31,7 @@ class HeirApplication(LibraryApplication):
         credential = self.layout.credential(self.node, self.app)
         relayed = self.layout.relayed_credential(self.node)
         await self.connect(credential if self.role else relayed)
+        await self._hand_in()
         if self.role == "twin":
             return
         if not self.role:
@@ -53,10 +55,29 @@ class HeirApplication(LibraryApplication):
             for app in both:
                 app.is_closing = True
                 app.record.write("closing", detach=detach)
-            await asyncio.gather(*(app._client.close(detach=detach) for app in both))
+            await asyncio.gather(*(app._close(detach) for app in both))
             os._exit(0)
 
         self.spawn(close())
+
+    async def _close(self, detach: bool) -> None:
+        for report in await self._client.close(detach=detach):
+            saved = msgspec.json.encode(report).decode()
+            self.record.write("unrecorded", order=report.order, saved=saved)
+        self.record.write("closed")
+
+    async def _hand_in(self) -> None:
+        done = {entry["saved"] for entry in self.past if entry["kind"] == "handed_in"}
+        reports = {
+            entry["saved"]: msgspec.json.decode(entry["saved"], type=entlink.Unrecorded)
+            for entry in self.past
+            if entry["kind"] == "unrecorded" and entry["saved"] not in done
+        }
+        left = await self._client.hand_in(reports.values()) if reports else []
+        for saved, report in reports.items():
+            if report not in left:
+                through = report.ack.through if report.ack else 0
+                self.record.write("handed_in", order=report.order, saved=saved, through=through)
 
     async def _accept(self) -> None:
         bases = as_bases(load.HEIR_BASES)

@@ -52,7 +52,8 @@ class LibraryApplication(Application):
             return None
         said = {"state": status.state, "reason": status.reason}
         said |= {"committed": status.committed, "refused": bool(status.refusal)}
-        said |= {"void": _spans(status.void), "lost": _spans(status.lost)}
+        said |= _voids(status.void, lambda run: run in status.void_in_doubt)
+        said |= {"lost": _spans(status.lost), "acknowledged": status.acknowledged}
         return said | {"settled": status.settled, "settled_lost": status.settled_lost}
 
     async def place(self, order_id: str, peer: str, terms: dict) -> None:
@@ -191,7 +192,7 @@ class LibraryApplication(Application):
     def _save_voids(self, order, runs) -> None:
         """What a program with no `on_event` would have."""
         if runs:
-            self.record.write("saved", order=order.name, void=_spans(runs))
+            self.record.write("saved", order=order.name, **_voids(runs, order.is_in_doubt))
 
     async def _read_stored(self, order) -> None:
         if self.app == "sensor" and self.rng.random() < READ_LATE:
@@ -252,7 +253,8 @@ class LibraryApplication(Application):
                 self.record.write("pairs", order=event.order.name, pairs=_describe(event.block))
                 self._written[event.order.name] = event.block.end
             case "PairsVoided":
-                self.record.write("void", order=event.order.name, void=_spans([event.run]))
+                voids = _voids([event.run], lambda _: event.in_doubt)
+                self.record.write("void", order=event.order.name, **voids)
             case "OrderEnded":
                 state, reason = event.outcome.state, event.outcome.reason
                 self.record.write("outcome", order=event.order.name, state=state, reason=reason)
@@ -281,6 +283,11 @@ def _describe(block) -> list[dict]:
 
 def _spans(runs) -> list[list[int]]:
     return [[run.position, run.count] for run in runs]
+
+
+def _voids(runs, is_in_doubt) -> dict:
+    sure = [msgspec.structs.astuple(run) for run in runs if not is_in_doubt(run)]
+    return {"void": _spans(runs), "sure": sure}
 
 
 def as_bases(rows: list[list[float]]) -> list:

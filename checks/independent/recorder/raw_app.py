@@ -96,7 +96,7 @@ class RawApplication(Application):
         return status and {
             "state": status["state"],
             "reason": status.get("reason"),
-            "void": _spans(status.get("void", [])),
+            **_voids(status.get("void", []), status.get("void_in_doubt", [])),
             "lost": _spans(status.get("lost", [])),
             "settled": status.get("settled", 0),
             "settled_lost": status.get("settled_lost", 0),
@@ -235,7 +235,8 @@ class RawApplication(Application):
             case {"type": "refused"}:
                 self._decide(order, event["quote"]["reason"])
             case {"type": "void"}:
-                self.record.write("void", order=order.name, void=_spans(event["lost"]))
+                voids = _voids(event["lost"], event.get("in_doubt", []))
+                self.record.write("void", order=order.name, **voids)
                 ends = (run["position"] + run["count"] for run in event["lost"])
                 order.void_saved = max([order.void_saved, *ends])  # an `ack` follows a sync
                 if self._settles:
@@ -358,3 +359,9 @@ def _wire_bases(rows: list[list[float]]) -> list[dict]:
 
 def _spans(runs: list[dict]) -> list[list[int]]:
     return [[run["position"], run["count"]] for run in runs]
+
+
+def _voids(runs: list[dict], in_doubt: list[dict]) -> dict:
+    keys = "position", "count", "first_pair", "last_pair"
+    sure = [[run[key] for key in keys] for run in runs if run not in in_doubt]
+    return {"void": _spans(runs), "sure": sure}

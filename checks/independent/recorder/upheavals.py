@@ -27,6 +27,7 @@ IMPAIRMENTS = {  # each action's kind of target, its name in the record, and its
 UPHEAVALS = [
     *["kill heir", "close heir", "pause heir", "cut_off heir", "break heir", "second_receiver heir"]
     * 2,
+    *["close_unheard heir", "close_alone heir"],
     *["hold_up heir", "stop node", "kill_both link", "power_cut all"],
     *["old_disks link", "restore node", "reload all", "recalibrate link", "rotate all"],
     *(f"{action} {what}" for action, (what, _, _) in IMPAIRMENTS.items()),
@@ -79,6 +80,15 @@ class Upheavals(Faults):
             )
             await asyncio.sleep(for_s)
             self._processes[heir].start()
+
+    async def _close_unheard(self, heir: str, for_s: float) -> None:
+        """It closes while it is cut off from its node."""
+        with self._during("cut", heir), self._tap(heir).cut():
+            await self._close(heir, for_s)
+
+    async def _close_alone(self, heir: str, for_s: float) -> None:
+        """It closes while its node is dead."""
+        await asyncio.gather(self._restart([heir.partition("/")[0]], 1.5), self._close(heir, for_s))
 
     async def _end(self, process: Process, number: int) -> None:
         process.signal(number)

@@ -114,7 +114,8 @@ def cancelled_in_doubt(stage: Stage, holder_returns: bool) -> None:
     """It is `failed` if its holder has been back. If not, it has no outcome by its deadline."""
     holder = Holder(stage, STREAM | {"pairs": 6000, "deadline_ms": 75_000})
     holder.line.wait("measured_pairs")
-    stage.replace_disks({}, stage.a, stage.b)
+    # A station that kept running would show that the order was not fulfilled.
+    stage.replace_disks({}, stage.a, stage.b, *stage.layout.stations)
     if holder_returns:
         holder.reconnect()
         holder.resume(through=0, deadline=holder.deadline)

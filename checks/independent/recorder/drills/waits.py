@@ -18,18 +18,23 @@ def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
     """Both ends give no outcome for the stated time, then `unconfirmed`, and then the verdict."""
     holder = Holder(stage, ONE_PAIR | {"deadline_ms": deadline_ms})
     holder.take_its_pair()
+    undecided = "running", "catching_up"
     if how == "hangs up":
         earliest = latest = max(now() + BROKEN, holder.deadline + SECOND)
         holder.line.close()
     elif how == "is silent":
         earliest = latest = holder.deadline + SILENT
+        while now() < earliest - SECOND:  # It answers pings. A paused one is waited for.
+            holder.line.ask("get_links")
+            said = stage.states(holder.name)
+            stage.record.observe(WAITS, said <= set(undecided), f"the holder {how}: {said}")
+            time.sleep(0.2)
     else:
         time.sleep(2)  # so that a wait from the deadline would show
         stage.parts[stage.b].kill()
         earliest = now() + SILENT
         stage.start(stage.b)
         latest = now() + SILENT
-    undecided = "running", "catching_up"
     for node, (state, at) in _next_states(stage, holder.name, latest + LATE, *undecided).items():
         holds = state == "unconfirmed" and at >= earliest - EARLY
         said = f"{node} said {state} {(at - earliest) / SECOND:+.2f} s from its time"
