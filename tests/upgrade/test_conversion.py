@@ -3,7 +3,9 @@
 from pathlib import Path
 
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
+from entlink.link.history import rules
 from entlink.link.history.entries import Entry
 from entlink.upgrade import conversion, released
 from entlink.wire.records import Seat
@@ -59,7 +61,7 @@ def test_the_frozen_types_drop_nothing():
 
 def test_every_field_reaches_todays_entry():
     for record in RECORDS:
-        (converted,) = conversion.log_records([record])
+        converted = conversion.log_records([record])[0]
         assert_kept(released_entry(record), msgpack.decode(converted, type=tuple[str, Entry]))
 
 
@@ -73,3 +75,16 @@ def test_the_voids_of_pairs_that_were_never_acknowledged_are_in_doubt():
     (converted,) = conversion.log_records([record])
     _, noted = msgpack.decode(converted, type=tuple[str, Entry])
     assert noted.notes.in_doubt == ((0, 0), (0, 9))
+
+
+def test_so_are_reported_losses_since_an_earlier_client_may_have_had_the_pairs():
+    entries = (released_entry(record)[1] for record in RECORDS)
+    record = next(entry.record for entry in entries if isinstance(entry, released.Known))
+    first, later = (released.Cursor(20, (released.Lost(at, 2, "x", "y"),)) for at in (3, 12))
+    record = replace(record, cursors=(first, released.Cursor(0)), notes=released.Notes())
+    log = released.Known(record), released.Acked(record.ticket.name, 1, later)
+    converted = conversion.log_records([msgpack.encode(("a:b", entry)) for entry in log])
+    opened, *changes = (msgpack.decode(each, type=tuple[str, Entry])[1] for each in converted)
+    for change in changes:
+        rules.apply(opened.record, change)
+    assert opened.record.notes.in_doubt == ((0, 5), (0, 14))

@@ -24,11 +24,19 @@ def log_records(records: list[bytes]) -> list[bytes]:
     log = [_decode_entry(record) for record in records]
     converted = [(link, _entry(entry)) for link, entry in log]
     reservations.find_places(log, converted)
-    return list(map(_encode, converted))
+    return [_encode((link, each)) for link, entry in converted for each in _with_doubt(entry)]
 
 
 def archived_record(body: bytes) -> bytes:
     return _encode(_record(_decode_record(body)))
+
+
+def _with_doubt(entry: Entry) -> list[Entry]:
+    """No release recorded whether an earlier client had pairs that a later one reported lost."""
+    if not (isinstance(entry, new.Acked) and entry.cursor.lost):
+        return [entry]
+    doubt = 0, max(run.end for run in entry.cursor.lost)
+    return [entry, new.Noted(entry.name, new.Notes.of_voids(entry.side, 0, doubt))]
 
 
 def _entry(entry: old.Entry) -> Entry:
@@ -135,7 +143,7 @@ def _record(record: old.Record) -> new.Record:
         grant=_grant(record.grant) if record.grant else None,
         span=record.span,
         submitted=record.submitted,
-        notes=_notes(record.notes),
+        notes=_notes(record.notes, record.cursors),
         landmark=record.landmark,
         run=record.run,
         reservation=reservations.of_record(record),
@@ -210,7 +218,11 @@ def _seat(generation: int, client: str, lifeline: str, earlier: tuple[str, ...])
     return new.Seat(generation=generation, client=client, lifeline=lifeline, earlier=earlier)
 
 
-def _notes(notes: old.Notes) -> new.Notes:
+def _notes(notes: old.Notes, cursors: tuple[old.Cursor, ...] = ()) -> new.Notes:
+    """Every void is in doubt, as any of its pairs may have reached a client."""
+    ends = list(notes.forsaken)
+    for side, cursor in enumerate(cursors):
+        ends[side] = max([ends[side], *(run.position + run.count for run in cursor.lost)])
     return new.Notes(
         seats=(_seat(*notes.successor, ()), _seat(*notes.reader, notes.lifeline, notes.earlier)),
         voided_through=notes.forsaken,
@@ -223,7 +235,7 @@ def _notes(notes: old.Notes) -> new.Notes:
         expired=notes.expired,
         waived=notes.waived,
         disputed=notes.disputed,
-        in_doubt=((0, notes.forsaken[0]), (0, notes.forsaken[1])),  # Any may have been sent.
+        in_doubt=((0, ends[0]), (0, ends[1])),
     )
 
 

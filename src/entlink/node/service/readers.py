@@ -12,6 +12,7 @@ from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import GIVEN_UP, kept_waiting, refusal
 from entlink.model.runs import Runs, covers
+from entlink.model.time import MS, NEVER
 from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
 from entlink.node.service import handover, losses, statements
@@ -39,6 +40,8 @@ class _Reader(Struct):
     """Whether the client is the holder, for all that it has been told."""
     backlog_end: int = 0
     """The pairs before this were made before the client came."""
+    came_at: int = -NEVER
+    """A later client gets stored pairs only once the peer has heard of it, by its word since."""
     unsent: list[Hold] = field(default_factory=list)
     untaken: list[Hold] = field(default_factory=list)
     void: tuple[Lost, ...] = ()
@@ -114,6 +117,9 @@ class Readers:
                 self.watch(order, last.connection, now)
         self._unlink(order.name)
         self.open(order, connection, resume_from)
+        if order.stored and order.side == RECEIVER and order.seat.generation:
+            self._readers[order.name].came_at = now
+            self._end.peer_word.want(now, now)
         self._end.attend(order, True, now)
         self._end.changed(order, now)
 
@@ -304,6 +310,9 @@ class Readers:
             if reader.sent < hold.position:
                 self._send_lost(order, reader, hold.position)
             if reader.sent == hold.position and now < hold.limit:
+                if not end.peer_word.is_since(reader.came_at):
+                    end.alarms[self.report, order] = min(now + MS, hold.limit)
+                    return False
                 if (now - connection.heard_at) * connection.clock.drift > (hold.limit - now) / 4:
                     connection.ping(now)  # Its clock may have used up half of the time left.
                     end.alarms[self.report, order] = hold.limit
