@@ -280,7 +280,7 @@ class Client(BaseClient):
                     subject, until = next(steps)
                     if self._on_event:
                         until = min(until, max(_due_at(subject), now_ns() + MS))
-                    if self._is_in_own_thread():
+                    if self._thread and self._thread.is_current:
                         raise InvalidRequest("`on_event` must not make a call that waits")
                     waiter.acquire(blocking=False)
                     self._waiters.setdefault(subject, []).append(wake)
@@ -295,9 +295,6 @@ class Client(BaseClient):
                     self._stop_waiting(subject, wake)
                 steps.close()
                 self._flush()
-
-    def _is_in_own_thread(self) -> bool:
-        return self._thread is not None and self._thread.is_current
 
     def _in_loop(self, callback: Callable[[], object]) -> None:
         if self._thread and not self._has_ended.is_set():

@@ -168,9 +168,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         assert outcome.state != "unconfirmed"
         state, reason = outcome.state, outcome.reason
         submitted = self._request.submitted if self._request else None
-        verdict = wire.Verdict(self.name, self.peer, state, reason, False, submitted, now=now)
-        verdict.opened = self.opened
-        return verdict
+        said = self.name, self.peer, state, reason, False, submitted
+        return wire.Verdict(*said, opened=self.opened, now=now)
 
     def send_verdict(self, now: int) -> None:
         verdict = self.verdict(now)

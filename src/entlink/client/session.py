@@ -350,10 +350,7 @@ class Session:
                 self._receive_error(message, now)
             case wire.Status(ref=None):
                 self._route(message, now)
-            case (
-                wire.Ok() | wire.Error() | wire.Quoted() | wire.Status() | wire.Results()
-                | wire.Orders() | wire.Links() | wire.Report() | wire.ProgramResults()
-            ):  # fmt: skip
+            case _ if isinstance(message, events.Answer):
                 self._receive_answer(message, now)
 
     def _route(self, message: Any, now: int) -> None:

@@ -95,18 +95,8 @@ class StandingOrder(LiveOrder, eq=False):
         if self._unread or stream.periods_given == stream.periods_told:
             return super().take(now)
         period, stream.periods_given = stream.periods_given, stream.periods_given + 1
-        head = (
-            self.name,
-            stream.reported,
-            "",
-            list[int](),
-            list[int](),
-            now,
-            True,
-            self.is_requester,
-        )
         in_doubt = period < stream.periods_in_doubt
-        return StoredBlock(*head, [], period=period, owner=stream.owner, in_doubt=in_doubt)
+        return stream.lost_block(self.name, stream.reported, now, period=period, in_doubt=in_doubt)
 
     def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
         if state == "fulfilled" and not self.is_over:

@@ -6,7 +6,7 @@ Three cursors move along the positions: `acknowledged <= reported <= seen`.
 from bisect import bisect_left
 from math import exp
 from operator import attrgetter
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Struct
 
@@ -120,10 +120,17 @@ class PairStream(Struct, eq=False, gc=False):
         """The positions that were skipped from `start` on. The nodes no longer have their IDs."""
         count = self.reported - start
         in_doubt = count_between(self.lost, start, self.reported) < count
-        head = order, start, "", list[int](), list[int](), now, True, self.at_requester
+        return self.lost_block(order, start, now, in_doubt=in_doubt, skipped=count)
+
+    def lost_block(
+        self, order: str, position: int, now: int, pairs: Pairs | None = None, **fields: Any
+    ) -> Block:
+        """Without `pairs`, the block has no IDs."""
+        prefix, seqs, bells = (pairs.prefix, pairs.seqs, pairs.bells) if pairs else ("", [], [])
+        head = order, position, prefix, seqs, bells, now, True, self.at_requester
         if self.terms and self.terms.mode == "measure":
-            return MeasuredBlock(*head, self.bases, [], [], in_doubt=in_doubt, skipped=count)
-        return StoredBlock(*head, [], owner=self.owner, in_doubt=in_doubt, skipped=count)
+            return MeasuredBlock(*head, self.bases, [], [], **fields)
+        return StoredBlock(*head, [], owner=self.owner, **fields)
 
     def settle(self, position: int) -> None:
         self.settled = max(self.settled, position)
@@ -159,11 +166,12 @@ class PairStream(Struct, eq=False, gc=False):
 
     def deliver(self, now: int) -> Block:
         """Hand over the next pairs in line, which must not have expired."""
-        if self.lost and self._must_give_up():
+        if self.lost and type(self.waiting[0]) is wire.MeasuredPairs and self.has_no_room:
             self._before_given_up.append(self.lost[-1])
             return self.lose(now)
-        pairs = self.waiting.pop(0)
-        head = self._report(pairs, now, lost=False)
+        pairs = self._report_next()
+        where = pairs.order, pairs.position, pairs.prefix
+        head = *where, pairs.seqs, pairs.bells, now, False, self.at_requester
         if type(pairs) is wire.MeasuredPairs:
             self.bases = pairs.basis_set or self.bases
             return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
@@ -177,15 +185,12 @@ class PairStream(Struct, eq=False, gc=False):
 
     def lose(self, now: int) -> Block:
         """Report the next pairs in line as lost."""
-        pairs = self.waiting.pop(0)
+        pairs = self._report_next()
         first, last = (pair_id(pairs.prefix, pairs.seqs[i]) for i in (0, -1))
         self.lost = union(self.lost, [Lost(pairs.position, len(pairs.seqs), first, last)])
-        head = self._report(pairs, now, lost=True)
         self.acknowledge(self.acknowledged)
         in_doubt = isinstance(pairs, wire.LostPairs) and pairs.in_doubt
-        if self.terms and self.terms.mode == "measure":
-            return MeasuredBlock(*head, self.bases, [], [], in_doubt=in_doubt)
-        return StoredBlock(*head, [], owner=self.owner, in_doubt=in_doubt)
+        return self.lost_block(pairs.order, pairs.position, now, pairs, in_doubt=in_doubt)
 
     def acknowledge(self, through: int) -> None:
         """Move the saved cursor to `through`, and on over lost pairs, which need no saving.
@@ -208,16 +213,11 @@ class PairStream(Struct, eq=False, gc=False):
             self._before_given_up.clear()
             self.acknowledged = self.reported
 
-    def _must_give_up(self) -> bool:
-        return isinstance(self.waiting[0], wire.MeasuredPairs) and self.has_no_room
-
-    def _report(
-        self, pairs: Pairs, now: int, *, lost: bool
-    ) -> tuple[str, int, str, list[int], list[int], int, bool, bool]:
+    def _report_next(self) -> Pairs:
+        pairs = self.waiting.pop(0)
         self.reported = pairs.position + len(pairs.seqs)
         self.expires_at = _expiry(self.waiting[0]) if self.waiting else NEVER
-        where = pairs.order, pairs.position, pairs.prefix
-        return *where, pairs.seqs, pairs.bells, now, lost, self.at_requester
+        return pairs
 
 
 def _fidelities(pairs: wire.StoredPairs, now: int, least: float) -> list[float]:

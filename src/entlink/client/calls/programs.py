@@ -1,9 +1,9 @@
 """Programs: many operations on the qubits in the node's processor, in one request."""
 
 import secrets
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import Any, Self
+from typing import Any, Generic, Self
 
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient
@@ -18,7 +18,7 @@ from entlink.client.errors import (
     QubitGone,
 )
 from entlink.client.frame import CORRECTION, Axis
-from entlink.client.reader import Steps
+from entlink.client.reader import Steps, T
 from entlink.model.physics import Basis, Z
 from entlink.model.processor import MAX_OPERATIONS
 from entlink.system.clock import now_ns
@@ -41,11 +41,11 @@ class Qubit:
         return f"Qubit({self.name!r})"
 
 
-class BaseProgram:
+class BaseProgram(Generic[T]):
     """It only collects operations. They are sent, and done in order, as its block ends."""
 
-    def __init__(self, client: BaseClient) -> None:
-        self._client = client
+    def __init__(self, client: BaseClient, run: Callable[[Steps[None]], T]) -> None:
+        self._client, self._run = client, run
         self._operations: list[Operation] = []
         self._handles: dict[Qubit, None] = {}
         self._outputs: dict[int, list[Any]] = {}
@@ -183,12 +183,8 @@ class BaseProgram:
             self._client.session.ask(wire.RunProgram, now_ns(), operations=releases)
 
 
-class Program(BaseProgram):
+class Program(BaseProgram[None]):
     """Use it in `with`. Leaving the block raises `QubitGone` if an operation found no qubit."""
-
-    def __init__(self, client: BaseClient, run: Callable[[Steps[None]], None]) -> None:
-        super().__init__(client)
-        self._run = run
 
     def __enter__(self) -> Self:
         return self._open()
@@ -198,14 +194,8 @@ class Program(BaseProgram):
             self._run(self._steps())
 
 
-class AsyncProgram(BaseProgram):
+class AsyncProgram(BaseProgram[Awaitable[None]]):
     """Use it in `async with`. It is otherwise like `Program`."""
-
-    def __init__(
-        self, client: BaseClient, run: Callable[[Steps[None]], Coroutine[Any, Any, None]]
-    ) -> None:
-        super().__init__(client)
-        self._run = run
 
     async def __aenter__(self) -> Self:
         return self._open()

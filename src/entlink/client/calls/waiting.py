@@ -28,7 +28,8 @@ def answer_to(
         while (answer := client._answers[ref]) is None:
             client.session.ensure_open()
             if now_ns() >= give_up_at:
-                raise no_answer(client)
+                node = client.credential.node
+                raise NodeUnreachable(f"node {node} did not answer in {client.timeout_s} s")
             yield ref, give_up_at
     finally:
         del client._answers[ref]
@@ -59,7 +60,3 @@ def pause(client: BaseClient, seconds: float) -> Steps[None]:
 
 def after(seconds: float) -> int:
     return now_ns() + int(min(seconds * SECOND, NEVER))
-
-
-def no_answer(client: BaseClient) -> NodeUnreachable:
-    return NodeUnreachable(f"node {client.credential.node} did not answer in {client.timeout_s} s")
