@@ -26,7 +26,7 @@ from entlink.client.stages import (
     UNSENT,
     WITHDRAWN,
     Awaits,
-    Cancel,
+    CancelState,
 )
 from entlink.client.stream import Cursor, Pairs
 from entlink.model.limits import VERDICT_GRACE_NS
@@ -199,7 +199,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self.expire(now)
         if self.is_over or self.cancelling:
             return
-        self.cancel_state = Cancel.ASKED
+        self.cancel_state = CancelState.ASKED
         if self.holding and not (self.is_resumable and self.may_be_admitted):
             self.fail_at = min(self.fail_at, now + CANCEL_PATIENCE_NS)
             if not self._out.online:
@@ -338,7 +338,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
 
     def _hear_of_cancel(self, is_cancelled: bool) -> None:
         if is_cancelled and not self.cancelling:
-            self.cancel_state = Cancel.HEARD
+            self.cancel_state = CancelState.HEARD
 
     def _expect_more(self, more: bool, now: int) -> None:
         if self.more_may_follow:
@@ -458,7 +458,9 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
 
     def _fail(self, reason: Reason, now: int) -> None:
         """A cancel comes first. It stops the two ends at different moments, and can cost a pair."""
-        self.end("failed", reason if self.cancel_state is Cancel.NONE else Reason.CANCELLED, now)
+        self.end(
+            "failed", reason if self.cancel_state is CancelState.NONE else Reason.CANCELLED, now
+        )
 
     def _note_missed_pair(self, now: int) -> None:
         if self.holding and not self.is_resumable and now < self._overdue_since:

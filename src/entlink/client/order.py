@@ -18,9 +18,9 @@ from entlink.client.stages import (
     UNSENT,
     WITHDRAWN,
     Awaits,
-    Cancel,
-    Role,
-    Stage,
+    CancelState,
+    ClientRole,
+    ClientStage,
 )
 from entlink.client.stream import Cursor, PairStream
 from entlink.client.voids import Voids
@@ -30,6 +30,7 @@ from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
 OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
+_FINAL_STAGES = frozenset((ENDED, WITHDRAWN, DECLINED, DETACHED))
 
 
 class Outcome(Struct, frozen=True, gc=False):
@@ -53,10 +54,12 @@ class Order(Struct, eq=False):
     is_requester: bool
     stream: PairStream
     _clock: str
-    stage: Stage = NEW
-    role: Role = READER
+    stage: ClientStage = NEW
+    is_over: bool = False
+    """Whether the order has an outcome or was declined. Detaching it does not change that."""
+    role: ClientRole = READER
     awaits: Awaits = Awaits.NOTHING
-    cancel_state: Cancel = Cancel.NONE
+    cancel_state: CancelState = CancelState.NONE
     opened: int = 0
     """The node's number for the order, once it is known."""
     submitted_ns: int | None = None
@@ -99,10 +102,6 @@ class Order(Struct, eq=False):
         return Cursor(*fields, opened=self.opened, void_in_doubt=in_doubt)
 
     @property
-    def is_over(self) -> bool:
-        return self.outcome is not None or self.declined is not None
-
-    @property
     def is_unanswered(self) -> bool:
         return self.stage is PLACING or self.stage is UNSENT
 
@@ -124,20 +123,21 @@ class Order(Struct, eq=False):
 
     @property
     def cancelling(self) -> bool:
-        return self.cancel_state is Cancel.ASKED
+        return self.cancel_state is CancelState.ASKED
 
     @property
     def unrecorded(self) -> bool:
         return self.awaits is Awaits.RECORD
 
-    def _move(self, stage: Stage) -> None:
+    def _move(self, stage: ClientStage) -> None:
         """Every change of stage comes here, once the other fields have been set for it."""
         assert stage in NEXT_STAGES[self.stage], f"{self.name}: {self.stage.name} to {stage.name}"
         self.stage, stream = stage, self.stream
         assert stream.acknowledged <= stream.reported <= stream.seen
         assert self.is_requester or self.role is READER
-        if stage in (ENDED, WITHDRAWN, DECLINED, DETACHED):
+        self.is_over = self.outcome is not None or self.declined is not None
+        if stage in _FINAL_STAGES:
             assert self.fail_at == NEVER and (self.is_over or stage is DETACHED)
         else:
             assert not self.is_over and self.awaits is Awaits.NOTHING
-            assert self.is_unanswered == (self._request is not None)
+            assert (stage is PLACING or stage is UNSENT) == (self._request is not None)

@@ -7,10 +7,10 @@ An incoming order goes straight from NEW to RUNNING. The node can decline a requ
 resumption, and the application can detach an order at any stage.
 """
 
-from enum import Enum
+from enum import Enum, StrEnum
 
 
-class Stage(Enum):
+class ClientStage(StrEnum):
     NEW = "The session has made the order's record, and nothing more."
     UNSENT = "The request waits for a connection, so no node knows of it."
     PLACING = "The request has been sent, and the node has not answered it."
@@ -22,7 +22,7 @@ class Stage(Enum):
     DETACHED = "The application has left the order to another client."
 
 
-NEW, UNSENT, PLACING, RESUMING, RUNNING, ENDED, WITHDRAWN, DECLINED, DETACHED = Stage
+NEW, UNSENT, PLACING, RESUMING, RUNNING, ENDED, WITHDRAWN, DECLINED, DETACHED = ClientStage
 
 NEXT_STAGES = {
     NEW: (UNSENT, PLACING, RESUMING, RUNNING, ENDED),
@@ -37,13 +37,13 @@ NEXT_STAGES = {
 }
 
 
-class Role(Enum):
+class ClientRole(Enum):
     HOLDER = "The client placed the order or took it over, and decides its outcome."
     HEIR = "The client came too late to take the order over, and waits until the deadline."
     READER = "The client repeats the outcome that the node tells it. Every receiver is one."
 
 
-HOLDER, HEIR, READER = Role
+HOLDER, HEIR, READER = ClientRole
 
 
 class Awaits(Enum):
@@ -54,7 +54,7 @@ class Awaits(Enum):
     STATUS = "A new connection has yet to say what has become of the order."
 
 
-class Cancel(Enum):
+class CancelState(Enum):
     NONE = "The client knows of no cancel."
     HEARD = "The node has said that somebody cancelled the order."
     ASKED = "This client has cancelled the order, and tells each new connection."
