@@ -218,7 +218,7 @@ class Node:
         """It has started from a backup. `noted` is called once its disk says so of each link."""
         for link in self._links:
             link.note_old_disk()
-        self._log.once_synced(next(iter(self._log.links), ""), noted)
+        self._log.once_synced(noted)
 
     def stop(self) -> None:
         """Before a planned exit: the next output asks for a last sync."""

@@ -30,7 +30,7 @@ class Fences:
         self._alarms = alarms
         self._tell = tell
         self._uncounted: dict[int, tuple[LinkOrder, Grant, int]] = {}  # by stamp, with until when
-        self._winding: dict[int, tuple[LinkOrder, Grant, int]] = {}  # and how far each was bound
+        self._winding: dict[int, int] = {}  # by stamp, how far each grant may have been bound
 
     def inherit(self, orders: Iterable[LinkOrder], now: int) -> None:
         """Call once, when this end has first caught up. A grant that was armed is among these."""
@@ -51,25 +51,19 @@ class Fences:
         self._winding = {}
         for stamp, queued in list(self._grants.queue.items()):
             if queued.armed:
-                self._winding[stamp] = queued.order, queued.grant, queued.grant.end
+                self._winding[stamp] = queued.grant.end
                 self._station.send(Withdraw(stamp, asks_count=True, run=queued.grant.run))
             else:
                 self._grants.fence(queued.order)
 
     def has_wound_down(self) -> bool:
-        """If so, it forgets those grants."""
-        queue = self._grants.queue
-        self._winding = {
-            stamp: (order, grant, bound)
-            for stamp, (order, grant, bound) in self._winding.items()
-            if stamp in queue and order.heralded < bound
-        }
-        return not self._winding
+        """Whether this end has had the herald of every pair that was bound."""
+        queue = self._grants.queue.items()
+        return all(queued.order.heralded >= self._winding.get(stamp, 0) for stamp, queued in queue)
 
     def counted(self, counted: Counted, now: int) -> None:
-        if winding := self._winding.get(counted.stamp):
-            order, grant, _ = winding
-            self._winding[grant.stamp] = order, grant, grant.position + (counted.count or 0)
+        if counted.stamp in self._winding and (queued := self._grants.queue.get(counted.stamp)):
+            self._winding[counted.stamp] = queued.grant.position + (counted.count or 0)
         if (uncounted := self._uncounted.pop(counted.stamp, None)) is None:
             return
         order, grant, _ = uncounted

@@ -87,17 +87,13 @@ class SharedLog:
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
 
-    def once_synced(self, link: str, then: Callable[[], None]) -> None:
-        """Call `then` when the disk has all of the link's records so far, and in turn."""
-        if self._followers or link in self.links or link in self._taken:
+    def once_synced(self, then: Callable[[], None]) -> None:
+        """Call `then` when the disk has every record so far, and after earlier such calls."""
+        if self._followers or self.links or self._taken:
             self._followers.append(then)
             self.hurry()
         else:
             then()
-
-    def once_all_synced(self, then: Callable[[], None]) -> None:
-        """The same for every link."""
-        self.once_synced(next(iter(self.links or self._taken), ""), then)
 
     @property
     def complaint(self) -> str | None:

@@ -37,7 +37,7 @@ class Syncs:
 
     def _begin(self) -> None:
         self._syncing, self._next, self._is_waiting = self._next, {}, True
-        self._log.once_all_synced(self._answer)
+        self._log.once_synced(self._answer)
 
     def _answer(self) -> None:
         for connection, answer in self._syncing.items():
