@@ -40,7 +40,7 @@ class Follower:
         end = self._end
         decisions = records.OrderStopped, records.TakenOver, records.Rebased, records.Reserved
         return {
-            peer.Serve: self._on_serve,
+            peer.Serve: lambda serve, now: self._open(serve.fact, serve.slot, now),
             peer.Answer: lambda answer, now: end.applications.answered(
                 answer.name, answer.quote, now
             ),
@@ -48,10 +48,10 @@ class Follower:
             peer.Draining: self._on_draining,
             peer.DeadlinesMoved: self._on_deadlines_moved,
             peer.Fence: self._on_fence,
-            peer.StreamTable: self._on_table,
+            peer.StreamTable: lambda table, _: end.measure(table),
             peer.Retime: self._on_retime,
             peer.Warm: lambda warm, _: end.grants.warm(warm.warmth),
-            records.OrderOpened: self._on_known,
+            records.OrderOpened: lambda opened, now: self._open(opened, None, now),
             records.Committed: self._on_committed,
             records.GrantClosed: self._on_closed,
             records.Epoch: self._on_epoch,
@@ -149,17 +149,11 @@ class Follower:
         self._end.herald_delays.doubt(now)
         self._report_timing((), Pace.TWICE, now)
 
-    def _on_serve(self, serve: peer.Serve, now: int) -> None:
-        if order := self._end.replica.receive(serve.fact):
-            self._open(order, serve.slot, now)
-
-    def _on_known(self, known: records.OrderOpened, now: int) -> None:
-        if order := self._end.replica.receive(known):
-            self._open(order, None, now)
-
-    def _open(self, order: LinkOrder, slot: Slot | None, now: int) -> None:
-        end, record = self._end, order.record
-        if order.side == records.RECEIVER and record.revision == record.opened:
+    def _open(self, fact: records.Fact, slot: Slot | None, now: int) -> None:
+        end = self._end
+        if (order := end.replica.receive(fact)) is None:
+            return
+        if order.side == records.RECEIVER and order.record.revision == order.record.opened:
             end.ration.order_came(end.host.line.wait_ns(now), now)  # It has passed no line here.
         end.opened(order, slot, now)
 
@@ -197,6 +191,3 @@ class Follower:
     def _on_fence(self, fence: peer.Fence, now: int) -> None:
         if order := self._end.book.open.get(fence.name):
             self._end.fence(order, now)
-
-    def _on_table(self, table: peer.StreamTable, now: int) -> None:
-        self._end.measure(table)

@@ -496,6 +496,7 @@ class Admission(Schedule):
     # Standing orders
 
     def _judge_standing(self, job: Job, now: int) -> standing_admission.StandingRuling:
+        job.steps = None  # The lead has taken any that an earlier judgement left to it.
         refusal = standing_admission.beyond_the_hardware(self, self.reserve, job)
         if not refusal and self._has_no_place(job):
             refusal = explanations.refusal(self, job, 0, Cause.PLACES, now, None)

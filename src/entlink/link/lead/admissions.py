@@ -14,7 +14,7 @@ from entlink.link.lead.offers import Search
 from entlink.link.lead.reservations import Reservations
 from entlink.link.lead.timing import FOR_DELAYS
 from entlink.link.lead.track_record import TrackRecord
-from entlink.link.line import Judge, last_call
+from entlink.link.line import last_call
 from entlink.link.order import LinkOrder
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
@@ -49,7 +49,7 @@ class Admissions:
         self._track_record = TrackRecord()
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
-        self._in_line: dict[str, tuple[Request, Epoch | None]] = {}
+        self._in_line: dict[str, Request] = {}
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
@@ -67,7 +67,7 @@ class Admissions:
         must_wait = line.must_wait(flow, now)
         self._end.ration.order_came(line.wait_ns(now) if must_wait else 0, now)
         if self._epochs.active and (must_wait or ticket.terms.periods):
-            self._put_off(request, self._take_late, now, self._last_call(request, now))
+            self._put_off(request, None, now, self._last_call(request, now))
         else:
             began_ns = line.cpu_ns()
             self._take(request, now)
@@ -80,24 +80,43 @@ class Admissions:
             return last_call(request, now)
         return last_call(request, min(clock.local_after(request.deadline) - terms.deadline_ns, now))
 
-    def _put_off(self, request: Request, judge: Judge, now: int, until: int = 0) -> None:
-        end = self._end
-        self._in_line[request.ticket.name] = request, self._epochs.current
-        end.host.line.join(end.link, request, judge, until or last_call(request, now), now)
+    def _put_off(
+        self, request: Request, work: Job | Search | None, now: int, until: int = 0
+    ) -> None:
+        """Join the node's line, to be judged or to take the next step of the `work`."""
+        end, turn = self._end, partial(self._take_turn, work, self._epochs.current)
+        self._in_line[request.ticket.name] = request
+        end.host.line.join(end.link, request, turn, until or last_call(request, now), now)
 
-    def _take_late(
-        self, request: Request, is_too_late: bool, now: int, job: Job | None = None
+    def _take_turn(
+        self,
+        work: Job | Search | None,
+        epoch: Epoch | None,
+        request: Request,
+        is_late: bool,
+        now: int,
     ) -> None:
         """A new session asks again. A new epoch may have taken the order for unanswered."""
         end, ticket = self._end, request.ticket
-        if self._in_line.get(ticket.name, (None,))[0] is not request:
+        if self._in_line.get(ticket.name) is not request:
             return
-        if self._in_line.pop(ticket.name)[1] is not self._epochs.current:
+        del self._in_line[ticket.name]
+        if isinstance(work, Search):  # When its time is up, the refusal has the offers so far.
+            if not is_late and now < work.until and work.step():
+                self._put_off(request, work, now, work.until)
+                return
+            self._answer(ticket, limits.bounded(work.quote), now)
+        elif epoch is not self._epochs.current:
             self._answer(ticket, refusal(end.trouble(now) or Reason.CATCHING_UP), now)
-        elif is_too_late:
+        elif is_late or (work and end.clock.at_least(now) - work.not_before > _PREPARE_WITHIN_NS):
             self._answer(ticket, kept_waiting(ticket.terms), now)
+        elif not (work and (step := self._guarded(ticket, work, now, next, work.steps, None))):
+            self._take(request, now, work)
+        elif step is _UNPLANNABLE:
+            self._answer(ticket, _UNPLANNABLE, now)
         else:
-            self._take(request, now, job)
+            self._put_off(request, work, now)
+            return
         if ticket.name not in self.reservations.jobs and origin_of(ticket.name) == end.config.peer:
             end.peer.probe()  # The follower no longer repeats its request, if this is lost.
 
@@ -251,36 +270,12 @@ class Admissions:
         if quote.cause and (quote.cause in FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)
         if job.steps:
-            self._put_off(request, partial(self._prepare, job), now)
+            self._put_off(request, job, now)
         elif job.search:
             search = Search(quote, job.search, job.terms, now)
-            self._put_off(request, partial(self._search, search), now, search.until)
+            self._put_off(request, search, now, search.until)
         else:
             self._answer(ticket, limits.bounded(quote), now)
-
-    def _prepare(self, job: Job, request: Request, is_too_late: bool, now: int) -> None:
-        """One of the steps that a judgement needs, or else the judgement."""
-        ticket, steps = request.ticket, job.steps or iter(())
-        is_too_late |= self._end.clock.at_least(now) - job.not_before > _PREPARE_WITHIN_NS
-        waiting, epoch = self._in_line.get(ticket.name, (None, None))
-        if waiting is request and epoch is self._epochs.current and not is_too_late:
-            if (step := self._guarded(ticket, job, now, next, steps, None)) is _UNPLANNABLE:
-                self._answer_from_line(ticket, _UNPLANNABLE, now)
-                return
-            if step:
-                self._put_off(request, partial(self._prepare, job), now)
-                return
-        job.steps = None
-        self._take_late(request, is_too_late, now, job)
-
-    def _search(self, search: Search, request: Request, is_too_late: bool, now: int) -> None:
-        """When the time is up, the refusal goes with the offers that it has."""
-        if self._in_line.get(request.ticket.name, (None,))[0] is not request:
-            return
-        if not is_too_late and now < search.until and search.step():
-            self._put_off(request, partial(self._search, search), now, search.until)
-        else:
-            self._answer_from_line(request.ticket, limits.bounded(search.quote), now)
 
     def _guarded(
         self, ticket: Ticket, job: Job, now: int, step: Callable[..., _Result], *args: object
@@ -292,12 +287,6 @@ class Admissions:
             _log.exception("order %s is refused, as it could not be planned", ticket.name)
             self.policy.remove(job, self._end.clock.at_least(now))
             return _UNPLANNABLE
-
-    def _answer_from_line(self, ticket: Ticket, quote: Quote, now: int) -> None:
-        del self._in_line[ticket.name]
-        self._answer(ticket, quote, now)
-        if origin_of(ticket.name) == self._end.config.peer:
-            self._end.peer.probe()
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end

@@ -58,7 +58,7 @@ class Lead:
             peer.Overstay: lambda overstay, now: self._on_overstay(overstay, 1, now),
             peer.Condition: self._on_condition,
             peer.FollowerTiming: self._admissions.timings.follower_says,
-            station.Waiting: self._on_waiting,
+            station.Waiting: lambda _, now: self._end.watch.answered(),
             station.BatchMeasured: self._on_measured,
             station.LinkHealth: self._on_health,
             Occupied: self._on_occupied,
@@ -350,9 +350,6 @@ class Lead:
         self._rebase(condition.deadlines, now)
 
     # The station
-
-    def _on_waiting(self, waiting: station.Waiting, now: int) -> None:
-        self._end.watch.answered()
 
     def _on_abandoned(self, abandoned: station.Abandoned, now: int) -> None:
         self._end.grants.abandoned(abandoned.halves)

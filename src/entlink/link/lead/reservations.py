@@ -54,9 +54,7 @@ class Reservations:
         self._left = left
         self._pacing = Pacing(end.alarms, advance)
         self._is_restored = False  # in this epoch
-        self._awaited: set[LinkOrder] = (
-            set()
-        )  # the restored orders whose readers have yet to return
+        self._awaited: set[LinkOrder] = set()  # Their readers have yet to return in this epoch.
         self._vacated: set[LinkOrder] = set()
         self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
 
@@ -199,15 +197,11 @@ class Reservations:
 
     def _restore(self, order: LinkOrder, now: int, *, is_suspended: bool = False) -> Job | None:
         """Put the order back into the policy, unless it must wait for its qubits."""
-        record, reservation, link_now = (
-            order.record,
-            _reservation(order),
-            self._end.clock.at_least(now),
-        )
+        record, reservation = order.record, _reservation(order)
         ticket, has_lapsed = record.ticket, reservation.place is Place.LAPSED
-        terms = limits.to_judge(ticket.terms)
-        job = Job(order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays)
-        job.reservation, job.is_suspended = reservation, is_suspended
+        terms, link_now = limits.to_judge(ticket.terms), self._end.clock.at_least(now)
+        asked = order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays
+        job = Job(*asked, is_suspended=is_suspended, reservation=reservation)
         if order.standing:
             job.starts, job.share = record.starts, record.chance
         else:
