@@ -56,6 +56,7 @@ def test_a_signal_does_not_end_the_wait_for_a_slow_sync():
 
     syncer = Syncer(Loop(), lambda error, _now: errors.append(error))
     handler = signal.signal(signal.SIGUSR2, lambda *_: None)
+    assert syncer.get_thread()
     syncer.start(sync)
     syncer.finish()
     signal.signal(signal.SIGUSR2, handler)

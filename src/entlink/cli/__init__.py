@@ -79,6 +79,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     name, *arguments = (sys.argv[1:] if argv is None else argv) or ["--help"]
     if name == "help" and arguments:
         name, *arguments = *arguments, "--help"
+    if argv is None and os.getpid() == 1:
+        # A container's first process gets only the signals for which it has a handler.
+        signal.signal(signal.SIGTERM, lambda number, _: os._exit(128 + number))
     try:
         try:
             return _run(name, arguments)

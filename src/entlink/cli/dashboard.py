@@ -22,6 +22,7 @@ from entlink.monitor.watch import POLLS_PER_S, Watcher
 from entlink.runtime.config import files
 from entlink.runtime.linux import raise_open_file_limit
 from entlink.runtime.logs import start_logging
+from entlink.system.paths import exists
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -75,7 +76,7 @@ async def _serve_until_stopped(args: argparse.Namespace) -> None:
 
 
 def _token(path: Path) -> str:
-    if not path.exists():
+    if not exists(path):
         files.write(path, f"{secrets.token_urlsafe()}\n".encode(), files.PRIVATE)
     token = files.read_bytes(path, private=True).strip()
     if not re.fullmatch(rb"[\w+/=-]{16,256}", token):

@@ -13,6 +13,7 @@ from entlink.cli.options import add_directory, layout_of
 from entlink.runtime.config.network import check_name
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
+from entlink.system.paths import exists
 
 HOLD_POLL_S = 0.1
 
@@ -25,10 +26,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     check_name("node", args.name)
     layout = layout_of(args)
-    if (hold := layout.hold(args.name, "stopped")).exists():
+    if exists(hold := layout.hold(args.name, "stopped")):
         signal.signal(signal.SIGHUP, signal.SIG_IGN)  # it reads the files when it starts
         print(f"Waiting for `entlink start {args.name}`.", file=sys.stderr)
-        while hold.exists():
+        while exists(hold):
             time.sleep(HOLD_POLL_S)
     run_part(layout, args.name, PartOptions())
     return 0

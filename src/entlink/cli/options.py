@@ -8,6 +8,7 @@ from pathlib import Path
 
 from entlink.cli.errors import CommandError
 from entlink.runtime.config.layout import Layout
+from entlink.system.paths import exists
 
 
 def add_directory(parser: argparse.ArgumentParser) -> None:
@@ -23,7 +24,7 @@ def add_directory(parser: argparse.ArgumentParser) -> None:
 
 def layout_of(args: argparse.Namespace) -> Layout:
     layout = Layout(args.dir.absolute())
-    if not layout.network_file.exists():
+    if not exists(layout.network_file):
         raise CommandError(
             f"{args.dir} holds no network: give --dir, or make one with `entlink up LINKS_CSV`"
         )
@@ -48,7 +49,7 @@ def confirm(question: str) -> bool:
 def credential_of(args: argparse.Namespace, node: str, app: str) -> Path:
     """A folder may hold credentials alone, so the network file only explains a missing one."""
     path = Layout(args.dir).credential(node, app)
-    if not path.exists():
+    if not exists(path):
         # Imported here, as it would slow every `entlink order`.
         from entlink.runtime.config.network_file import load_network
 

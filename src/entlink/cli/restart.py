@@ -13,6 +13,7 @@ from entlink.cli.errors import CommandError
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.parts import locks
+from entlink.system.paths import exists
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,7 +33,7 @@ def run(args: argparse.Namespace) -> int:
         steering.await_start(layout, args)
         if down := _await_links(layout, args, already_down):
             print(f"Its links to {', '.join(sorted(down))} are down.")
-    kept = layout.hold(args.node, "drained").exists()
+    kept = exists(layout.hold(args.node, "drained"))
     print(f"{args.node} {'runs again, and stays drained' if kept else 'serves again'}.")
     return 0
 

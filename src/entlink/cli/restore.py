@@ -21,6 +21,7 @@ from entlink.runtime.parts import disk_swap, locks
 from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.supervision import backups
 from entlink.runtime.supervision.disks import Snapshot
+from entlink.system.paths import exists
 
 _WAS_RUNNING, _WAS_DOWN = b"restore: it was running\n", b"restore: it was down\n"
 """What this command's own hold says, so that it can be run again. An operator's is empty."""
@@ -78,7 +79,7 @@ def _stop(layout: Layout, network: Network, args: argparse.Namespace) -> bytes:
                 f"nothing is replaced, as {node} has yet to finish a catch-up with",
             )
         hold = _WAS_RUNNING if locks.is_running(layout, node) else _WAS_DOWN
-        if path.exists():
+        if exists(path):
             hold = path.read_bytes()
         else:
             files.write(path, hold, files.PRIVATE)

@@ -5,6 +5,7 @@ import argparse
 from entlink.cli import steering
 from entlink.cli.options import layout_of
 from entlink.runtime.config import files
+from entlink.system.paths import exists
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -13,7 +14,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
-    if (hold := layout.hold(args.node, "stopped")).exists():  # Its drive may have been replaced.
+    if exists(hold := layout.hold(args.node, "stopped")):  # Its drive may have been replaced.
         files.make_private_directory(layout.node_disk(args.node))
     with steering.alone(steering.own_layout(args), args):
         files.remove([hold])

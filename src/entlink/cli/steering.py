@@ -24,6 +24,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.control import STOP_GRACE_S
 from entlink.runtime.parts.desk import DeskAnswer, Question
+from entlink.system.paths import exists
 from entlink.wire.client_messages import LinkReport, Report
 
 POLL_S = 0.05
@@ -53,7 +54,7 @@ def add_stop_options(parser: argparse.ArgumentParser) -> None:
 def own_layout(args: argparse.Namespace) -> Layout:
     """The folder, if the node runs from it. A hold in any other would do nothing."""
     layout = layout_of(args)
-    if not (is_placed_here(layout, args.node) and layout.node_disk(args.node).exists()):
+    if not (is_placed_here(layout, args.node) and exists(layout.node_disk(args.node))):
         raise CommandError(f"{args.node} does not run from {args.dir}: do this on its own machine")
     return layout
 
@@ -66,7 +67,7 @@ def is_placed_here(layout: Layout, node: str) -> bool:
     supervisors = set(filter(locks.is_supervisor, locks.running(layout)))
     if supervisors and supervisors.isdisjoint(map(locks.supervisor_name, (host, None))):
         return False
-    if not (layout.is_for(host) and layout.secrets(node).exists()):
+    if not (layout.is_for(host) and exists(layout.secrets(node))):
         return False
     return not _answers(layout, node) or locks.is_running(layout, node)
 
@@ -172,7 +173,7 @@ def draining(layout: Layout, args: argparse.Namespace, node: str) -> Iterator[No
             drain(client, args.timeout, f"{node} runs on, as it still has")
             yield
         except BaseException:
-            is_kept = layout.hold(node, "drained").exists()  # by another command, meanwhile
+            is_kept = exists(layout.hold(node, "drained"))  # by another command, meanwhile
             has_ended = is_here and not locks.is_running(layout, node)
             if not (was_draining or is_kept or has_ended):
                 with suppress(EntlinkError):
@@ -224,10 +225,10 @@ def absent_peers(layout: Layout, histories: Mapping[str, History], since_s: floa
     """Those that a node which started at that time need not wait for."""
 
     def is_absent(peer: str) -> bool:
-        if layout.node_disk(peer).exists() and layout.secrets(peer).exists():
+        if exists(layout.node_disk(peer)) and exists(layout.secrets(peer)):
             if locks.is_running(layout, peer):
                 return time.monotonic() > since_s + 3 * HEARD_WITHIN_S
-            if layout.hold(peer, "stopped").exists():
+            if exists(layout.hold(peer, "stopped")):
                 return True
         return time.monotonic() > since_s + HEARD_WITHIN_S
 

@@ -24,6 +24,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError, NotReady, PartFailed
 from entlink.runtime.parts import locks
 from entlink.runtime.supervisor import Supervisor
+from entlink.system.paths import exists
 
 PATIENCE_S = 15
 """How often to say which links are not ready yet."""
@@ -98,7 +99,7 @@ def _await_links(supervisor: Supervisor) -> None:
 
 def _find_or_create(args: argparse.Namespace) -> Layout:
     """The command that made a network also starts it again."""
-    if args.links and not Layout(args.dir).network_file.exists():
+    if args.links and not exists(Layout(args.dir).network_file):
         layout = init.create(args)
         init.warn_of_exposed_links(load_network(layout))
         return layout

@@ -1,9 +1,11 @@
 """The Linux facilities that Python 3.11 does not wrap, or that its portable builds leave out."""
 
+import ctypes
 import math
 import os
 import resource
 import signal
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -14,7 +16,9 @@ from entlink.model.time import SECOND
 from entlink.system.libc import checked, libc
 
 PR_SET_PDEATHSIG = 1
+PR_SET_DUMPABLE = 4
 PR_SET_NAME = 15
+CAPABILITY_VERSION_3 = 0x20080522
 CPUCLOCK_SCHED = 2
 SYS_PIDFD_OPEN = 434
 MFD_CLOEXEC = 1
@@ -35,6 +39,23 @@ def die_with_parent(parent: int) -> None:
     checked(libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0))
     if os.getppid() != parent:
         signal.raise_signal(signal.SIGKILL)
+
+
+def create_files_for_owner_of(folder: Path) -> None:
+    """As root, give every new file to the folder's owner, whose service must be able to use it.
+
+    The process keeps root's rights. Call this before it has threads, or `die_with_parent`.
+    """
+    if os.geteuid() != 0 or not (owner := folder.stat()).st_uid:
+        return
+    sys.dont_write_bytecode = True  # That user must own no code which root runs.
+    header, rights = (ctypes.c_uint32 * 2)(CAPABILITY_VERSION_3, 0), (ctypes.c_uint32 * 6)()
+    checked(libc.capget(header, rights))
+    libc.setfsgid(owner.st_gid)
+    libc.setfsuid(owner.st_uid)
+    # The kernel has just taken away the rights over files, and hidden the process's own /proc.
+    checked(libc.capset(header, rights))
+    checked(libc.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0))
 
 
 def cpu_quota(root: Path = Path("/")) -> float:

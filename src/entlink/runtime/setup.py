@@ -27,6 +27,7 @@ from entlink.runtime.config.network import (
 from entlink.runtime.config.network_file import save_network
 from entlink.runtime.config.vault import issue_secrets, save_credentials, save_keyrings
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
 DEFAULT_POLICY = "entlink"
 DEFAULT_RETENTION_S = 3600
@@ -73,7 +74,7 @@ def create_network(
     directory.mkdir(parents=True, exist_ok=True)
     files.flush([layout.directory.parent])
     with files.locked(layout.directory):
-        if layout.network_file.exists():
+        if exists(layout.network_file):
             raise NetworkError(f"{directory} already holds a network")
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)

@@ -1,12 +1,14 @@
 """Starts a network on this machine, watches it, and injects faults into it."""
 
 import os
+import signal
 import socket
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from multiprocessing.connection import Connection
 from typing import Concatenate, ParamSpec, Self, TypeVar, cast
 
@@ -59,7 +61,7 @@ class Supervisor:
         self._schedule_file = layout.run / f"{locks.supervisor_name(host)}.faults.json"
         self._lock = threading.RLock()
         ours, theirs = socket.socketpair()
-        with theirs:
+        with theirs, _free_to_write_in_background():
             fd = theirs.fileno()
             self._launcher = subprocess.Popen(
                 [
@@ -238,6 +240,19 @@ class Supervisor:
         if isinstance(result, Exception):
             raise result
         return result
+
+
+@contextmanager
+def _free_to_write_in_background() -> Iterator[None]:
+    """Under `stty tostop`, a terminal stops a background group that writes to it.
+
+    It spares a process that blocks the signal, as all that are started here will.
+    """
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGTTOU})
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
 def _some(names: list[str]) -> str:

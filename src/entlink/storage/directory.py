@@ -17,6 +17,7 @@ from entlink.storage.disk import (
 )
 from entlink.storage.interface import DiskError
 from entlink.storage.stub import STUB, declared_version
+from entlink.system.paths import exists, matching
 
 DATABASE = "archive.db"
 LOCK = "lock"
@@ -29,7 +30,7 @@ _flush = getattr(os, "fdatasync", os.fsync)
 def ledger_files(directory: Path) -> list[Path]:
     """Those that exist. The logs come first, as without them no start takes the rest as whole."""
     fixed = [directory / name for name in (*LOGS, *_ONLY_IN_FORMAT_1, DATABASE)]
-    return [*filter(Path.exists, fixed), *directory.glob(f"{SEGMENT_PREFIX}*")]
+    return [*filter(exists, fixed), *matching(directory, f"{SEGMENT_PREFIX}*")]
 
 
 def _failure(doing: str, path: Path | str, error: OSError) -> DiskError:
@@ -97,7 +98,7 @@ class Directory:
         self._lock: int | None = None
         try:
             if not path.is_dir():
-                new = [folder for folder in (path, *path.parents) if not folder.exists()]
+                new = [folder for folder in (path, *path.parents) if not exists(folder)]
                 path.mkdir(0o700, parents=True, exist_ok=True)
                 for folder in new:
                     flush_path(folder.parent)

@@ -15,6 +15,7 @@ from msgspec import msgpack
 from entlink.storage.directory import DATABASE, flush_path, ledger_files
 from entlink.storage.interface import Ledger
 from entlink.storage.ledger import open_ledger
+from entlink.system.paths import exists, matching
 from entlink.upgrade.ledger import convert_ledger
 from entlink.wire.records import Marks
 
@@ -34,7 +35,7 @@ def convert_folder(folder: Path, owner: str = "") -> None:
     A disk that names another `owner` is left untouched.
     """
     shutil.rmtree(folder / _SCRATCH, ignore_errors=True)
-    homes = sorted(folder.glob("workers-*"), key=lambda home: len(list(home.iterdir())))
+    homes = sorted(matching(folder, "workers-*"), key=lambda home: len(list(home.iterdir())))
     if homes or _has_marker(folder):
         _merge(folder, homes)
     else:
@@ -42,7 +43,7 @@ def convert_folder(folder: Path, owner: str = "") -> None:
 
 
 def _has_marker(folder: Path) -> bool:
-    if not (folder / DATABASE).exists():
+    if not exists(folder / DATABASE):
         return False
     with (folder / DATABASE).open("rb") as archive:
         archive.seek(_FORMAT_OFFSET)

@@ -30,8 +30,14 @@ class Endpoint(Struct, forbid_unknown_fields=True):
 
 def is_host(host: str) -> bool:
     if _is_numeric(host):
-        return not ipaddress.ip_address(host).is_unspecified
+        address = ipaddress.ip_address(host)
+        return not (address.is_unspecified or address.is_multicast)
     return re.fullmatch(r"[\w-]{1,63}(\.[\w-]{1,63})*", host, re.ASCII) is not None
+
+
+def needs_interface(host: str) -> bool:
+    """Such an address means something only with an interface, which each machine names itself."""
+    return _is_numeric(host) and ":" in host and ipaddress.ip_address(host).is_link_local
 
 
 def is_loopback(host: str) -> bool:

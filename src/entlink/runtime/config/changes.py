@@ -45,6 +45,7 @@ from entlink.runtime.config.vault import (
     save_keyrings,
 )
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
 Links = Mapping[tuple[str, str], Calibration]
 
@@ -233,7 +234,7 @@ def vouch_for(layout: Layout, links: Iterable[str]) -> None:
 
 def follow_moves(layout: Layout) -> None:
     """Renumber the exported parts whose hosts were edited by hand, before any process starts."""
-    if layout.whereabouts.exists():
+    if exists(layout.whereabouts):
         with files.locked(layout.directory):
             incarnations.renumber(layout, load_network(layout), {})
 
@@ -368,7 +369,7 @@ def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str
 
 def _given_id(layout: Layout) -> str:
     """Always the same, as the disks refuse any other once they have one."""
-    if not layout.given_id.exists():
+    if not exists(layout.given_id):
         files.write(layout.given_id, setup.new_id().encode(), files.PRIVATE)
     return files.read_bytes(layout.given_id).decode().strip()
 

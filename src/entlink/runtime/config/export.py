@@ -8,6 +8,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
 
 def export_host(layout: Layout, host: str, directory: Path) -> Layout:
@@ -30,7 +31,7 @@ def _export(layout: Layout, network: Network, host: str, directory: Path) -> Lay
     private = [layout.secrets(part) for part in parts]
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
-        private += filter(Path.exists, credentials)
+        private += filter(exists, credentials)
     copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
     directory.mkdir(0o700, parents=True, exist_ok=True)
     files.flush([directory.absolute().parent])

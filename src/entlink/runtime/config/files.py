@@ -12,6 +12,7 @@ import msgspec
 
 from entlink.runtime.errors import NetworkError
 from entlink.storage.directory import flush_path
+from entlink.system.paths import exists
 
 VERSION = 1
 PRIVATE = 0o600
@@ -90,7 +91,7 @@ def write_private(contents: Mapping[Path, msgspec.Struct]) -> None:
 
 def remove(paths: Iterable[Path]) -> None:
     """Durably, if they exist."""
-    found = [path for path in paths if path.exists()]
+    found = [path for path in paths if exists(path)]
     for path in found:
         path.unlink()
     flush({path.parent for path in found})

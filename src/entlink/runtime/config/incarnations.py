@@ -19,6 +19,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.network_file import save_network
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
 
 class Stay(Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,7 +60,7 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
     known, parts = _load(layout, network), network.parts
     stays = {part: stay for part, stay in known.stays.items() if part in parts}
     for part, stay in earlier.items():
-        is_recorded = part in stays and layout.whereabouts.exists()
+        is_recorded = part in stays and exists(layout.whereabouts)
         if not is_recorded and machine(stay.host) != machine(parts[part].host):
             stays[part] = stay
     stays = present_stays(network, network.incarnations.keys() & parts.keys()) | stays
@@ -82,7 +83,7 @@ def note_export(layout: Layout, network: Network, parts: list[str]) -> None:
     if not layout.is_exported:
         known = _load(layout, network)
         stays = known.stays | present_stays(network, parts)
-        if stays != known.stays or not layout.whereabouts.exists():
+        if stays != known.stays or not exists(layout.whereabouts):
             files.write_private({layout.whereabouts: Whereabouts(stays, known.former_hosts)})
 
 
@@ -91,7 +92,7 @@ def stays_by_credentials(layout: Layout, network: Network) -> dict[str, Stay]:
 
     Each counts as a first stay, so a move that another folder has numbered is not counted twice.
     """
-    is_of_earlier_release = not layout.whereabouts.exists()
+    is_of_earlier_release = not exists(layout.whereabouts)
     if is_of_earlier_release and not layout.parts_with_secrets() >= network.parts.keys():
         return {}  # It was exported by a release that did not mark such folders.
     stays = {}
@@ -103,7 +104,7 @@ def stays_by_credentials(layout: Layout, network: Network) -> dict[str, Stay]:
 
 
 def _has_run_here(layout: Layout, part: str) -> bool:
-    return layout.node_disk(part).exists() or layout.lock(part).exists()
+    return exists(layout.node_disk(part)) or exists(layout.lock(part))
 
 
 def parts_that_may_have_run(layout: Layout, network: Network) -> set[str]:
@@ -116,7 +117,7 @@ def former_hosts(layout: Layout, network: Network) -> list[str]:
 
 
 def _load(layout: Layout, network: Network) -> Whereabouts:
-    if layout.whereabouts.exists():
+    if exists(layout.whereabouts):
         return files.read(layout.whereabouts, Whereabouts)
     return Whereabouts(present_stays(network, network.parts))
 
@@ -167,4 +168,4 @@ def note_successor(layout: Layout, part: str, incarnation: int) -> None:
 
 def _successor(layout: Layout, part: str) -> int:
     path = layout.successor(part)
-    return files.read(path, Successor).incarnation if path.exists() else 0
+    return files.read(path, Successor).incarnation if exists(path) else 0

@@ -4,6 +4,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from entlink.system.paths import exists, matching
+
 
 @dataclass(frozen=True)
 class Layout:
@@ -27,11 +29,11 @@ class Layout:
     @property
     def is_exported(self) -> bool:
         """Otherwise it is the first folder, in which the network is edited."""
-        return (self.directory / "hosts").exists()
+        return exists(self.directory / "hosts")
 
     def is_for(self, host: str) -> bool:
         """A node that moves to another host leaves files behind, which prove nothing."""
-        return self.host_mark(host).exists() or not self.is_exported
+        return exists(self.host_mark(host)) or not self.is_exported
 
     @property
     def whereabouts(self) -> Path:
@@ -43,7 +45,7 @@ class Layout:
         return self.directory / "replaced" / f"{part}.json"
 
     def successors(self) -> list[Path]:
-        return sorted(self.directory.glob("replaced/*.json"))
+        return matching(self.directory, "replaced/*.json")
 
     def secrets(self, part: str) -> Path:
         return self.directory / "secrets" / f"{part}.json"
@@ -57,10 +59,10 @@ class Layout:
         return self.directory / "credentials" / node / f"{app}.json"
 
     def credential_files(self) -> list[Path]:
-        return sorted(self.directory.glob("credentials/*/*.json"))
+        return matching(self.directory, "credentials/*/*.json")
 
     def parts_with_secrets(self) -> set[str]:
-        return {path.stem for path in self.directory.glob("secrets/*.json")}
+        return {path.stem for path in matching(self.directory, "secrets/*.json")}
 
     @property
     def dashboard_token(self) -> Path:
@@ -74,7 +76,7 @@ class Layout:
         return self.directory / "holds" / f"{node}.{state}"
 
     def holds(self) -> list[Path]:
-        return sorted(self.directory.glob("holds/*"))
+        return matching(self.directory, "holds/*")
 
     @property
     def nature(self) -> Path:
@@ -89,7 +91,7 @@ class Layout:
         return self.directory / "truth" / f"{name}.jsonl"
 
     def truth_files(self) -> list[Path]:
-        return sorted((self.directory / "truth").glob("*.jsonl"))
+        return matching(self.directory / "truth", "*.jsonl")
 
     @property
     def logs(self) -> Path:

@@ -14,7 +14,13 @@ from entlink.model.physics import Calibration
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.policy import policies
 from entlink.runtime.config import files
-from entlink.runtime.config.addresses import Endpoint, family_of, is_host, is_loopback
+from entlink.runtime.config.addresses import (
+    Endpoint,
+    family_of,
+    is_host,
+    is_loopback,
+    needs_interface,
+)
 from entlink.runtime.errors import NetworkError, listed
 
 OPERATOR = "operator"
@@ -239,6 +245,11 @@ def _check_hosts(hosts: set[str]) -> None:
     for host in hosts:
         if not is_host(host):
             raise NetworkError(f"{host!r} is not a host's name or address")
+        if needs_interface(host):
+            raise NetworkError(
+                f"{host!r} is link-local, so it means another address on each machine: "
+                "give a global or a unique local one, such as fd00::1"
+            )
     if len(set(map(is_loopback, hosts))) > 1:
         raise NetworkError("other machines cannot reach parts that are placed on loopback")
     if len(set(map(family_of, hosts))) > 1:

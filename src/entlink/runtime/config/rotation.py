@@ -34,6 +34,7 @@ from entlink.runtime.config.vault import (
     save_keyrings,
 )
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
 T = TypeVar("T")
 
@@ -101,7 +102,7 @@ def _current_tokens(layout: Layout, network: Network) -> dict[str, dict[str, str
             name: {
                 app: Credential.load(path).token
                 for app in node.applications
-                if (path := layout.credential(name, app)).exists()
+                if exists(path := layout.credential(name, app))
             }
             for name, node in network.nodes.items()
         }

@@ -24,6 +24,7 @@ from entlink.runtime.config.vault import (
     shared_keys,
 )
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import matching
 
 
 class Purged(NamedTuple):
@@ -59,8 +60,8 @@ def purge(layout: Layout, network: Network) -> Purged:
     files.remove(layout.hold(part, state) for part in parts for state in ("drained", "stopped"))
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
-    for folder in (".", "secrets", "credentials/*"):
-        files.remove(layout.directory.glob(f"{folder}/.*.json.draft"))
+    for folder in ("", "secrets/", "credentials/*/"):
+        files.remove(matching(layout.directory, f"{folder}.*.json.draft"))
     return Purged(changed, links - network.links.keys(), parts, (credentials | digests) - apps)
 
 

@@ -26,6 +26,7 @@ from entlink.runtime.config.keyring import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.processors import processor_keys
+from entlink.system.paths import exists
 
 SECRET_BYTES = 32
 
@@ -51,7 +52,7 @@ class SecretRotation(files.Versioned):
 
 def load_rotation(layout: Layout) -> SecretRotation | None:
     path = layout.rotation_file
-    return files.read(path, SecretRotation, private=True) if path.exists() else None
+    return files.read(path, SecretRotation, private=True) if exists(path) else None
 
 
 def shared_keys(network: Network) -> list[tuple[str, str, str]]:

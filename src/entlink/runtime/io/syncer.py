@@ -1,5 +1,6 @@
 """Runs a node's syncs on a thread, so that the node can hand pairs over meanwhile."""
 
+import logging
 import os
 from collections.abc import Callable
 from queue import SimpleQueue
@@ -11,6 +12,8 @@ from entlink.storage.interface import DiskError
 
 Sync = Callable[[], None]
 
+log = logging.getLogger(__name__)
+
 
 class Syncer:
     """One sync at a time. `done` is called on the loop's thread, with its error and the time."""
@@ -18,7 +21,8 @@ class Syncer:
     def __init__(self, loop: Loop, done: Callable[[DiskError | None, int], None]) -> None:
         self.is_busy = False
         self._done = done
-        self._syncs: SimpleQueue[Sync] | None = None
+        self._syncs: SimpleQueue[Sync] = SimpleQueue()
+        self._has_thread = self._has_complained = False
         self._error: DiskError | None = None
         self._finished = os.eventfd(0, os.EFD_CLOEXEC)
         loop.watch(self._finished, self.finish)
@@ -27,10 +31,21 @@ class Syncer:
         """Here and now, which saves two wake-ups."""
         self._done(_attempt(sync), now_ns())
 
+    def get_thread(self) -> bool:
+        """Returns whether there is one. At a limit on tasks, the caller must `run` its syncs."""
+        if not self._has_thread:
+            try:
+                Thread(target=self._work, name="syncer", daemon=True).start()
+            except RuntimeError as error:
+                if not self._has_complained:
+                    log.warning("%s, so syncs hold up this node until one can start", error)
+                self._has_complained = True
+            else:
+                self._has_thread = True
+        return self._has_thread
+
     def start(self, sync: Sync) -> None:
-        if self._syncs is None:
-            self._syncs = SimpleQueue()
-            Thread(target=self._work, args=(self._syncs,), name="syncer", daemon=True).start()
+        assert self._has_thread
         self.is_busy = True
         self._syncs.put(sync)
 
@@ -40,9 +55,9 @@ class Syncer:
         self.is_busy = False
         self._done(self._error, now_ns())
 
-    def _work(self, syncs: "SimpleQueue[Sync]") -> None:
+    def _work(self) -> None:
         while True:
-            self._error = _attempt(syncs.get())
+            self._error = _attempt(self._syncs.get())
             os.eventfd_write(self._finished, 1)
 
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from entlink.runtime.config import files
 from entlink.runtime.errors import NetworkError
 from entlink.storage.directory import LOCK
+from entlink.system.paths import exists
 
 STAGING, _INCOMING, _OUTGOING, _REPLACED = "staging", "incoming", "outgoing", "replaced-"
 RESTORED = "restored"
@@ -74,7 +75,7 @@ def swap(disk: Path) -> Path | None:
 
 
 def finish_if_begun(disk: Path) -> None:
-    if (disk / _INCOMING).exists():
+    if exists(disk / _INCOMING):
         with locked(disk):
             finish(disk)
 
@@ -82,13 +83,13 @@ def finish_if_begun(disk: Path) -> None:
 def finish(disk: Path) -> Path | None:
     """The caller holds the lock."""
     incoming, outgoing, replaced = disk / _INCOMING, disk / _OUTGOING, None
-    if not incoming.exists():
+    if not exists(incoming):
         return None
-    if outgoing.exists():
+    if exists(outgoing):
         _move(data_in(disk), disk, outgoing)
         if any(outgoing.iterdir()):
             names = (disk / f"{_REPLACED}{number}" for number in itertools.count(1))
-            replaced = outgoing.rename(next(path for path in names if not path.exists()))
+            replaced = outgoing.rename(next(path for path in names if not exists(path)))
         else:
             outgoing.rmdir()
         files.flush([disk])

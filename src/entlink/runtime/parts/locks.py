@@ -10,6 +10,7 @@ import struct
 from entlink.runtime.config.files import PRIVATE, make_private_directory
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import matching
 
 _FLOCK = struct.Struct("hhqqi4x")
 
@@ -59,5 +60,5 @@ def holder(layout: Layout, name: str) -> int | None:
 
 def running(layout: Layout) -> dict[str, int]:
     """Process IDs by name, supervisors included."""
-    holders = {path.stem: holder(layout, path.stem) for path in sorted(layout.run.glob("*.lock"))}
+    holders = {path.stem: holder(layout, path.stem) for path in matching(layout.run, "*.lock")}
     return {name: pid for name, pid in holders.items() if pid is not None}

@@ -28,6 +28,7 @@ from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.system import lifeline
+from entlink.system.paths import exists
 from entlink.upgrade.folder import convert_folder
 
 _MAX_NAMED = 10
@@ -45,7 +46,7 @@ class NodeHost:
         try:
             disk_swap.finish_if_begun(folder)
             self._restored = folder / disk_swap.RESTORED
-            is_restored = self._restored.exists()
+            is_restored = exists(self._restored)
             convert_folder(folder, owner)
             self._disk = SlowDisk(folder, config.name)
             self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
@@ -87,7 +88,7 @@ class NodeHost:
                 listener.close(connection)
             if out.checkpoint:
                 node.checkpoint(now)
-            elif out.sync and node.may_block_on_sync:
+            elif out.sync and (node.may_block_on_sync or not self._syncer.get_thread()):
                 self._syncer.run(out.sync)
                 node.note_blocked(now_ns())
             elif not out.more:

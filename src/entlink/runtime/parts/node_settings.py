@@ -15,6 +15,7 @@ from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import server_context
+from entlink.system.paths import exists
 
 
 class NodeSettings(NamedTuple):
@@ -49,5 +50,5 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     node_config(network, name, keyring)  # raises if a secret is missing
     tls = server_context(keyring.identities[0]) if entry.tls else None
-    drained = layout.hold(name, "drained").exists()
+    drained = exists(layout.hold(name, "drained"))
     return NodeSettings(name, network, keyring, address, tls, drained)

@@ -27,6 +27,7 @@ from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import FaultSchedule, PartOptions, PartStatus
 from entlink.runtime.parts.desk import Caller, Desk, DeskAnswer, Question
+from entlink.system.paths import exists
 
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
@@ -76,6 +77,8 @@ def run_part(
     """Serve until told to stop. This takes over the process: its signals, log and limits."""
     os.umask(0o077)
     linux.raise_open_file_limit()
+    if supervisor is None:  # Otherwise the part has inherited this.
+        linux.create_files_for_owner_of(layout.directory)
     _Part(layout, name, options, supervisor).run()
 
 
@@ -137,7 +140,7 @@ class _Part:
         log_file = self._layout.log(self._name) if self._options.log_to_file else None
         start_logging(self._name, log_file, self._skew_ns)
         locks.claim(self._layout, self._name)
-        if self._layout.hold(self._name, "stopped").exists():
+        if exists(self._layout.hold(self._name, "stopped")):
             return  # `stop` came after its starter had looked, and found no process to end.
         desk = Desk(loop, self._layout, self._name, partial(self._signals.add, _ASKED))
         self._host = host = self._make_host(loop)
@@ -209,7 +212,7 @@ class _Part:
 
     def _read_schedule(self, host: CoreHost) -> None:
         path = self._options.schedule_file
-        if path is None or not path.exists():
+        if path is None or not exists(path):
             return
         schedule = files.read(path, FaultSchedule)
         seed = self._options.seed

@@ -17,6 +17,7 @@ from entlink.runtime.supervision.disks import Snapshot
 from entlink.storage.directory import SET_ASIDE, ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
+from entlink.system.paths import exists
 from entlink.upgrade.folder import convert_folder
 
 
@@ -31,7 +32,7 @@ def save(snapshot: Snapshot, node: str, path: Path) -> None:
 
 def is_replaceable(node: str, owner: str, path: Path) -> bool:
     """Whether it is missing, empty, or an earlier backup of this node of this network."""
-    if not path.exists() or (path.is_file() and not path.stat().st_size):
+    if not exists(path) or (path.is_file() and not path.stat().st_size):
         return True
     if not (path.is_file() and zipfile.is_zipfile(path)):
         return False
@@ -78,7 +79,7 @@ def check(snapshot: Snapshot, what: object, scratch: Path) -> str:
             raise NetworkError(f"cannot open a copy of {what}: {error}") from error
         finally:
             logging.disable(logging.NOTSET)
-        if (folder / SET_ASIDE).exists():
+        if exists(folder / SET_ASIDE):
             raise NetworkError(f"{what} is damaged: a node would start empty from it")
         return owner
 

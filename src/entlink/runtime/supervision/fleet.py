@@ -32,6 +32,7 @@ from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, PartStatus
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.forking import fork
+from entlink.system.paths import exists
 
 NODE_NICENESS = 15
 """On a full machine the nodes must be the ones to run late, as only they can refuse work."""
@@ -120,7 +121,7 @@ class Fleet:
         if part in self._children:
             return
         try:
-            if self._layout.hold(part, "stopped").exists():
+            if exists(self._layout.hold(part, "stopped")):
                 self._held.add(part)
                 self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
                 return

@@ -43,6 +43,7 @@ class Launcher:
         self._loop = Loop()
         self._grace_s: float | None = None
         layout, host, options, pin = owner.recv()
+        linux.create_files_for_owner_of(layout.directory)
         locks.claim(layout, locks.supervisor_name(host))
         self._desk = Desk(self._loop, layout, locks.supervisor_name(host), self._answer_command)
         options.schedule_file.unlink(missing_ok=True)

@@ -1,0 +1,29 @@
+"""Looking for files, without taking one that cannot be seen for one that is not there.
+
+`Path.glob` hides errors, and so does `Path.exists` from Python 3.14 on. With them, a node would
+start although it is kept stopped, or take its disk for empty. These functions raise `OSError`.
+"""
+
+import os
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from pathlib import Path
+
+_ABSENT = FileNotFoundError, NotADirectoryError
+
+
+def exists(path: Path) -> bool:
+    try:
+        os.stat(path)
+    except _ABSENT:
+        return False
+    return True
+
+
+def matching(folder: Path, pattern: str) -> list[Path]:
+    """The sorted paths below `folder` that match. A `*` stays within one name."""
+    first, _, rest = pattern.partition("/")
+    found = []
+    with suppress(*_ABSENT):
+        found = sorted(folder / name for name in os.listdir(folder) if fnmatchcase(name, first))
+    return [path for each in found for path in matching(each, rest)] if rest else found
