@@ -1,4 +1,7 @@
-"""A report's text, plots and JSON are about the same span and the same orders."""
+"""A report's text, plots and JSON are about the same span and the same orders.
+
+Its banner says what was broken, excused or left unchecked.
+"""
 
 import json
 import re
@@ -6,6 +9,8 @@ import re
 import pytest
 
 from entlink.cli import main
+from entlink.lab.audit.report import Kind, Violation
+from entlink.lab.bench.report.figures import MAX_LISTED_VIOLATIONS, compute_figures
 from entlink.lab.scenario import Fault, Link, Order, Scenario, write_scenario
 
 LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 700)
@@ -60,3 +65,59 @@ def test_the_plots_leave_standing_orders_out_as_the_text_does(bench):
 def test_orders_admitted_below_their_confidence_count_among_all(bench):
     _, figures, _ = bench(sets(60, 0.02, deadline_ms=200), (), "--policy", "admit-all")
     assert figures["chances"]["all"]["failed"] == figures["orders"]["failed"] > 0
+
+
+def banner(page):
+    return next(line for line in page.splitlines() if 'class="verdict' in line)
+
+
+@pytest.fixture
+def tampered(monkeypatch):
+    """Lets a test change what a replay found, just before its figures are computed."""
+
+    def install(change):
+        def changed(scenario, results, report, *rest, **options):
+            change(results, report)
+            return compute_figures(scenario, results, report, *rest, **options)
+
+        monkeypatch.setattr("entlink.lab.bench.outputs.compute_figures", changed)
+
+    return install
+
+
+def test_only_a_run_with_nothing_to_excuse_is_plain_green(bench):
+    assert "verdict good" in banner(bench(sets(5, 0.2, pairs=1))[2])
+
+
+def test_the_banner_says_what_noise_excused(bench):
+    text, figures, page = bench(sets(10, 0.2), [Fault(0.1, "noisy", "a:b", 5, 0.2)])
+    worse = figures["pairs_off_calibration"]
+    assert worse and not figures["violations"] and "verdict qualified" in banner(page)
+    assert f"It excused {worse} pairs worse than promised" in banner(page)
+    assert "It excused" in text
+
+
+def test_the_banner_says_what_is_unverified(bench, tampered):
+    tampered(lambda _, report: report.unverified.update(timings_undecided=3))
+    shown = banner(bench(sets(2, 0.2))[2])
+    assert "verdict qualified" in shown and "It left unverified 3 timings undecided." in shown
+
+
+def test_refusals_are_counted_by_cause(bench):
+    text, figures, page = bench(sets(30, 0.01, deadline_ms=300))
+    queued = figures["refusal_causes"]["overloaded/queue"]
+    assert sum(figures["refusal_causes"].values()) == figures["orders"]["refused"]
+    assert f"{queued} overloaded/queue" in text and f"{queued} overloaded/queue" in page
+
+
+def test_a_failed_report_counts_violations_by_kind_and_explains_its_words(bench, tampered):
+    common = [Violation(3, Kind.LATE_OUTCOME, "late", f"a/app/{n}") for n in range(150)]
+    rare = Violation(5, Kind.STARVED, "<b>starved</b>", "a/app/x")
+    tampered(lambda _, report: report.violations.extend([*common, rare]))
+    text, figures, page = bench(sets(2, 0.2))
+    assert figures["violation_kinds"] == {"late_outcome": 150, "starved": 1}
+    assert len(figures["violation_details"]) == MAX_LISTED_VIOLATIONS
+    assert "151 (150 late_outcome, 1 starved)" in banner(page) and "a/app/x" in text
+    top = page[: page.index("<h2>Figures")]
+    assert top.count("a/app/") == 2 and "&lt;b&gt;starved" in top
+    assert all(f"<tr><td>{word}</td>" in page for word in ("kept", "on pace", "one-sided"))

@@ -2,10 +2,11 @@
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import chain, islice, zip_longest
 
 from msgspec import Struct
 
-from entlink.lab.audit.report import AuditReport, Chances
+from entlink.lab.audit.report import AuditReport, Chances, Violation
 from entlink.lab.bench.leftovers import Leftovers, add_leftovers
 from entlink.lab.bench.load.generator import LATENESS_STEP_NS
 from entlink.lab.bench.report.recovery import LEAVES_LINKS_SERVING, Recovery, recoveries
@@ -85,6 +86,8 @@ class Figures(Struct, kw_only=True):
     capacity: Capacity | None
     periods: Periods | None
     refusal_reasons: dict[str, int]
+    refusal_causes: dict[str, int] = {}
+    """By `REASON/CAUSE`, or by the reason alone if it has no cause."""
     failure_reasons: dict[str, int]
     unanswered_reasons: dict[str, int]
 
@@ -111,7 +114,9 @@ class Figures(Struct, kw_only=True):
     owed_unserved: int
     pairs_off_calibration: int
     unverified: dict[str, int]
+    violation_kinds: dict[str, int] = {}
     violation_details: list[str]
+    """They begin with one of each kind, in the order of `violation_kinds`."""
 
 
 def compute_figures(
@@ -140,6 +145,7 @@ def compute_figures(
         link: [(at - report.started) / SECOND for at in times]
         for link, times in report.deliveries.items()
     }
+    violations = _by_kind(report.violations)
     figures = Figures(
         violations=len(report.violations),
         pairs_delivered=report.pairs_delivered,
@@ -166,6 +172,7 @@ def compute_figures(
         capacity=capacity(scenario, stored),
         periods=_periods([result for result in results if result.periods]),
         refusal_reasons=_reasons(r for r in results if r.outcome == "refused"),
+        refusal_causes=_causes(r for r in results if r.outcome == "refused"),
         failure_reasons=_reasons(r for r in results if r.outcome in ("failed", "unanswered")),
         unanswered_reasons=_reasons(r for r in results if r.outcome == "unanswered"),
         handover_ms=handover,
@@ -188,7 +195,8 @@ def compute_figures(
         owed_unserved=report.owed_unserved,
         pairs_off_calibration=report.pairs_off_calibration,
         unverified=report.unverified,
-        violation_details=[str(each) for each in report.violations[:MAX_LISTED_VIOLATIONS]],
+        violation_kinds={kind: len(same) for kind, same in violations.items()},
+        violation_details=_examples(violations.values()),
     )
     if not virtual:
         _add_costs(figures, usages)
@@ -224,6 +232,24 @@ def _periods(standing: Sequence[OrderResult]) -> Periods | None:
         round(sum((result.periods or 0) * (result.chance or 0) for result in standing), 1),
         max(result.longest_gap_ms or 0 for result in standing),
     )
+
+
+def _by_kind(violations: Iterable[Violation]) -> dict[str, list[Violation]]:
+    kinds: dict[str, list[Violation]] = {}
+    for violation in violations:
+        kinds.setdefault(violation.kind.value, []).append(violation)
+    return kinds
+
+
+def _examples(kinds: Iterable[list[Violation]]) -> list[str]:
+    """The kinds take turns, so that a common one hides no rare one."""
+    in_turn = filter(None, chain.from_iterable(zip_longest(*kinds)))
+    return [str(each) for each in islice(in_turn, MAX_LISTED_VIOLATIONS)]
+
+
+def _causes(refused: Iterable[OrderResult]) -> dict[str, int]:
+    labels = ("/".join(filter(None, (r.reason or "none", r.cause))) for r in refused)
+    return dict(Counter(labels).most_common())
 
 
 def _reasons(results: Iterable[OrderResult]) -> dict[str, int]:

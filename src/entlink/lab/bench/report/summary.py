@@ -22,14 +22,35 @@ def summary(figures: Figures) -> str:
         for name, *cells in (KIND_COLUMNS, *kinds)
     ]
     lines = [f"{label:11}{text}" for label, text in headlines(figures)]
-    problems = [f"  {detail}" for detail in figures.violation_details[:MAX_LISTED]]
+    examples = figures.violation_details[: max(MAX_LISTED, len(figures.violation_kinds))]
+    problems = [f"  {detail}" for detail in examples]
     return "\n".join([*table, "", *lines, "", verdict(figures), *problems])
 
 
 def verdict(figures: Figures) -> str:
     if figures.violations:
-        return f"The audit FAILED. Violations: {figures.violations:,}"
-    return f"The audit found no broken promise in {figures.orders.orders:,} orders."
+        kinds = _counts(figures.violation_kinds)
+        found = f"The audit FAILED. Violations: {figures.violations:,} ({kinds})."
+    else:
+        found = f"The audit found no broken promise in {figures.orders.orders:,} orders."
+    return " ".join([found, *reservations(figures)])
+
+
+def reservations(figures: Figures) -> list[str]:
+    """Sentences about what went wrong without counting as a violation, or was not checked."""
+    chances = figures.chances
+    excused = {
+        "pairs worse than promised, by noise too recent to be noticed": (
+            figures.pairs_off_calibration
+        ),
+        "failures of admitted orders": chances.all.failed - chances.tested.failed,
+        "outcomes that came late to a frozen application": figures.late_while_frozen,
+    }
+    sentences = {
+        "It excused": "; ".join(f"{n:,} {what}" for what, n in excused.items() if n),
+        "It left unverified": _counts(figures.unverified).replace("_", " "),
+    }
+    return [f"{start} {rest}." for start, rest in sentences.items() if rest]
 
 
 def kind_rows(figures: Figures, limit: int = 2 * MAX_LISTED) -> list[tuple[str, ...]]:
@@ -74,7 +95,7 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         "Links": _range_of_links(figures),
         "Pairs": f"{figures.pairs_delivered:,} delivered, {figures.pairs_one_sided:,} one-sided"
         + ("" if heralds is None else f", {heralds:,.0f} heralds a second"),
-        "Refused": _counts(figures.refusal_reasons),
+        "Refused": _counts(figures.refusal_causes),
         "Failed": _counts(Counter(figures.failure_reasons) - apart),
         "No answer": _counts(figures.unanswered_reasons),
         "Answer": _times(figures.answer_ms),
