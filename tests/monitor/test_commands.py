@@ -120,7 +120,8 @@ def test_refusals_and_failures_are_listed_and_a_flood_hides_none(alice, run):
     assert max(len(group["recent"]) for group in flood) == 16
     (failed,) = groups()["alice", "cancelled"]["recent"]
     assert (failed["order"], failed["chance"]) == (order.name, order.chance)
-    text = run("refusals", "bob")[1]
+    assert ("alice", "cancelled") in groups("bob")  # Bob is its receiver.
+    text = run("refusals", "b/bob")[1]
     assert f"{name} refused: not_accepting 0% 2 stored pairs together" in text
     assert "alice" not in text
     assert "b/bob a:b refused: not_accepting 1" in run("status")[1]

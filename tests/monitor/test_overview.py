@@ -58,6 +58,7 @@ def test_a_link_that_needs_an_operator_is_down_and_says_what_to_do(field, value,
     readings = both("idle", "catching_up")
     setattr(readings["b"].links[0], field, value)
     (link,) = assess(PAIR, readings).links
+    assert link.awaits_operator == (field == "awaits_operator")
     assert link.state == "down" and why in link.why
 
 

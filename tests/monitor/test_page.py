@@ -72,7 +72,7 @@ def test_the_page_shows_traffic_a_links_queue_and_a_dead_node(cluster, alice, da
     expect(page.locator("#ranking td")).to_have_text(["b:c", "down", *["unknown"] * 3])
     expect(page.locator("#focus dl:first-of-type dd")).to_have_text(["unknown"] * 4)
     expect(page.locator("#figures")).to_contain_text("≥")
-    expect(page.locator("#setbacks small")).to_contain_text("1 silent node left out")
+    expect(page.locator("#setbacks h2 small")).to_contain_text("1 silent node left out")
 
     cluster.supervisor.start("c")
     expect(page.locator("#health")).to_have_text("All links serving · 1 restart in the last 5 min")
@@ -98,7 +98,10 @@ def test_an_operator_signs_in_and_finds_out_who_was_refused(alice, dashboard, pa
     page.keyboard.press("Enter")
     expect(page.locator("#setbacks td code")).to_have_text(["a/alice", refused.value.order])
     expect(page.locator("#setbacks .why")).to_have_text("refused: too_few_qubits")
-    page.get_by_label("Filter by application").fill("bob")
+    page.get_by_label("Filter by application").fill("Too few")
+    expect(page.locator("#setbacks h2")).to_contain_text("for Too few")
+    expect(page.locator("#setbacks td small")).to_have_text("→ bob")
+    page.get_by_label("Filter by application").fill("carol")
     expect(page.locator("#setbacks .scroll")).to_have_text("None")
     page.get_by_label("Find a node or link").fill("<i>z")
     page.keyboard.press("Enter")
@@ -192,3 +195,93 @@ def test_a_standing_order_is_shown_by_its_periods_and_no_failure_as_100_percent(
         }"""
     )
     assert all("Promises kept100" in text for text in shown)
+
+
+def made_up(dashboard, page, links):
+    """Serves the page an idle network of these links, and returns the answer for changing."""
+    answer = dashboard.json("api/network")
+    nodes = sorted({end for name in links for end in name.split(":")})
+    answer["overview"]["nodes"] = [{"name": n, "state": "idle", "host": f"<i>{n}"} for n in nodes]
+    answer["overview"]["links"] = [{"name": name, "state": "idle", "silent": []} for name in links]
+    page.route("**/api/network", lambda route: route.fulfill(json=answer))
+    page.route("**/api/links/*", lambda route: route.fulfill(json={}))
+    return answer
+
+
+def test_a_station_s_death_and_its_restart_are_in_the_heading_and_on_the_map(
+    cluster, dashboard, page
+):
+    sign_in(page, dashboard)
+    expect(page.locator("#health")).to_have_text("All links serving")
+    cluster.supervisor.kill("a:b")
+    expect(page.locator("#health")).to_have_text("Degraded")
+    expect(page.locator('#map line.down[data-name="a:b"]')).to_have_count(1)
+    cluster.supervisor.start("a:b")
+    expect(page.locator("#health")).to_contain_text("All links serving · a station's restart on")
+    expect(page.locator('#map line.restarted[data-name="a:b"]')).to_have_count(1)
+
+
+def test_the_link_with_the_most_pairs_leads_and_near_equals_keep_their_places(dashboard, page):
+    answer = made_up(dashboard, page, ["a:b", "b:c", "c:d"])
+    for step, (one, other) in enumerate([(2.1, 2), (2, 2.2)], start=1):
+        small = {"a:b": {"fulfilled": 1, "pairs": one}, "b:c": {"fulfilled": 1, "pairs": other}}
+        answer |= {"rates": small | {"c:d": {"pairs": 200}}, "time_s": step}
+        if step == 1:
+            sign_in(page, dashboard)
+        expect(page.locator("#ranking td:last-child")).to_have_text(["200", str(one), str(other)])
+        expect(page.locator("#ranking td a")).to_have_text(["c:d", "a:b", "b:c"])
+
+
+@pytest.mark.parametrize("typed", ["n0006:", "N0006:n00"])
+def test_the_start_of_a_name_finds_the_links_that_begin_so(dashboard, page, typed):
+    made_up(dashboard, page, ["n0001:n0006", "n0006:n0007", "n0006:n0012"])
+    sign_in(page, dashboard)
+    expect(page.locator("#map line")).to_have_count(3)
+    page.get_by_label("Find a node or link").fill(typed)
+    page.keyboard.press("Enter")
+    expect(page.locator("#missing a")).to_have_text(["n0006:n0007", "n0006:n0012"])
+    page.locator("#missing a").last.click()
+    expect(page.locator("#focus h2")).to_have_text("n0006:n0012")
+
+
+def test_a_small_screen_shows_a_link_s_orders_and_held_qubits(alice, dashboard, page):
+    page.set_viewport_size({"width": 1280, "height": 800})
+    terms = {"min_fidelity": 0.5, "deadline_ms": 600_000}
+    kept = alice.create_keep("b", "bob", pairs=4, together=True, hold_ms=60_000, **terms)
+    assert sum(map(len, kept)) == 4
+    alice.create_measure("b", "bob", pairs=100_000, **terms)
+    sign_in(page, dashboard)
+    expect(page.locator("#map circle")).to_have_count(3)
+    click_on(page, "a:b")
+    expect(page.locator("#focus .order")).to_be_in_viewport(ratio=0.99)
+    expect(page.locator("#focus .count")).to_have_text(["4 held"] * 2)
+    expect(page.locator("#focus .count").last).to_be_in_viewport(ratio=0.99)
+
+
+def test_a_link_s_name_breaks_only_at_its_colon(dashboard, page):
+    made_up(dashboard, page, ["n000000006:n000000007"])
+    sign_in(page, dashboard)
+    lines_of_each_part = """e => [...e.childNodes].filter(n => n.length).map(part => {
+      const range = new Range();
+      range.selectNode(part);
+      return range.getClientRects().length;
+    })"""
+    assert page.locator("#ranking td a").evaluate(lines_of_each_part) == [1, 1]
+
+
+def test_hosts_and_links_that_are_exposed_or_wait_are_shown(dashboard, page):
+    assert {node["host"] for node in dashboard.json("api/network")["overview"]["nodes"]} == {
+        "127.0.0.1"
+    }
+    overview = made_up(dashboard, page, ["a:b", "b:c", "c:d"])["overview"]
+    overview["exposed"] = ["b:c"]
+    overview["links"][2] |= {"state": "down", "awaits_operator": True}
+    sign_in(page, dashboard)
+    page.get_by_role("button", name="waiting").click()
+    expect(page.locator("#ranking td a")).to_have_text(["c:d"])
+    page.get_by_role("button", name="exposed").click()
+    expect(page.locator("#ranking td a")).to_have_text(["b:c"])
+    page.locator("#ranking td a").click()
+    expect(page.locator("#focus .warning")).to_contain_text("Both ends are on one host")
+    click_on(page, "b")
+    expect(page.locator("#focus")).to_contain_text("On <i>b")

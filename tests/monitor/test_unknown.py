@@ -37,7 +37,10 @@ def run(main):
 
 
 def watched(layout, monkeypatch, seconds, *, paused=(0, 0), peers=PEERS, meanwhile=None):
-    """The last snapshot of a chain whose nodes fulfil 10 orders a second, but for a pause of b."""
+    """The last snapshot of a chain whose nodes fulfil 10 orders a second, but for a pause of b.
+
+    Node a also gets 600 pairs every 3 s on its link.
+    """
 
     def now_s():
         return asyncio.get_running_loop().time()
@@ -52,7 +55,8 @@ def watched(layout, monkeypatch, seconds, *, paused=(0, 0), peers=PEERS, meanwhi
                 if now_s() < paused[1]:
                     return NoAnswer("silent")
             state = "down" if paused[0] + 3 < now_s() < paused[1] + 0.1 else "idle"
-            counters = {"fulfilled": int(10 * now_s())}
+            batches = int(now_s() / 3) if self.node == "a" else 0
+            counters = {"fulfilled": int(10 * now_s()), "pairs": 600 * batches}
             links = (link_report(peer, state, counters=counters) for peer in peers[self.node])
             return report(self.node, *links, uptime_s=100 + now_s())
 
@@ -81,9 +85,19 @@ def test_a_node_that_is_slow_to_answer_gives_no_rate(layout, monkeypatch):
 
 
 @pytest.mark.parametrize("tenths", range(10))
-def test_a_pause_is_its_node_s_event_and_nothing_goes_down_after_it(layout, monkeypatch, tenths):
+def test_a_silent_node_s_links_stop_with_it_and_nothing_goes_down_after_it(
+    layout, monkeypatch, tenths
+):
     events = watched(layout, monkeypatch, 30, paused=(5, 17.05 + tenths / 10)).events
-    assert [(e.subject, e.kind) for e in reversed(events)] == [("b", "down"), ("b", "serving")]
+    told = [(e.subject, e.kind) for e in reversed(events)]
+    assert told[:4] == [("b", "down"), ("a:b", "down"), ("b:c", "down"), ("b", "serving")]
+    assert sorted(told[4:]) == [("a:b", "serving"), ("b:c", "serving")]
+    assert len({e.time_s for e in events if e.kind == "down"}) == 1
+
+
+@pytest.mark.parametrize("seconds", [40.5, 41.5, 42.5])
+def test_a_link_s_rate_is_steady_though_its_pairs_come_in_batches(layout, monkeypatch, seconds):
+    assert watched(layout, monkeypatch, seconds).rates["a:b"]["pairs"] == pytest.approx(200, 0.11)
 
 
 def test_a_link_that_a_node_has_not_loaded_is_an_event(layout, monkeypatch):

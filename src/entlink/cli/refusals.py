@@ -23,7 +23,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "words",
         nargs="*",
         metavar="WORD",
-        help="an application, a node, NODE/APP, a link, a reason, a cause, `refused` or `failed`",
+        help="an application, NODE/APP, a node, a link, an order, a reason, a cause, `refused` or "
+        "`failed`, or part of one",
     )
     add_network_options(parser)
     parser.add_argument(

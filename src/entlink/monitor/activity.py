@@ -1,6 +1,6 @@
 """Rates, from the growth of a node's counters between two of its reports."""
 
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
@@ -10,6 +10,9 @@ from entlink.model.names import link_name
 from entlink.monitor.events import has_restarted
 from entlink.monitor.overview import by_reason
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS, Report
+
+WINDOW_S = 30
+"""A link's rates are means over this time, as measured pairs come in batches seconds apart."""
 
 Rates = dict[str, float]
 """Events a second, by counter or by bucket. Zeros are left out."""
@@ -23,6 +26,39 @@ class Activity:
     waits: Rates = field(default_factory=dict)
     long_wait_ms: float = 0
     """One of those waits was at least so long."""
+    seconds: float = 0
+
+
+class Window:
+    """One node's latest activities, which together cover `WINDOW_S` once it has run so long."""
+
+    def __init__(self) -> None:
+        self._activities: deque[Activity] = deque()
+        self._seconds = 0.0
+
+    @property
+    def latest(self) -> Activity:
+        return self._activities[-1]
+
+    def add(self, activity: Activity) -> None:
+        self._activities.append(activity)
+        self._seconds += activity.seconds
+        while self._seconds - self._activities[0].seconds >= WINDOW_S:
+            self._seconds -= self._activities.popleft().seconds
+
+    def weighted(self) -> Iterable[tuple[Activity, float]]:
+        """Each activity, with its share of the window's time."""
+        return ((each, each.seconds / self._seconds) for each in self._activities if each.by_link)
+
+
+def mean_rates(windows: Iterable[Window]) -> dict[str, Rates]:
+    """By link, with its two ends added up."""
+    rates: dict[str, Rates] = defaultdict(lambda: defaultdict(float))
+    for activity, share in (each for window in windows for each in window.weighted()):
+        for link, own in activity.by_link.items():
+            for counter, rate in own.items():
+                rates[link][counter] += share * rate
+    return {link: dict(own) for link, own in rates.items()}
 
 
 class ActivitySample(Struct, frozen=True):
@@ -64,7 +100,7 @@ def between(old: Report, new: Report) -> Activity:
                 waits.append({edge: n / seconds for edge, n in buckets.items()})
                 sum_ms = link.wait_ms_sum - (before.wait_ms_sum if before else 0)
                 long_wait_ms = max(long_wait_ms, _longest_at_least(buckets, sum_ms))
-    return Activity(by_link, add_up(waits), long_wait_ms)
+    return Activity(by_link, add_up(waits), long_wait_ms, seconds)
 
 
 def _longest_at_least(buckets: Mapping[str, int], sum_ms: float) -> float:

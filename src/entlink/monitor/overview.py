@@ -58,6 +58,7 @@ class NodeView(Struct, frozen=True):
     why: str | None = None
     uptime_s: float | None = None
     clients: int | None = None
+    host: str | None = None
 
 
 class LinkView(Struct, frozen=True):
@@ -72,6 +73,8 @@ class LinkView(Struct, frozen=True):
     """Ends that were asked and have not reported, so that the counters lack their part."""
     measured: Measurements | None = None
     """None if the lead has not said."""
+    awaits_operator: bool = False
+    """It waits after a move, until the operator vouches for it."""
 
 
 class Overview(Struct, frozen=True):
@@ -137,7 +140,9 @@ def assess(
         for name in sorted(network.links)
         if any(end in readings for end in ends_of(name))
     }
-    nodes = [_node(name, readings[name], links) for name in sorted(readings)]
+    nodes = [
+        _node(name, network.nodes[name].host, readings[name], links) for name in sorted(readings)
+    ]
     unwatched = sorted(network.nodes.keys() - readings.keys())
     views = list(links.values())
     replaced_heard = {
@@ -177,7 +182,8 @@ def _link(
         state = "busy"
     silent = [node for node, report in ends.items() if report is None]
     measured = at_lead.measured if (at_lead := ends.get(lead)) else None
-    return LinkView(name, state, why, open_orders, dict(counters), silent, measured)
+    waits = any(report.awaits_operator for report in ends.values() if report)
+    return LinkView(name, state, why, open_orders, dict(counters), silent, measured, waits)
 
 
 def _link_state(
@@ -234,9 +240,9 @@ def _why_down(ends: Mapping[str, LinkReport]) -> str:
     return "its parts answer, and do not yet agree: if this lasts, see their logs, or reload"
 
 
-def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeView:
+def _node(name: str, host: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeView:
     if isinstance(reading, NoAnswer):
-        return NodeView(name, "down", reading.why)
+        return NodeView(name, "down", reading.why, host=host)
     own = [links.get(link_name(name, link.peer)) for link in reading.links]
     link_states = {link.state for link in own if link}
     state: NodeState
@@ -250,7 +256,7 @@ def _node(name: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeVie
         state = "overloaded"
     else:
         state = "busy" if "busy" in link_states else "idle"
-    return NodeView(name, state, reading.disk_trouble, reading.uptime_s, reading.clients)
+    return NodeView(name, state, reading.disk_trouble, reading.uptime_s, reading.clients, host)
 
 
 def _health(nodes: Collection[NodeView], links: Collection[LinkView]) -> Health:

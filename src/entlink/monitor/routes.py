@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from entlink.monitor import metrics
+from entlink.monitor.activity import WINDOW_S
 from entlink.monitor.detail import LinkDetail
 from entlink.monitor.overview import SERVING, VERSION, Overview
 from entlink.monitor.setbacks import groups_in
@@ -100,6 +101,7 @@ def _network(snapshot: NetworkSnapshot) -> Response:
             "interval_s": snapshot.interval_s,
             "overview": snapshot.overview,
             "rates": snapshot.rates,
+            "window_s": WINDOW_S,
             "history": snapshot.history,
             "events": snapshot.events,
         }

@@ -1,6 +1,7 @@
 """Recent refusals and failures, by application, link, reason and cause."""
 
 import math
+import re
 from collections.abc import Collection, Iterable, Mapping
 
 from msgspec import Struct
@@ -12,6 +13,12 @@ from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each, watche
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.wire.client_messages import LinkReport, Report, Setback
+
+_SPELT_REASON = re.compile(
+    "|".join(rf"\b{reason}\b".replace("_", r"\s+") for reason in Reason if "_" in reason),
+    re.IGNORECASE,
+)
+"""A reason with spaces for its underscores, as the charts spell it."""
 
 
 class Group(Struct, frozen=True):
@@ -27,11 +34,17 @@ class Group(Struct, frozen=True):
     count: int
     recent: list[Setback]
     """Newest first."""
+    receivers: list[str] = []
+    """The applications that its latest orders were meant for."""
 
-    def matches(self, words: Iterable[str]) -> bool:
-        fate = self.outcome, self.reason, self.cause, label(self.reason, self.cause)
-        own = self.app, f"{self.node}/{self.app}", *fate, *ends_of(self.link)
-        return all(word in own or link_name(*ends_of(word)) == self.link for word in words)
+    def labels(self) -> set[str]:
+        """The names that a filter can find it by."""
+        lead, follower = ends_of(self.link)
+        why = label(self.reason, self.cause)
+        fate = self.outcome, self.reason, self.cause, why, f"{self.outcome}:{why}"
+        where = lead, follower, self.link, f"{follower}:{lead}"
+        who = self.app, f"{self.node}/{self.app}", *self.receivers
+        return {*filter(None, fate), *where, *who, *(each.order for each in self.recent)}
 
 
 def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> list[Group]:
@@ -42,9 +55,29 @@ def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> l
         if isinstance(reading, Report)
         for link in _links_in(reading)
         for group in _groups_of(reading.node, link)
-        if group.matches(words)
     ]
+    if words:
+        groups = _matching(groups, words, _nodes_in(readings))
     return sorted(groups, key=lambda group: group.recent[0].age_s if group.recent else math.inf)
+
+
+def _matching(groups: list[Group], words: Collection[str], nodes: set[str]) -> list[Group]:
+    """A whole name means only itself, or `n1` would find `n10`. Any other word is part of one."""
+    labelled = [(group, group.labels()) for group in groups]
+    names = {*Reason, *Cause}.union(*(labels for _, labels in labelled))
+    text = _SPELT_REASON.sub(lambda found: "_".join(found[0].lower().split()), " ".join(words))
+    for word in text.split():
+        if word in names or nodes.issuperset(word.split(":")):
+            labelled = [(group, labels) for group, labels in labelled if word in labels]
+        else:
+            part = word.lower()
+            labelled = [each for each in labelled if part in " ".join(each[1]).lower()]
+    return [group for group, _ in labelled]
+
+
+def _nodes_in(readings: Mapping[str, Reading]) -> set[str]:
+    reports = (reading for reading in readings.values() if isinstance(reading, Report))
+    return {*readings, *(link.peer for report in reports for link in report.links)}
 
 
 async def gather(
@@ -58,13 +91,12 @@ async def gather(
     async def ask(probe: NodeProbe) -> Reading:
         report = await probe.inspect()
         if (words or each) and isinstance(report, Report):
-            for link in _links_in(report):
-                if any(group.matches(words) for group in _groups_of(report.node, link)):
-                    closer = await probe.inspect(link.peer)
-                    if isinstance(closer, NoAnswer):
-                        return closer
-                    same = (end.setbacks for end in _links_in(closer) if end.peer == link.peer)
-                    link.setbacks = next(same, [])
+            for link in (link for link in _links_in(report) if link.setbacks):
+                closer = await probe.inspect(link.peer)
+                if isinstance(closer, NoAnswer):
+                    return closer
+                same = (end.setbacks for end in _links_in(closer) if end.peer == link.peer)
+                link.setbacks = next(same, [])
         return report
 
     network = load_network(layout)
@@ -81,4 +113,5 @@ def _groups_of(node: str, link: LinkReport) -> Iterable[Group]:
     for each in link.setbacks:
         words = meaning(each.reason, each.cause) if each.reason else None
         fate = each.outcome, each.reason, each.cause, words
-        yield Group(node, each.app, link_name(node, link.peer), *fate, each.count, each.recent)
+        orders = each.count, each.recent, each.receivers
+        yield Group(node, each.app, link_name(node, link.peer), *fate, *orders)

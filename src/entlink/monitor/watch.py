@@ -13,11 +13,12 @@ from msgspec import Struct
 
 from entlink.model.names import ends_of
 from entlink.monitor import activity
-from entlink.monitor.activity import Activity, ActivitySample, Rates
+from entlink.monitor.activity import ActivitySample, Rates, Window
 from entlink.monitor.detail import LinkDetail, link_detail
 from entlink.monitor.events import Events, NetworkEvent, has_restarted
 from entlink.monitor.overview import Overview, assess
 from entlink.monitor.probe import (
+    NoAnswer,
     NodeProbe,
     Reading,
     credential_trouble,
@@ -50,7 +51,7 @@ class NetworkSnapshot(Struct, frozen=True):
     interval_s: float
     overview: Overview
     rates: dict[str, Rates]
-    """By link, for those on which anything happened."""
+    """By link, for those on which anything happened in the last `WINDOW_S`."""
     history: tuple[ActivitySample, ...]
     readings: dict[str, Reading]
     events: tuple[NetworkEvent, ...]
@@ -94,7 +95,7 @@ class Watcher:
         self._pollers: dict[str, asyncio.Task[None]] = {}
         self._readings: dict[str, Reading] = {}
         self._pollings: dict[str, Polling] = {}
-        self._activities: dict[str, Activity] = {}
+        self._windows: dict[str, Window] = {}
         self._history: deque[ActivitySample] = deque(maxlen=HISTORY_SAMPLES)
         self._events = Events()
         self._details: dict[str, asyncio.Task[LinkDetail]] = {}
@@ -137,7 +138,7 @@ class Watcher:
     def _match_pollers(self, group: asyncio.TaskGroup) -> None:
         for node in self._pollers.keys() - self._watched:
             self._pollers.pop(node).cancel()
-            for table in (self._probes, self._readings, self._pollings, self._activities):
+            for table in (self._probes, self._readings, self._pollings, self._windows):
                 table.pop(node, None)
         for index, node in enumerate(self._watched):
             if node not in self._pollers:
@@ -155,40 +156,46 @@ class Watcher:
                 new = self._readings[node] = await probe.inspect()
                 was_away = polling.back_s == math.inf or polling.is_overdue(time.monotonic())
                 polling.asking_since_s, polling.asked_s = math.inf, asked_s
-                self._activities.pop(node, None)
                 if isinstance(new, Report):
                     if old:
                         self._events.compare_reports(old, new, time.time())
-                        self._activities[node] = activity.between(old, new)
+                        self._windows.setdefault(node, Window()).add(activity.between(old, new))
                         was_away |= has_restarted(old, new)
                     old = new
                     polling.back_s = time.monotonic() if was_away else polling.back_s
                 else:
                     polling.back_s = math.inf
+                    self._windows.pop(node, None)
                 await asyncio.sleep(self.interval_s)
 
     def _publish(self) -> None:
         now_s, steady_s, pollings = time.time(), time.monotonic(), self._pollings
-        activities = [
-            own for node, own in self._activities.items() if not pollings[node].is_overdue(steady_s)
+        windows = [
+            own for node, own in self._windows.items() if not pollings[node].is_overdue(steady_s)
         ]
+        activities = [window.latest for window in windows]
         if self.snapshot:  # a rate takes two rounds
             left_out = len(pollings) - len(activities)
             self._history.append(activity.sample(now_s, activities, left_out))
-        rates: dict[str, Rates] = {}
-        for end in activities:
-            for link, part in end.by_link.items():
-                rates[link] = activity.add_up((rates[link], part)) if link in rates else part
-        working = {link for link, own in rates.items() if "acknowledged" in own or "pairs" in own}
-        overview = assess(self._network, self._readings, working)
-        unsettled = {
-            link.name
-            for link in overview.links
-            if not is_settled([pollings[e] for e in ends_of(link.name) if e in pollings], steady_s)
+        rates = activity.mean_rates(windows)
+        working = {
+            link
+            for end in activities
+            for link, own in end.by_link.items()
+            if "acknowledged" in own or "pairs" in own
         }
+        overview = assess(self._network, self._readings, working)
+        unsettled = {link.name for link in overview.links if not self._is_sure(link.name, steady_s)}
         self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
         self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past)
+
+    def _is_sure(self, link: str, now_s: float) -> bool:
+        """Whether the link's state can be told. A silent end stops it, whatever the other says."""
+        ends = [end for end in ends_of(link) if end in self._pollings]
+        if any(isinstance(self._readings.get(end), NoAnswer) for end in ends):
+            return True
+        return is_settled([self._pollings[end] for end in ends], now_s)
 
     def _follow_folder(self) -> None:
         try:

@@ -561,6 +561,8 @@ class Setbacks(Struct):
     recent: list[Setback]
     """Newest first, within the retention time. Only one, unless `inspect` names the link."""
     cause: Cause | None = None
+    receivers: list[str] = []
+    """The applications that the latest 16 of these orders were meant for."""
 
 
 Disagreement = Literal["wire_version", "own_files_old", "its_files_old"]

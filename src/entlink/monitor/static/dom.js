@@ -30,7 +30,10 @@ export const pill = (state) => html("span", { class: `pill ${state}` }, words(st
 
 export const quiet = (text) => html("p", { class: "quiet" }, text);
 
-export const anchor = (name) => html("a", { href: `#${name}`, draggable: false }, name);
+/** A name that is too long for its line breaks after a colon or a slash, if that is enough. */
+export const breakable = (name) => name.split(/(?<=[:/])/).flatMap((part, i) => (i ? [html("wbr"), part] : part));
+
+export const anchor = (name) => html("a", { href: `#${name}`, draggable: false }, breakable(name));
 
 export function figure(label, value, unit = "") {
   return html("div", {}, html("dt", {}, label), html("dd", {}, value, html("small", {}, unit)));

@@ -1,6 +1,6 @@
 // The foot of the page: whose orders were refused or failed, and what has happened.
 
-import { SteadyList, anchor, byId, html, patch, pill, quiet, table } from "./dom.js";
+import { SteadyList, anchor, breakable, byId, html, patch, pill, quiet, table } from "./dom.js";
 import { clock, duration, number, percent, plural } from "./numbers.js";
 
 const MAX_ROWS = 500;
@@ -24,18 +24,26 @@ export function showSetbacks(answer, filter) {
     const [last] = group.recent;
     const fate = `${group.outcome}: ${why(group)}`;
     const cells = [
-      html("code", {}, `${group.node}/${group.app}`),
+      html("div", {}, html("code", {}, breakable(`${group.node}/${group.app}`)), receivers(group)),
       anchor(group.link),
       html("span", { class: `why ${group.outcome}`, title: group.meaning ?? "" }, fate),
       number(group.count),
       ...(last
-        ? [duration(1000 * last.age_s), html("code", {}, last.order), asked(last.terms), percent(last.chance)]
+        ? [duration(1000 * last.age_s), html("code", {}, breakable(last.order)), asked(last.terms), percent(last.chance)]
         : ["long", "–", "–", "–"]),
     ];
     return [{}, cells];
   });
   const headings = ["Application", "Link", "Outcome", "Orders", "Ago", "Latest", "It asked for", "Chance"];
-  patch(setbacks.element, rows.length ? table(headings, rows) : quiet(!answer ? "Unknown" : silent.length ? "None at the nodes that answer" : "None"));
+  patch(setbacks.element, rows.length ? table(headings, rows) : quiet(answer ? nothing(silent, filter) : "Unknown"));
+}
+
+const receivers = ({ receivers }) => (receivers.length ? html("small", {}, `→ ${receivers.join(", ")}`) : null);
+
+function nothing(silent, filter) {
+  const none = silent.length ? "None at the nodes that answer" : "None";
+  const namesAnOrder = /\/\S+\//.test(filter);
+  return namesAnOrder ? `${none}. Only each line's latest order is searched, so try \`entlink explain\`.` : none;
 }
 
 /** All of them, or those that concern the `selected` node or link. */

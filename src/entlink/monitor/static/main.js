@@ -1,16 +1,17 @@
 // Fetches the network's state, and keeps the page in step with it. The address's fragment names the
 // chosen node or link, so a view can be bookmarked.
 
-import { byId, hideTip, html, patch, set, showTip, words } from "./dom.js";
+import { anchor, byId, hideTip, html, patch, set, showTip, words } from "./dom.js";
 import { showEvents, showSetbacks } from "./lists.js";
 import { NetworkMap } from "./map.js";
-import { LINK_STATES, RECENT_S, search, update } from "./network.js";
+import { LINK_STATES, MARKS, RECENT_S, has, search, update } from "./network.js";
 import { clock, number, plural } from "./numbers.js";
 import { linkPanel, nodePanel, showRanking, summary } from "./panels.js";
 import { Trends } from "./trends.js";
 
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 10_000;
+const MAX_FOUND = 24;
 const HEALTH = {
   ok: ["busy", "All links serving"],
   degraded: ["overloaded", "Degraded"],
@@ -32,8 +33,8 @@ const map = new NetworkMap(byId("map"), {
     byId("hint").hidden = isZoomed;
   },
 });
-const chips = LINK_STATES.map((state) => {
-  const chip = html("button", { type: "button", class: `key ${state}` }, words(state), html("b"));
+const chips = [...LINK_STATES, ...Object.keys(MARKS)].map((state) => {
+  const chip = html("button", { type: "button", class: `key ${state}`, title: MARKS[state] ?? "" }, words(state), html("b"));
   chip.addEventListener("click", () => {
     only = only === state ? null : state;
     render();
@@ -66,9 +67,11 @@ async function refreshNetwork() {
   document.body.classList.remove("stale");
   if (answer.time_s !== shownAt) showNetwork(answer);
   const { health } = answer.overview, [colour, text] = HEALTH[health], { length } = network.restarts;
-  if (!length) return showHealth(colour, text);
-  const unrest = `${plural(length, "restart")} in the last ${RECENT_S / 60} min`;
-  showHealth(health === "ok" ? "overloaded" : colour, `${text} · ${unrest}`);
+  const shaken = network.links.filter((link) => link.restarted).length;
+  const unrest = [length && plural(length, "restart"), shaken && `a station's restart on ${plural(shaken, "link")}`];
+  if (!unrest.some(Boolean)) return showHealth(colour, text);
+  const lately = `${unrest.filter(Boolean).join(" and ")} in the last ${RECENT_S / 60} min`;
+  showHealth(health === "ok" ? "overloaded" : colour, `${text} · ${lately}`);
 }
 
 function signIn(token, complaint = "Not signed in") {
@@ -96,10 +99,11 @@ function showNetwork(answer) {
   byId("freshness").textContent = [
     plural(answer.overview.nodes.length, "node"),
     plural(network.links.length, "link"),
+    plural(new Set(answer.overview.nodes.map((node) => node.host)).size, "host"),
     `polled every ${number(answer.interval_s)} s`,
     clock(shownAt),
   ].join(" · ");
-  trends.show(answer.history);
+  trends.show(answer.history, answer.window_s);
   render();
   refreshSetbacks();
   if (network !== earlier) checkAddress();
@@ -130,8 +134,10 @@ async function refreshSetbacks() {
 function find(text) {
   const names = text && network ? search(network, text) : [];
   if (names.length === 1) [location.hash, byId("find").value] = [names[0], ""];
-  const complaint = names.length ? `${names.length} names contain` : "No node or link is called";
-  byId("missing").textContent = text && names.length !== 1 ? `${complaint} “${text}”` : "";
+  const more = names.length > MAX_FOUND ? [`and ${number(names.length - MAX_FOUND)} more`] : [];
+  const found = [`${names.length} names match “${text}”:`, ...names.slice(0, MAX_FOUND).map(anchor), ...more];
+  const answer = names.length ? found : [`No node or link is called “${text}”`];
+  byId("missing").replaceChildren(...(text && names.length !== 1 ? answer : []));
 }
 
 function checkAddress() {
@@ -143,11 +149,13 @@ function render() {
   const item = selected();
   map.show(network, item, only);
   for (const { state, chip } of chips) {
-    chip.lastChild.textContent = number(network.links.filter((link) => link.state === state).length);
+    const { length } = network.links.filter((link) => has(link, state));
+    chip.lastChild.textContent = number(length);
+    chip.hidden = state in MARKS && !length && state !== only;
     set(chip, { "aria-pressed": state === only });
   }
   const title = item?.links ? `Links of ${item.name}` : "Trouble first, then the busiest";
-  byId("ranking").querySelector("h2").textContent = title;
+  byId("ranking").querySelector("h2").replaceChildren(title, html("small", {}, `means of ${network.window_s} s`));
   showRanking(network, item, only);
   showEvents(events, item);
   renderFocus();

@@ -3,7 +3,7 @@
 
 import { set, svg } from "./dom.js";
 import { arrange } from "./layout.js";
-import { isTrouble } from "./network.js";
+import { has, isTrouble } from "./network.js";
 
 const MAX_ZOOM = 16;
 const NODE_REACH_PX = 9;
@@ -37,7 +37,7 @@ export class NetworkMap {
     new ResizeObserver(() => this.#draw()).observe(root);
   }
 
-  /** `only` is a link state to single out, or null. */
+  /** `only` is a link state or mark to single out, or null. */
   show(network, selected, only) {
     if (network !== this.#network) this.#build(network);
     [this.#selected, this.#only] = [selected, only];
@@ -88,14 +88,14 @@ export class NetworkMap {
     const { links } = this.#network;
     const top = Math.max(1, ...links.map((link) => link.fulfilled));
     const floor = crowded ? 0.17 * this.#view.zoom ** 0.4 : 0.6;
-    const isLoud = (link) => isTrouble(link) || link.state === "overloaded";
+    const isLoud = (link) => isTrouble(link) || link.state === "overloaded" || link.restarted;
     const volume = Math.min(1, LOUD_LINKS / links.filter(isLoud).length) ** 0.7;
     for (const link of links) {
       const load = link.fulfilled / top;
       // A long line would otherwise take more of the eye than a short one with the same traffic.
       const length = Math.hypot(link.a.x - link.b.x, link.a.y - link.b.y);
       const weight = crowded ? Math.min(1, 0.15 / length) ** 0.7 : 1;
-      const singled = near.has(link) || link.state === this.#only;
+      const singled = near.has(link) || (this.#only && has(link, this.#only));
       const loud = singled || isLoud(link);
       const strength = singled ? 1 : loud ? volume : Math.min(1, floor * weight + 0.9 * load);
       const faded = !singled && (this.#only || fadeOthers);
@@ -104,7 +104,7 @@ export class NetworkMap {
         y1: link.a.py,
         x2: link.b.px,
         y2: link.b.py,
-        class: `${link.state}${link === this.#selected ? " chosen" : ""}`,
+        class: `${link.state}${link.restarted && !isTrouble(link) ? " restarted" : ""}${link === this.#selected ? " chosen" : ""}`,
         opacity: faded ? 0.22 * strength : strength,
         "stroke-width": (crowded ? 0.8 : 2) + 1.8 * load + (loud ? 0.4 : 0),
       });
@@ -138,7 +138,7 @@ export class NetworkMap {
 
   #itemAt(event) {
     const [x, y] = this.#point(event), { nodes = [], links = [] } = this.#network ?? {};
-    const shown = links.filter((link) => !this.#only || link.state === this.#only);
+    const shown = links.filter((link) => has(link, this.#only));
     return (
       nearest(nodes, NODE_REACH_PX, (node) => Math.hypot(node.px - x, node.py - y)) ??
       nearest(shown, LINK_REACH_PX, (link) => distanceToLink(link, x, y))

@@ -4,36 +4,60 @@ import { total } from "./numbers.js";
 
 export const LINK_STATES = ["idle", "busy", "overloaded", "noisy", "dark", "catching_up", "draining", "down"];
 export const RECENT_S = 300;
+/** What else a link can be singled out by, with a warning about such links. */
+export const MARKS = {
+  waiting: "It waits after a move, until the operator runs `entlink vouch`.",
+  exposed: "Both ends are on one host, so losing that host loses the link's orders.",
+  replaced_part: "A part that had been replaced was told to stop in the last hour. Export to its former host.",
+};
+const RANK_SLACK = 0.15;
 const UNTROUBLED = ["idle", "busy", "overloaded", "unwatched"];
 
 export const isTrouble = (item) => !UNTROUBLED.includes(item.state);
 
+/** Whether a link has this state or mark. Every link has null. */
+export const has = (link, trait) => !trait || link.state === trait || link.marks.includes(trait);
+
 /** Brings `network` up to date. It is replaced only if nodes or links have come or gone. */
-export function update(network, { overview, rates, events, time_s }) {
+export function update(network, { overview, rates, window_s, events, time_s }) {
   const unwatched = overview.unwatched.map((name) => ({ name, state: "unwatched" }));
   const views = [...overview.nodes, ...unwatched, ...overview.links];
   const shape = views.map((view) => view.name).join();
   if (network?.shape !== shape) network = build(shape, views);
   for (const view of views) Object.assign(network.named.get(view.name) ?? {}, view);
-  network.restarts = events.filter((e) => e.kind === "restarted" && e.time_s > time_s - RECENT_S);
-  const restarted = new Set(network.restarts.map((event) => event.subject));
-  for (const node of network.nodes) node.restarted = restarted.has(node.name);
+  const lately = (kind) => events.filter((e) => e.kind === kind && e.time_s > time_s - RECENT_S);
+  const subjects = (kind) => new Set(lately(kind).map((event) => event.subject));
+  const restarted = new Set([...subjects("restarted"), ...subjects("station_restarted")]);
+  Object.assign(network, { restarts: lately("restarted"), window_s });
+  for (const item of network.named.values()) item.restarted = restarted.has(item.name);
+  const exposed = new Set(overview.exposed), replaced = new Set(overview.replaced_heard);
   for (const link of network.links) {
     const own = rates[link.name] ?? {};
     link.fulfilled = own.fulfilled ?? 0;
     link.pairs = own.pairs ?? 0;
     link.refused = total(own, "refused");
+    link.rank = [link.pairs, link.fulfilled + link.refused].map((rate, i) => steadied(link.rank?.[i], rate));
+    const marked = { waiting: link.awaits_operator, exposed: exposed.has(link.name), replaced_part: replaced.has(link.name) };
+    link.marks = Object.keys(MARKS).filter((mark) => marked[mark]);
   }
   return network;
 }
 
-/** The nodes and links that some typed text may mean: one, if it is somebody's name. */
+/** Ignores a small change, so that links with about the same load do not keep changing places. */
+const steadied = (old, rate) => (Math.abs(rate - old) <= RANK_SLACK * old ? old : rate);
+
+/** The nodes and links that some typed text may mean, by the strictest reading that finds any. */
 export function search(network, text) {
-  const name = text.split(":").map((end) => end.trim()).sort().join(":");
-  if (network.named.has(name)) return [name];
-  const names = [...network.named.keys()], folded = name.toLowerCase();
-  const same = names.filter((each) => each.toLowerCase() === folded);
-  return same.length ? same : names.filter((each) => each.toLowerCase().includes(folded));
+  const typed = text.replace(/\s/g, ""), folded = typed.toLowerCase();
+  const turned = (name) => name.split(":").reverse().join(":");
+  const readings = [
+    (name) => name === typed || turned(name) === typed,
+    (name) => [name, turned(name)].some((each) => each.toLowerCase() === folded),
+    (name) => name.toLowerCase().startsWith(folded),
+    (name) => [name, turned(name)].some((each) => each.toLowerCase().includes(folded)),
+  ];
+  const names = [...network.named.keys()];
+  return names.filter(readings.find((reading) => names.some(reading)) ?? (() => false));
 }
 
 function build(shape, views) {

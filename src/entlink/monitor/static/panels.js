@@ -1,7 +1,7 @@
 // The side of the page: the chosen node or link, and the links most worth a look.
 
-import { SteadyList, anchor, byId, figure, html, patch, pill, quiet, table } from "./dom.js";
-import { LINK_STATES, isTrouble } from "./network.js";
+import { SteadyList, anchor, breakable, byId, figure, html, patch, pill, quiet, table } from "./dom.js";
+import { LINK_STATES, MARKS, has, isTrouble } from "./network.js";
 import { duration, number, percent, plural, total } from "./numbers.js";
 
 const MAX_RANKED = 50;
@@ -10,20 +10,28 @@ const UNKNOWN = "unknown";
 
 const ranked = new SteadyList(byId("ranking").querySelector(".scroll"), (item) => item.name);
 
-export function summary(item) {
-  const facts = item.links
-    ? plural(item.links.length, "link")
-    : `${number(item.fulfilled)} fulfilled and ${number(item.refused)} refused a second`;
-  return [html("b", {}, item.name, pill(item.state)), html("span", {}, item.why ?? facts)];
+const hostOf = (node) => node.host ?? "an unwatched host";
+
+/** A link that waits says so in its `why`, unless a silent end comes first there. */
+function warnings({ marks = [], silent, restarted, links }) {
+  const untold = marks.filter((mark) => mark !== "waiting" || silent.length);
+  const lines = untold.map((mark) => html("p", { class: `warning ${mark}` }, MARKS[mark]));
+  return restarted && !links ? [...lines, html("p", { class: "warning restarted" }, "Its station has lately restarted.")] : lines;
 }
 
-/** Trouble first, the worst at the top; then the busiest. */
+export function summary(item) {
+  const facts = item.links
+    ? `${plural(item.links.length, "link")}, on ${hostOf(item)}`
+    : `${number(item.pairs)} pairs, ${number(item.fulfilled)} fulfilled and ${number(item.refused)} refused a second`;
+  return [html("b", {}, item.name, pill(item.state)), html("span", {}, item.why ?? facts), ...warnings(item)];
+}
+
+/** Trouble first, the worst at the top; then those that deliver the most pairs. */
 export function showRanking(network, selected, only) {
-  const links = (selected?.links ?? network.links).filter((link) => !only || link.state === only);
+  const links = (selected?.links ?? network.links).filter((link) => has(link, only));
   const nodes = selected?.links || only ? [] : network.nodes.filter(isTrouble);
   const badness = (link) => (isTrouble(link) ? LINK_STATES.indexOf(link.state) : 0);
-  const demand = (link) => link.fulfilled + link.refused;
-  links.sort((a, b) => badness(b) - badness(a) || demand(b) - demand(a) || b.pairs - a.pairs);
+  links.sort((a, b) => badness(b) - badness(a) || b.rank[0] - a.rank[0] || b.rank[1] - a.rank[1]);
   const topic = `${selected?.links ? selected.name : ""} ${only}`;
   const rate = (item, value) => (item.silent?.length ? UNKNOWN : value ? number(value) : "–");
   const rows = ranked.arrange([...nodes, ...links], topic, MAX_RANKED).map((item) => [
@@ -40,6 +48,7 @@ export function showRanking(network, selected, only) {
 export function nodePanel(node) {
   return [
     heading(node),
+    quiet(`On ${hostOf(node)}`),
     html(
       "dl",
       {},
@@ -69,7 +78,10 @@ export function linkPanel(link, detail) {
   const keys = [["held", "held"], ["free", "not held"]].map(([use, text]) => html("span", { class: `key ${use}` }, text));
   return [
     heading(link),
-    quiet(hardware.join(" · ")),
+    html("h3", {}, `Queue: ${open_orders === null ? UNKNOWN : plural(open_orders, "open order")}`),
+    html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
+    html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),
+    html("div", { class: "memory" }, ends.flatMap((end) => memory(end, calibration))),
     html(
       "dl",
       {},
@@ -80,10 +92,8 @@ export function linkPanel(link, detail) {
     ),
     quiet(silent.length ? "" : `Counted over the last ${since}`),
     measurements(detail.link.measured ?? {}, calibration),
-    html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),
-    html("div", { class: "memory" }, ends.flatMap((end) => memory(end, calibration))),
-    html("h3", {}, `Queue: ${open_orders === null ? UNKNOWN : plural(open_orders, "open order")}`),
-    html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
+    quiet(hardware.join(" · ")),
+    quiet([link.a, link.b].map((end) => `${end.name} on ${hostOf(end)}`).join(" · ")),
   ];
 }
 
@@ -99,21 +109,22 @@ function measurements({ pairs_per_s, fidelity, test_pairs, fidelity_loss }, cali
   );
 }
 
-function heading({ name, state, why }) {
+function heading(item) {
+  const { name, state, why } = item;
   const close = html("a", { href: "#", class: "close", "aria-label": "Close" }, "×");
-  const bar = html("div", { class: "bar" }, html("h2", {}, name), pill(state), close);
-  return html("div", {}, bar, why ? html("p", { class: `why ${state}` }, why) : null);
+  const bar = html("div", { class: "bar" }, html("h2", {}, breakable(name)), pill(state), close);
+  return html("div", {}, bar, why ? html("p", { class: `why ${state}` }, why) : null, warnings(item));
 }
 
 function memory({ node, held_qubits: held }, { qubits }) {
   const name = anchor(node);
-  if (held === null) return [name, html("span", { class: "quiet" }, UNKNOWN)];
+  if (held === null) return [name, html("span", { class: "quiet" }, UNKNOWN), html("span")];
   const drawn = Math.min(qubits, MAX_QUBITS_DRAWN);
   const cells = Array.from({ length: drawn }, (_, cell) => {
     if (Math.floor((cell * qubits) / drawn) < held) return html("i", { class: "held", title: "Held by an application" });
     return html("i", { class: "free", title: "Empty, attempting, or keeping a pair for an order to come" });
   });
-  return [name, html("span", { class: "qubits" }, cells)];
+  return [name, html("span", { class: "qubits" }, cells), html("span", { class: "count" }, `${number(held)} held`)];
 }
 
 // Pairs that either end has lost count for neither a measured order nor a standing one.
@@ -139,7 +150,7 @@ function order(status) {
   return html(
     "div",
     { class: "order", title: `Admitted with a chance of ${percent(chance)}` },
-    html("code", {}, name),
+    html("code", {}, breakable(name)),
     html("span", { class: "quiet" }, `${facts} · ${duration(remaining_ms)} left`),
     html("progress", { value: made, max: wanted, class: terms.mode }),
   );

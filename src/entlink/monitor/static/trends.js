@@ -24,7 +24,7 @@ export class Trends {
   #refusals = new Chart(byId("refusals"), "Refusals", "per s", { stacked: true, empty: "None" });
   #waits = new Chart(byId("waits"), "Waits", "ms, stored orders", { empty: "None fulfilled" });
 
-  show(history) {
+  show(history, window_s = 0) {
     const times = history.map((sample) => sample.time_s);
     const series = (name, colour, read) => ({ name, colour, values: history.map(ifKnown(read)) });
     this.#goodput.show(times, [
@@ -43,8 +43,15 @@ export class Trends {
     const percentiles = [["median", "busy"], ["p90", "catching_up"], ["p99", "rose"]];
     const wait = ([name, colour], i) => series(name, colour, (s) => s.wait_ms?.[i] ?? null);
     this.#waits.show(times, percentiles.map(wait));
-    if (history.length) showFigures(history.at(-1));
+    if (history.length) showFigures({ ...history.at(-1), pairs: meanPairs(history, window_s) });
   }
+}
+
+/** Measured pairs come in batches seconds apart, so one sample has none and the next too many. */
+function meanPairs(history, window_s) {
+  const last = history.at(-1);
+  const recent = history.filter((s) => s === last || (s.known && s.time_s > last.time_s - window_s));
+  return sum(recent.map((sample) => sample.pairs)) / recent.length;
 }
 
 function commonestReasons(history) {

@@ -55,6 +55,9 @@ class Console:
 
         if self._host.draining:  # Their reports ask the peers.
             self._links.stirred |= dict.fromkeys(self._links.present)
+        for link in self._links.present:
+            if reports.probe_quiet_hardware(link, now):
+                self._links.stirred[link] = None
         return Report(
             request.ref,
             self._clients.config.name,

@@ -56,7 +56,8 @@ def look_up(
     if operator or connection.may_place(node, name):
         for link in caught_up:
             asked = link.placing.asked.get(name)
-            if (refused := link.tally.refusal_of(name)) and not (asked and asked.connection):
+            refused = link.tally.refusal_to_explain(name)
+            if refused and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     is_sure = caught_up == possible and not any(map(_awaits_orders, possible))

@@ -1,7 +1,5 @@
 """A node's account of its links, for applications and operators."""
 
-from itertools import islice
-
 from entlink.link.hardware.qubits import hold_ns_of
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
@@ -22,6 +20,7 @@ from entlink.wire.client_messages import (
 from entlink.wire.header import Mismatch, OtherFilesOld, OtherVersion, OwnFilesOld, UnprovenVersion
 
 _MAX_QUEUE_SHOWN = 200
+_FRESH_NS = SECOND // 2
 _DISAGREEMENTS: dict[type[Mismatch], Disagreement] = {
     OtherVersion: "wire_version",
     UnprovenVersion: "wire_version",
@@ -57,6 +56,21 @@ def history(link: ServedLink, started_at: int, now: int) -> History:
 
 def neighbour(link: ServedLink, now: int) -> Neighbour:
     return Neighbour(link.end.config.peer, link.end.config.calibration, state(link, now))
+
+
+def probe_quiet_hardware(link: ServedLink, now: int) -> bool:
+    """Make the next report tell of a part that has died on an idle link. Returns whether it asks.
+
+    The station's next keep-alive may be 10 s away, and a device has none.
+    """
+    end = link.end
+    channels = [end.hardware.station] if end.leads else []
+    if end.config.device_address != end.config.station_address:
+        channels.append(end.hardware.device)
+    quiet = [channel for channel in channels if now - channel.heard_at > _FRESH_NS]
+    for channel in quiet:
+        channel.probe()
+    return bool(quiet)
 
 
 def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
@@ -96,9 +110,11 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
         recent = [
             Setback(ticket.name, ticket.terms, chance, (now - at) / SECOND)
-            for ticket, chance, at in islice(reversed(series.recent), None if detailed else 1)
+            for ticket, chance, at, _ in link.tally.list_latest(series, now, each=detailed)
         ]
-        report.setbacks.append(Setbacks(app, outcome, reason, series.count, recent, cause))
+        receivers = sorted({noted.ticket.receiver for noted in series.recent})
+        kind = Setbacks(app, outcome, reason, series.count, recent, cause, receivers)
+        report.setbacks.append(kind)
         counter = f"{outcome}:{reason}"
         report.counters[counter] = report.counters.get(counter, 0) + series.count
     if detailed:

@@ -1,6 +1,7 @@
 """One link's counters, and its memory of recent refusals and failures."""
 
 from collections import Counter, deque
+from itertools import islice
 from typing import Literal, NamedTuple
 
 from entlink.model.names import app_of, flow_of
@@ -14,6 +15,8 @@ from entlink.wire.records import Record, RecordedVerdict, Ticket
 
 _REMEMBERED_REFUSALS = 256
 """Of each application."""
+_REMEMBERED_AS_LISTED = 256
+"""Of the refusals that reports have shown, as an operator may ask about them much later."""
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
 
@@ -31,13 +34,21 @@ class Refusal(NamedTuple):
     """That of the refused request. It is None if the request may have been admitted."""
 
 
+class NotedSetback(NamedTuple):
+    ticket: Ticket
+    chance: float
+    at: int
+    refusal: Refusal | None
+    """It is None if the order was admitted."""
+
+
 class SetbackSeries:
     """The setbacks of one kind. Each kind has its own, so a flood hides nobody else's."""
 
     def __init__(self) -> None:
         self.count = 0
-        self.recent: deque[tuple[Ticket, float, int]] = deque(maxlen=_RECENT_OF_A_KIND)
-        """With each one's chance and time, oldest first."""
+        self.recent: deque[NotedSetback] = deque(maxlen=_RECENT_OF_A_KIND)
+        """The oldest comes first."""
 
 
 class Tally:
@@ -45,6 +56,7 @@ class Tally:
         self.counters: Counter[str] = Counter()
         self.setbacks: dict[Kind, SetbackSeries] = {}
         self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
+        self._listed: Recent[str, Refusal] = Recent(_REMEMBERED_AS_LISTED)
         self.waits, self._node_waits = WaitHistogram(), node_waits
         self._overloaded_at = -NEVER
 
@@ -71,16 +83,32 @@ class Tally:
         self.answered(quote, now)
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
         kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
-        self._note(kind, ticket, quote.chance, now)
         refused_at = connection.clock.at_least(now + US)
         if (flow := flow_of(ticket.name)) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
         refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
         self._refusals[flow].put(ticket.name, refusal, now)
+        self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
 
     def refusal_of(self, name: str) -> Refusal | None:
         refusals = self._refusals.get(flow_of(name))
         return refusals.get(name) if refusals else None
+
+    def list_latest(self, series: SetbackSeries, now: int, *, each: bool) -> list[NotedSetback]:
+        """The setbacks for a report, newest first. A flood must not make them unexplainable."""
+        listed = list(islice(reversed(series.recent), None if each else 1))
+        if listed and (refusal := listed[0].refusal):
+            self._listed.put(listed[0].ticket.name, refusal, now)
+        return listed
+
+    def refusal_to_explain(self, name: str) -> Refusal | None:
+        """Like `refusal_of`, but it also knows those that a report lists or has listed."""
+        if refusal := self.refusal_of(name):
+            return refusal
+        apps = app_of(flow_of(name)), "*"
+        own = (series for kind, series in self.setbacks.items() if kind[0] in apps)
+        found = [n for series in own for n in series.recent if n.refusal and n.ticket.name == name]
+        return max(found, key=lambda noted: noted.at).refusal if found else self._listed.get(name)
 
     def earlier_refusal(self, ticket: Ticket, client: str, submitted: int) -> Refused | None:
         """A client may have acted on a refusal that crossed its retry, so the retry gets it too."""
@@ -97,7 +125,8 @@ class Tally:
             if not self.earlier_refusal(
                 ticket, record.holder.client, record.submitted or 0
             ):  # counted
-                self._note((app, "failed", verdict.reason, None), ticket, record.chance, now)
+                noted = NotedSetback(ticket, record.chance, now, None)
+                self._note((app, "failed", verdict.reason, None), noted)
             return
         self.counters["fulfilled"] += 1
         if wait_ns is not None:
@@ -109,14 +138,15 @@ class Tally:
             refusals.forget_before(at)
             if refusals.is_empty:
                 del self._refusals[flow]
+        self._listed.forget_before(at)
         for series in self.setbacks.values():
-            while series.recent and series.recent[0][-1] < at:
+            while series.recent and series.recent[0].at < at:
                 series.recent.popleft()
 
-    def _note(self, kind: Kind, ticket: Ticket, chance: float, now: int) -> None:
+    def _note(self, kind: Kind, noted: NotedSetback) -> None:
         series = self.setbacks.get(kind)
         if series is None:
             kind = kind if len(self.setbacks) < _MAX_KINDS else ("*", *kind[1:])
             series = self.setbacks.setdefault(kind, SetbackSeries())
         series.count += 1
-        series.recent.append((ticket, chance, now))
+        series.recent.append(noted)
