@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from entlink.link import stages
 from entlink.link.order import LinkOrder
 from entlink.model.time import SECOND
-from entlink.node.service.seat import Place, Scene, offered_at, place_for
+from entlink.node.service.seat import Scene, Seating, offered_at, place_for
 from entlink.wire.client_messages import Resume
 from entlink.wire.records import RECEIVER, Notes, Record, RecordedVerdict, Seat, Ticket
 from tests.support.virtual import SENSING, key
 
 CLIENTS = "x", "y", "z"
-READING = Place.SEAT, Place.TAKE_OVER, Place.READ_ON
+READING = Seating.SEAT, Seating.TAKE_OVER, Seating.READ_ON
 
 
 def drawn(rng):
@@ -50,17 +50,17 @@ def test_the_rules_keep_one_reader_and_one_holder(seed):
         seen.add(place := place_for(client, request, order.seat, order, scene))
         record, is_holder = order.record, order.side != RECEIVER and client == order.holder
         if is_holder and not record.verdict:  # It must be able to decide the outcome.
-            assert place is Place.SEAT
+            assert place is Seating.SEAT
         elif not request.take_over and scene.reader not in ("", client):
             assert place not in READING
-        if place is Place.SEAT:
+        if place is Seating.SEAT:
             assert is_holder or order.side == RECEIVER
-        if place is Place.TAKE_OVER:
+        if place is Seating.TAKE_OVER:
             assert request.take_over and record.ticket.terms.is_resumable
             assert record.ended or not scene.may_be_fulfilled
         if order.side == RECEIVER and request.take_over:
-            assert place is Place.SEAT
-    assert seen == {*Place} - {Place.WAIT}
+            assert place is Seating.SEAT
+    assert seen == {*Seating} - {Seating.WAIT}
 
 
 def test_a_seat_is_kept_for_longer_if_its_client_was_not_seen_to_leave():

@@ -59,7 +59,7 @@ class LinkEnd(Struct, frozen=True):
         return not self.peer_secrets
 
 
-class Application(Struct, frozen=True):
+class ApplicationConfig(Struct, frozen=True):
     token_digests: tuple[bytes, ...]
     """SHA-256 of each token that is accepted."""
     weight: float = 1.0
@@ -91,7 +91,7 @@ class ServedNode(NamedTuple):
 class NodeConfig(Struct, frozen=True):
     name: str
     links: tuple[LinkEnd, ...]
-    applications: dict[str, Application]
+    applications: dict[str, ApplicationConfig]
     policy: str = "entlink"
     retention_s: float = 3600
     """How long a finished order can be looked up and safely retried."""

@@ -15,14 +15,14 @@ class ApplicationError(Exception):
     """The application cannot run. The text says why."""
 
 
-class _Link(Struct):
+class _LinkSettings(Struct):
     node_name1: str
     node_name2: str
     fidelity: Annotated[float, Meta(gt=0.5, le=1)] = 1
 
 
 class _NetworkFile(Struct):
-    links: list[_Link] = []
+    links: list[_LinkSettings] = []
 
 
 class Application(Struct):

@@ -11,7 +11,7 @@ from netqasm.sdk.shared_memory import SharedMemoryManager
 import entlink
 from entlink.model.processor import MAX_OPERATIONS
 from entlink.netqasm.application import ApplicationError
-from entlink.netqasm.pairs import ROTATION_AXES, PairSource, Role
+from entlink.netqasm.pairs import ROTATION_AXES, NetqasmRole, PairSource
 
 _MEASUREMENTS = dict(
     zip(("meas_basis", "meas_basis_yzy", "meas_basis_zxz"), ROTATION_AXES, strict=True)
@@ -35,7 +35,7 @@ class _Sockets(network_stack.BaseNetworkStack):
 class Executor(executor.Executor):
     """It collects gates in one program, which runs when a result or a pair is needed."""
 
-    def __init__(self, name: str, source: PairSource, role: Role, **options: Any) -> None:
+    def __init__(self, name: str, source: PairSource, role: NetqasmRole, **options: Any) -> None:
         super().__init__(name, **options)
         self.network_stack = _Sockets()
         self._source, self._role = source, role

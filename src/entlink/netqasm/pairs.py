@@ -52,7 +52,7 @@ class EprSocket(Struct):
     min_fidelity: float | None
 
 
-class Role:
+class NetqasmRole:
     def __init__(self, name: str, number: int, client: entlink.Client) -> None:
         self.name, self.number, self.client = name, number, client
         self.sockets: dict[tuple[int, int], EprSocket] = {}
@@ -71,7 +71,9 @@ class Role:
 
 class PairSource:
     def __init__(self, clients: dict[str, entlink.Client], timeout_s: float) -> None:
-        self.roles = [Role(name, number, clients[name]) for number, name in enumerate(clients)]
+        self.roles = [
+            NetqasmRole(name, number, clients[name]) for number, name in enumerate(clients)
+        ]
         self._timeout_s = timeout_s
         self._prefix = f"netqasm-{secrets.token_hex(8)}-"
         self._numbers = itertools.count(1)
@@ -83,13 +85,13 @@ class PairSource:
             for link in client.links():
                 self._fidelities[name, link.peer] = link.calibration.fidelity
 
-    def role(self, name: str) -> Role:
+    def role(self, name: str) -> NetqasmRole:
         if role := next((role for role in self.roles if role.name == name), None):
             return role
         raise ApplicationError(f"there is no role {name!r}, as no app_{name}.py exists")
 
     def next_arrival(
-        self, role: Role, awaited: Iterable[tuple[int, int]], requests: list[Any]
+        self, role: NetqasmRole, awaited: Iterable[tuple[int, int]], requests: list[Any]
     ) -> Arrival:
         """A pair that came to one of the `awaited` sockets, or else a new one for a request."""
 
@@ -116,12 +118,12 @@ class PairSource:
             self._changed.notify_all()
         return near
 
-    def _far_arrivals(self, role: Role, request: Any) -> deque[Arrival]:
+    def _far_arrivals(self, role: NetqasmRole, request: Any) -> deque[Arrival]:
         socket = role.sockets[request.remote_node_id, request.purpose_id]
-        far: Role = self.roles[request.remote_node_id]
+        far: NetqasmRole = self.roles[request.remote_node_id]
         return far.arrivals[role.number, socket.remote_id]
 
-    def _make(self, role: Role, request: Any) -> tuple[Arrival, Arrival]:
+    def _make(self, role: NetqasmRole, request: Any) -> tuple[Arrival, Arrival]:
         """It orders again after a fault, or a refusal that names a time to retry."""
         far, give_up_at = self.roles[request.remote_node_id], time.monotonic() + self._timeout_s
         while True:
@@ -140,7 +142,9 @@ class PairSource:
                 raise ApplicationError(f"{role.name} got no pair with {far.name}: {cause}")
             time.sleep(wait_s)
 
-    def _try(self, role: Role, far: Role, request: Any) -> tuple[Arrival, Arrival] | None:
+    def _try(
+        self, role: NetqasmRole, far: NetqasmRole, request: Any
+    ) -> tuple[Arrival, Arrival] | None:
         socket, peer = role.sockets[far.number, request.purpose_id], far.client.credential
         if (role.name, peer.node) not in self._fidelities:
             raise ApplicationError(
@@ -195,7 +199,7 @@ class PairSource:
                 role.release_left_over()
 
     def _take(
-        self, end: Role, pair: entlink.StoredPair, request: Any, common: dict[str, Any]
+        self, end: NetqasmRole, pair: entlink.StoredPair, request: Any, common: dict[str, Any]
     ) -> Arrival | None:
         """Moves this end's half into the processor, or measures it. The pair becomes Φ+."""
         side = "remote" if common["directionality_flag"] else "local"

@@ -24,7 +24,7 @@ _MISSED_BY = 3
 
 
 @dataclass(slots=True)
-class _Application:
+class _LagSamples:
     taking: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     retime_at: int = 0
@@ -53,7 +53,7 @@ class Lags:
         self.wake_at = NEVER
         self._connections = connections
         self._load = load
-        self._apps: dict[str, _Application] = {}
+        self._apps: dict[str, _LagSamples] = {}
         self._pinging: dict[ClientConnection, _Pinging] = {}
 
     def opened(self, connection: ClientConnection, now: int) -> None:
@@ -69,7 +69,7 @@ class Lags:
             self.by_app.pop(app, None)
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
-        state = self._apps.get(app) or self._apps.setdefault(app, _Application())
+        state = self._apps.get(app) or self._apps.setdefault(app, _LagSamples())
         if in_time and after_ns < _CREDIBLE_NS:
             state.slow_since = NEVER
         else:
@@ -131,7 +131,7 @@ class Lags:
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
         if round_trip_ns > _QUICK_NS or app in self._apps:
-            state = self._apps.setdefault(app, _Application())
+            state = self._apps.setdefault(app, _LagSamples())
             taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
             if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
@@ -152,6 +152,6 @@ class Lags:
             if self.by_app[app] != before:
                 self.announce(app)
 
-    def _publish(self, app: str, state: _Application) -> None:
+    def _publish(self, app: str, state: _LagSamples) -> None:
         overstay = state.overstay.delay if state.overstay.delay.slow_ns else Lag().overstay
         self.by_app[app] = Lag(state.taking.delay, overstay)

@@ -23,7 +23,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
-from entlink.node.rounds import Rounds
+from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
 from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
@@ -63,7 +63,7 @@ class Node:
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
         self._host.draining = config.starts_drained
         self._links = NodeLinks(self._host, clients)
-        self._rounds = Rounds(self._links)
+        self._rounds = NewsRounds(self._links)
         load.announce = clients.lags.announce = self._rounds.want
         console = Console(self._links, clients, self._host, now)
         programs = Programs(processor, self._links, clients)

@@ -11,7 +11,7 @@ from entlink.node.links import NodeLinks
 _LINKS_AT_ONCE, _PAUSE_NS = 8, 5 * MS
 
 
-class Rounds:
+class NewsRounds:
     def __init__(self, links: NodeLinks) -> None:
         self.wake_at = NEVER
         self._links = links

@@ -20,7 +20,7 @@ _EVERYONE = ""
 
 
 @dataclass(slots=True)
-class _Account:
+class _Grievance:
     """Who has kept out the orders of one modest flow, or of all of them together."""
 
     answered_at: int
@@ -32,7 +32,7 @@ class Blame:
     def __init__(self, memory_ns: int) -> None:
         """Harm is forgotten once those who suffered it have ordered nothing for `memory_ns`."""
         self._memory_ns = memory_ns
-        self._accounts: dict[str, _Account] = {}
+        self._accounts: dict[str, _Grievance] = {}
         self._worst: dict[Hashable, float] = {}
 
     def of(self, flow: Hashable) -> float:
@@ -58,7 +58,7 @@ class Blame:
 
     def kept_out(self, modest: str, flow: Hashable, blame: float, now: int) -> None:
         for name in _EVERYONE, modest:
-            account = self._accounts.setdefault(name, _Account(now))
+            account = self._accounts.setdefault(name, _Grievance(now))
             account.blames[flow] = min(account.blames.get(flow, 0) + blame, _MOST)
             account.unharmed = 0
         self._find_worst()

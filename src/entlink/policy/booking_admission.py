@@ -9,7 +9,7 @@ import math
 
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, SECOND
-from entlink.policy.bookings import ROUND_NS, Line
+from entlink.policy.bookings import ROUND_NS, BookingLine
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Judgement
 from entlink.policy.job import Job
@@ -63,7 +63,7 @@ def judge(
     )
 
 
-def restored(schedule: Schedule, job: Job, now: int) -> Line:
+def restored(schedule: Schedule, job: Job, now: int) -> BookingLine:
     """The job's line has the part that it booked, or what is left if the link now has less."""
     plan, terms = schedule.plan(job, TIGHT), job.terms
     if not (first := job.reservation and job.reservation.part):
@@ -76,7 +76,7 @@ def restored(schedule: Schedule, job: Job, now: int) -> Line:
     return line
 
 
-def unbooked(schedule: Schedule, job: Job, now: int) -> Line:
+def unbooked(schedule: Schedule, job: Job, now: int) -> BookingLine:
     """The line of a queued job that has lost its place, which gets only the link's gaps."""
     plan = schedule.plan(job, TIGHT)
     line = _line(job, plan, job.remaining, _limit(job, plan, now), math.inf, now)
@@ -88,10 +88,12 @@ def _limit(job: Job, plan: Plan, now: int) -> int:
     return job.deadline - plan.closing_ns - plan.others_syncs_ns - plan.opening_ns - now
 
 
-def _line(job: Job, plan: Plan, pairs: int, limit: float, spare_ns: float, now: int) -> Line:
+def _line(job: Job, plan: Plan, pairs: int, limit: float, spare_ns: float, now: int) -> BookingLine:
     """A line ends early by its slack, and by as much again in case an order in front overruns."""
     rate, limit = plan.source.rate_beside(0), max(limit, MS)
     slack_ns = max(min(ROUND_NS, limit / 20, spare_ns / 4), 0)
     length_ns = max(limit - 2 * slack_ns - _LAST_PAIRS / rate, limit / 2)
     starts = now + plan.opening_ns
-    return Line(pairs / rate / length_ns, starts + length_ns, slack_ns, starts, now, job.made)
+    return BookingLine(
+        pairs / rate / length_ns, starts + length_ns, slack_ns, starts, now, job.made
+    )

@@ -32,7 +32,7 @@ def batch_ns(job: Job, now: int) -> int:
 
 
 @dataclass(slots=True)
-class Line:
+class BookingLine:
     """A booking's progress. It is kept as a *moment*: the time until which its pairs last."""
 
     booked: float
@@ -64,7 +64,7 @@ class Bookings:
         """The link's pairs a nanosecond, at the setting 1."""
         self.speed = 1.0
         """The part of that rate which held qubits leave, over the next few seconds."""
-        self.lines: dict[Job, Line] = {}
+        self.lines: dict[Job, BookingLine] = {}
         self.part = 0.0
         """The part of the link that all the bookings are owed together."""
         self.active, self.active_part = 0, 0.0
@@ -88,7 +88,7 @@ class Bookings:
         """The part of the link that all the bookings were given together."""
         return sum([line.booked for line in self.lines.values()])
 
-    def add(self, job: Job, line: Line) -> None:
+    def add(self, job: Job, line: BookingLine) -> None:
         assert job not in self.lines and line.booked >= 0
         self.lines[job], line.expected = line, line.counted
         line.need = job.remaining / max(line.ends - line.counted, MS)
@@ -98,7 +98,7 @@ class Bookings:
         del self.lines[job]
 
     @contextmanager
-    def supposing(self, job: Job, line: Line) -> Iterator[None]:
+    def supposing(self, job: Job, line: BookingLine) -> Iterator[None]:
         """The bookings as if they had this line too."""
         part, line.pace = self.part, line.booked * self.rate_of(job)
         self.add(job, line)
@@ -255,10 +255,10 @@ class Bookings:
     def _round_ns(self, waste_ns: float) -> float:
         return max(ROUND_NS, _GAP_WASTES * waste_ns / max(1 - self.part / self.speed, 0.1))
 
-    def _capped(self, line: Line, moment: float, now: int) -> float:
+    def _capped(self, line: BookingLine, moment: float, now: int) -> float:
         return min(moment, now + max(self._ahead_ns, 1 / line.pace))
 
-    def _starts(self, round_ns: float) -> list[tuple[float, Job, Line]]:
+    def _starts(self, round_ns: float) -> list[tuple[float, Job, BookingLine]]:
         quiet_ns = max(self._quiet_ns, round_ns)
         return [
             (
@@ -270,7 +270,7 @@ class Bookings:
             if line.attended and line.pace and not job.owed_until
         ]
 
-    def _instalments(self) -> list[tuple[Job, Line]]:
+    def _instalments(self) -> list[tuple[Job, BookingLine]]:
         owed = [(job, line) for job, line in self.lines.items() if job.owed_until and line.pace]
         return sorted(owed, key=lambda each: each[0].rank)
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from entlink.model.orders import Cause
-from entlink.policy.bookings import Line
+from entlink.policy.bookings import BookingLine
 from entlink.policy.duration import Cumulants, plus, risk
 from entlink.policy.job import Job
 from entlink.policy.plans import Plan
@@ -79,7 +79,7 @@ class Judgement(NamedTuple):
     """None if the job gets in."""
     entry: Entry | None = None
     changes: Sequence[Change] = ()
-    line: Line | None = None
+    line: BookingLine | None = None
     """A booking has this, and no entry."""
     costs: Sequence[tuple[Booking, float]] = ()
     """The periods that the job's holds may cost each standing order."""

@@ -16,7 +16,7 @@ from entlink.model.physics import Calibration
 from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy.bookings import Bookings, Line, batch_ns
+from entlink.policy.bookings import BookingLine, Bookings, batch_ns
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
 from entlink.policy.job import Job
@@ -191,7 +191,9 @@ class Schedule(ABC):
         assert job not in self.bookings.lines and job not in self.standing.bookings
         self.queue.insert(entry, changes, now, is_warm=not self.bookings.active)
 
-    def booking_costs(self, job: Job, line: Line, is_light: bool, now: int) -> list[Change] | None:
+    def booking_costs(
+        self, job: Job, line: BookingLine, is_light: bool, now: int
+    ) -> list[Change] | None:
         """What a new line would cost each queued order. None if one cannot afford it."""
         if not self.queue.entries:
             return []
@@ -199,7 +201,7 @@ class Schedule(ABC):
         with self.bookings.supposing(job, line):
             return self.queue.squeezing(before, (1 - self.reserve) * is_light, now)
 
-    def _book(self, job: Job, line: Line, now: int) -> None:
+    def _book(self, job: Job, line: BookingLine, now: int) -> None:
         job.setting = self.link_for(job).highest_setting(job.terms.min_fidelity)
         job.batch_ns, job.owed_until = batch_ns(job, now), 0
         assert job not in self.queue.by_job

@@ -43,7 +43,7 @@ def open_stage(
     parts: Path,
     clock: str,
     host: str | None = None,
-) -> Iterator["Stage"]:
+) -> Iterator["ReplayStage"]:
     """Start all that is placed on `host`. Its records go into `parts`, with times on `clock`."""
     linux.raise_open_file_limit()
     network = load_network(layout)
@@ -60,10 +60,10 @@ def open_stage(
         with Pool(
             scenario, deal(scenario, here, settings.generators), layout, parts, clock
         ) as pool:
-            yield Stage(scenario, nodes, supervisor, pool, injector)
+            yield ReplayStage(scenario, nodes, supervisor, pool, injector)
 
 
-class Stage:
+class ReplayStage:
     def __init__(
         self,
         scenario: Scenario,

@@ -27,7 +27,7 @@ def shortfall_ns_of(terms: Terms, grace_ns: int) -> int:
     return max(int(terms.hold_ns * (1 + 2 * MAX_DRIFT)) - grace_ns, 0)
 
 
-class _Waiting(NamedTuple):
+class _UnkeptHerald(NamedTuple):
     herald: Herald
     shortfall_ns: int
     until: int
@@ -42,7 +42,7 @@ class Heralds:
         self._device = hardware.device
         self._alarms = alarms
         self._take = take
-        self._waiting: deque[_Waiting] = deque()
+        self._waiting: deque[_UnkeptHerald] = deque()
         self._round_trips = Samples(in_spells=True)
         self._last_keep = (0, 0)  # its first half, and when it was sent
 
@@ -64,13 +64,13 @@ class Heralds:
             left_ns - shortfall_ns >= recipe.margin_ns or shortfall_ns <= self.keeping(now).usual_ns
         ):
             left_ns = 0
-        self._waiting.append(_Waiting(herald, shortfall_ns, now + left_ns))
+        self._waiting.append(_UnkeptHerald(herald, shortfall_ns, now + left_ns))
         self._pass_on(None, now)
 
     def spare(self, herald: Herald, now: int) -> None:
         """This end will not hand these pairs over, but the other may until T."""
         self._device.send(Keep(herald.halves, herald.limit))
-        self._waiting.append(_Waiting(herald, HANDOVER_LIMIT_NS, now))
+        self._waiting.append(_UnkeptHerald(herald, HANDOVER_LIMIT_NS, now))
         self._pass_on(None, now)
 
     def kept(self, kept: Kept, now: int) -> None:

@@ -42,7 +42,7 @@ Action = client.Rotation | client.Measurement | Moving
 
 
 @dataclass(slots=True, eq=False)
-class _Operation:
+class _QubitRequest:
     """One request's actions on this link."""
 
     app: str
@@ -56,7 +56,7 @@ class _Account:
     """One application's operations."""
 
     repeats: Repeats = field(default_factory=Repeats)
-    timed: set[_Operation] = field(default_factory=set)
+    timed: set[_QubitRequest] = field(default_factory=set)
     started: int = 0
     """These wait for the device, or for the processor."""
 
@@ -80,7 +80,7 @@ class Operations:
         self._processor = processor
         self._corrects = corrects
         self._last_number = first_number
-        self._started: dict[int, _Operation] = {}
+        self._started: dict[int, _QubitRequest] = {}
         self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
 
     def operate(
@@ -104,7 +104,7 @@ class Operations:
         asked.notes = [hold.forgotten_refs for hold in holds]
         account.repeats.add(asker, ref, asked)
         answer = partial(self._answer, app, request, asked)
-        operation = _Operation(app, request.actions, holds, answer)
+        operation = _QubitRequest(app, request.actions, holds, answer)
         if request.after_ms:
             after_ns, heralded = int(request.after_ms * MS), max(h.herald.bound_at for h in holds)
             at = min(self._clock.local_after(heralded + after_ns), now + after_ns)
@@ -134,7 +134,7 @@ class Operations:
             moved(parcels, now)
 
         holds = {hold for action in actions if (hold := self._qubits.hold_of(app, action.pair))}
-        self._start(_Operation(app, actions, holds, conclude), now)
+        self._start(_QubitRequest(app, actions, holds, conclude), now)
 
     def done(self, done: Done, now: int) -> None:
         self._commands.answered(done.operation)
@@ -202,7 +202,7 @@ class Operations:
                 holds.add(hold)
         return holds
 
-    def _start(self, operation: _Operation, now: int) -> None:
+    def _start(self, operation: _QubitRequest, now: int) -> None:
         account = self._accounts[operation.app]
         account.timed.discard(operation)
         self._last_number += 1
@@ -219,7 +219,7 @@ class Operations:
         self._started[command.operation] = operation
         self._commands.operate(command)
 
-    def _half_for(self, pair: str, operation: _Operation, command: Operate) -> int:
+    def _half_for(self, pair: str, operation: _QubitRequest, command: Operate) -> int:
         """The first command on a half also corrects it to the label that was granted."""
         hold = self._qubits.hold_of(operation.app, pair)
         if hold is None or hold not in operation.holds:

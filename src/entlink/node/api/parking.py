@@ -18,7 +18,7 @@ _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
 """One application's closed clients may leave so much waiting, of each kind of request."""
 
 
-class _Link(Protocol):
+class _AwaitedLink(Protocol):
     end: End
 
     @property
@@ -31,7 +31,7 @@ class _Link(Protocol):
     def may_get_word(self, now: int) -> bool: ...
 
 
-L = TypeVar("L", bound=_Link)
+L = TypeVar("L", bound=_AwaitedLink)
 
 
 class _Parked(NamedTuple):
@@ -67,7 +67,7 @@ class _Queue:
         if size <= _LAST_WORDS_BYTES:
             self.last_words[key], self._last_bytes[app, kind] = parked, size
 
-    def take_last_words(self, link: _Link) -> list[tuple[str, _Parked]]:
+    def take_last_words(self, link: _AwaitedLink) -> list[tuple[str, _Parked]]:
         """The closed clients' requests that need wait no longer, each with its order."""
         taken = []
         for key in [key for key in self.last_words if not link.must_wait(key[0])]:
@@ -178,7 +178,7 @@ def _size(request: _Request) -> int:
     return len(json.encode(request)) + _OVERHEAD_BYTES
 
 
-def _all_await_word(waiting: list[_Parked], link: _Link, now: int) -> bool:
+def _all_await_word(waiting: list[_Parked], link: _AwaitedLink, now: int) -> bool:
     """Whether each connection's first request awaits the peer. A cancel awaits no silent peer."""
     first = {parked.connection: parked for parked in reversed(waiting)}
     return all(

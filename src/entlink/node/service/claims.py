@@ -14,7 +14,7 @@ from entlink.node.service import seat, statements
 from entlink.node.service.holders import Holders
 from entlink.node.service.progress import Progress
 from entlink.node.service.readers import Readers
-from entlink.node.service.seat import Place
+from entlink.node.service.seat import Seating
 from entlink.node.service.status import outcome, status
 from entlink.node.service.verdicts import Verdicts
 from entlink.wire.client_messages import LetGo, Resume, Status
@@ -26,7 +26,7 @@ from entlink.wire.records import RECEIVER, REQUESTER
 class Claim:
     connection: ClientConnection
     request: Resume
-    place: Place = Place.WAIT
+    place: Seating = Seating.WAIT
     is_wanted: bool = True
     """If this is false, the client has let go, but the lead may yet make it the holder."""
 
@@ -99,7 +99,7 @@ class Claims:
         if (claim := self.pending.get(order.name)) is None:
             return
         request, record, replica = claim.request, order.record, self._end.replica
-        if claim.place is Place.WAIT:
+        if claim.place is Seating.WAIT:
             if self._end.is_timed(order) or record.ended or not claim.is_wanted:
                 self._start_over(order.name, now)
             return
@@ -140,7 +140,7 @@ class Claims:
         """A new epoch is safe, and the lead may have ignored the take-overs since the last one."""
         for name, claim in list(self.pending.items()):
             order = self._end.book.open.get(name)
-            if order and claim.place is Place.TAKE_OVER and order.holder != claim.client:
+            if order and claim.place is Seating.TAKE_OVER and order.holder != claim.client:
                 self._end.role.tell(TakeOver(name, claim.client, claim.request.lifeline), now)
 
     def hung_up(self, connection: ClientConnection, now: int) -> None:
@@ -162,24 +162,24 @@ class Claims:
             may_be_fulfilled=statements.may_be_fulfilled(end, claim.client, request, order, now),
         )
         place = claim.place = seat.place_for(claim.client, request, present, order, scene)
-        if place is Place.WATCH:
+        if place is Seating.WATCH:
             self._progress.acknowledge(order, connection, request, now)
             self._readers.watch(order, connection, now, request.claim)
             end.changed(order, now)
             return
         self._holders.welcome_back(order, claim.client)
-        if order.side == REQUESTER and (request.take_over or place is Place.SEAT):
-            order.note_holder(has_left=place is not Place.SEAT)  # A take-over says so.
-        if place is Place.REFUSE:
+        if order.side == REQUESTER and (request.take_over or place is Seating.SEAT):
+            order.note_holder(has_left=place is not Seating.SEAT)  # A take-over says so.
+        if place is Seating.REFUSE:
             claim.answer(self._holders.status(order, now))
             return
-        if place is Place.WAIT:
+        if place is Seating.WAIT:
             self.pending[order.name] = claim
             return
-        if place is Place.TAKE_OVER and not order.record.ended:  # The cursor below may seal it.
+        if place is Seating.TAKE_OVER and not order.record.ended:  # The cursor below may seal it.
             end.role.tell(TakeOver(order.name, claim.client, request.lifeline), now)
         order = self._progress.acknowledge(order, connection, request, now, displaces=True)
-        if place is not Place.READ_ON or outcome(end, order)[0] != "running":
+        if place is not Seating.READ_ON or outcome(end, order)[0] != "running":
             if not scene.may_be_fulfilled:
                 order.note_unfulfilled()
             self.pending[order.name] = claim

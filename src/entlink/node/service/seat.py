@@ -30,7 +30,7 @@ from entlink.wire.client_messages import Resume, State, Status
 from entlink.wire.records import RECEIVER, Seat
 
 
-class Place(Enum):
+class Seating(Enum):
     SEAT = auto()
     """The client reads the order. At the requester's end it was the holder, and still is."""
     TAKE_OVER = auto()
@@ -60,28 +60,28 @@ class Scene(Struct, frozen=True, kw_only=True):
     """Both ends have restarted, and their disks may have lost the verdict `fulfilled`."""
 
 
-def place_for(client: str, request: Resume, seat: Seat, order: LinkOrder, scene: Scene) -> Place:
+def place_for(client: str, request: Resume, seat: Seat, order: LinkOrder, scene: Scene) -> Seating:
     record = order.record
     is_own = order.side == RECEIVER or client == order.holder
     if request.claim and not request.take_over and is_own:  # The client has only reconnected.
         has_spoken = record.verdict and scene.state in ("fulfilled", "failed")
         can_yield = order.side == RECEIVER or has_spoken  # A holder must be able to decide.
         if can_yield and _has_passed_on(client, request, seat, order, scene):
-            return Place.WATCH
+            return Seating.WATCH
     if is_own:
-        return Place.SEAT
+        return Seating.SEAT
     is_resumable = record.ticket.terms.is_resumable
     if request.take_over and is_resumable:
         if order.standing and record.both_ends_restarted and not (scene.is_timed or record.ended):
-            return Place.WAIT
+            return Seating.WAIT
         # A new holder could contradict a verdict that two old disks have lost.
         is_settled = record.verdict or stages.is_complete(order) or stages.is_past_knowing(order)
-        return Place.READ_ON if scene.may_be_fulfilled and not is_settled else Place.TAKE_OVER
+        return Seating.READ_ON if scene.may_be_fulfilled and not is_settled else Seating.TAKE_OVER
     if request.watching or not request.claim or scene.reader not in ("", client):
-        return Place.REFUSE
+        return Seating.REFUSE
     # A client that could not take the order over, for that reason, may have reconnected.
     is_heir = is_resumable and record.both_ends_restarted and client not in record.holder.earlier
-    return Place.READ_ON if is_heir or scene.state != "running" else Place.REFUSE
+    return Seating.READ_ON if is_heir or scene.state != "running" else Seating.REFUSE
 
 
 def _has_passed_on(

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from entlink.model.config import (
     Address,
-    Application,
+    ApplicationConfig,
     DeviceConfig,
     LinkEnd,
     NodeConfig,
@@ -113,7 +113,9 @@ def node_config(
         )
         links.append(end)
     applications = {
-        app: Application(_required(name, keyring.token_digests, app), entry.weight, entry.operator)
+        app: ApplicationConfig(
+            _required(name, keyring.token_digests, app), entry.weight, entry.operator
+        )
         for app, entry in network.node(name).applications.items()
     }
     settings = network.policy, min(network.retention_s, MAX_RETENTION_S), network.reserve

@@ -15,7 +15,7 @@ from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.multihost.beacon import Beacon
 from entlink.lab.bench.multihost.kit import Kit, Manifest, ReplayPlan
 from entlink.lab.bench.recording import Recorder, next_part, pack
-from entlink.lab.bench.stage import POLL_S, Say, Stage, open_stage
+from entlink.lab.bench.stage import POLL_S, ReplayStage, Say, open_stage
 from entlink.lab.bench.usage import Usage
 from entlink.lab.scenario import read_scenario
 from entlink.model.time import SECOND
@@ -136,7 +136,7 @@ def _record_restart(share: ShareFolder, state: ShareState, clock: str) -> None:
 
 
 def _await_start(
-    stage: Stage, beacon: Beacon, deadline_s: float, say: Say
+    stage: ReplayStage, beacon: Beacon, deadline_s: float, say: Say
 ) -> tuple[int, float | None]:
     """Time zero, and when this host's links came into service, if they have.
 
@@ -166,7 +166,7 @@ def _await_start(
         time.sleep(POLL_S)
 
 
-def _obstacles(stage: Stage, beacon: Beacon, trouble: str) -> str:
+def _obstacles(stage: ReplayStage, beacon: Beacon, trouble: str) -> str:
     causes = {
         "not ready or not heard: ": ", ".join(beacon.awaited),
         "here, ": trouble,

@@ -12,7 +12,7 @@ from entlink.model.names import order_name
 _SERVED = (records.Stored, records.Measured)
 
 
-class Repeats:
+class SecondClients:
     def __init__(self, cluster: Cluster) -> None:
         self.placed: set[str] = set()
         self._cluster = cluster

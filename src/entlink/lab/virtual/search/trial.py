@@ -18,7 +18,7 @@ from entlink.lab.virtual.search import checks
 from entlink.lab.virtual.search.attrition import bounds_of
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling
 from entlink.lab.virtual.search.checks import PROBE, Failure
-from entlink.lab.virtual.search.repeats import Repeats
+from entlink.lab.virtual.search.repeats import SecondClients
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
@@ -45,7 +45,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
     with _alarms(failures), bounds_of(case):
         try:
             cluster = _build(case, trace)
-            repeats = Repeats(cluster)
+            repeats = SecondClients(cluster)
             _play(cluster, case, repeats)
             failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
@@ -84,7 +84,7 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
     return cluster
 
 
-def _play(cluster: Cluster, case: Case, repeats: Repeats) -> None:
+def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
     """Run until the last order is placed and the last fault is over."""
     for strike in case.strikes:
         cluster.faults.schedule(strike.fault, strike.moment)
