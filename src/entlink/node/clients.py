@@ -100,6 +100,7 @@ class Clients:
         self, connection: ClientConnection, hello: Hello, digest: bytes
     ) -> ClientConnection | None:
         connection.app, connection.client = hello.app, hello.client
+        connection.flow = f"{self.config.name}/{hello.app}"
         connection.token_digest, connection.greeted_at = digest, hello.now
         connection.clock.trust(steady=hello.steady is True)
         connection.is_of_first_release = hello.steady is UNSET

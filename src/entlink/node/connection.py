@@ -34,6 +34,8 @@ class ClientConnection:
         self.number = number
         self.app = ""
         """Empty until the client has proved who it is."""
+        self.flow = ""
+        """Its application, as `node/application`."""
         self.client = ""
         self.token_digest = b""
         self.is_of_first_release = False
@@ -82,9 +84,9 @@ class ClientConnection:
         self.send(error)
         self.closed = self.rejected = True
 
-    def may_place(self, node: str, name: str) -> bool:
+    def may_place(self, name: str) -> bool:
         """Whether an order of this name would be one that its application placed at this node."""
-        return flow_of(name) == f"{node}/{self.app}"
+        return flow_of(name) == self.flow
 
     def is_first_with(self, name: str, submitted: int | None) -> bool:
         """Whether no node can have seen this order's ID before this connection brought it.

@@ -21,6 +21,7 @@ class NodeLinks:
         self.wake_at: dict[ServedLink, int] = {}
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
         self.parking = Parking[ServedLink](clients.is_operator)
+        self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
         self.log = host.log
         self._host = host
@@ -42,6 +43,12 @@ class NodeLinks:
     def use(self, name: str) -> ServedLink | None:
         """The link of this name, which will transmit before the node next sleeps."""
         if link := self._by_name.get(name):
+            self.stirred[link] = None
+        return link
+
+    def to(self, peer: str) -> ServedLink | None:
+        """As `use`, for the link to this neighbour."""
+        if link := self.by_peer.get(peer):
             self.stirred[link] = None
         return link
 
@@ -104,7 +111,7 @@ class NodeLinks:
 
     def _add(self, config: LinkEnd) -> ServedLink:
         link = ServedLink(self._host, config, self._clients, self.parking)
-        self._by_name[link.end.link] = link
+        self._by_name[link.end.link] = self.by_peer[config.peer] = link
         for channel in link.end.channels:
             self.by_channel[channel.id], channel.tells_replaced = (link, channel), True
         return link

@@ -6,7 +6,7 @@ Another application's order gets the same answers as one that does not exist.
 """
 
 from entlink.link.order import LinkOrder
-from entlink.model.names import link_name, origin_of
+from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -14,57 +14,57 @@ from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, Ok, Recorded, Resume, Status, Verdict
 
 
-class Absences:
-    def __init__(self, links: NodeLinks, node: str) -> None:
-        self._links = links
-        self._node = node
+def answer(
+    links: NodeLinks,
+    connection: ClientConnection,
+    request: Resume | Verdict,
+    arrived: int,
+    now: int,
+) -> None:
+    name, link = request.order, links.by_peer.get(request.peer)
+    if link and isinstance(request, Resume) and link.last_words.recall(connection, request):
+        return
+    may_be_own = origin_of(name) == request.peer or connection.may_place(name)
+    if may_be_own and not made_no_order(link, connection, request):
+        if link is None:  # This node's network file may be older than the link.
+            connection.awaits_link = True
+            if isinstance(request, Resume):
+                connection.send(Status(name, "catching_up", claim=request.claim))
+            return
+        if link.lacks_word(arrived):
+            links.parking.await_word(link, connection, request, arrived, now)
+            return
+    if isinstance(request, Verdict):
+        connection.send(Recorded(name))
+        return
+    is_old = link and 0 < request.opened <= link.end.book.marks.forgotten_through
+    reason = Reason.FORGOTTEN if is_old else None
+    connection.send(Status(name, "unknown", None, reason, claim=request.claim))
 
-    def answer(
-        self, connection: ClientConnection, request: Resume | Verdict, arrived: int, now: int
-    ) -> None:
-        name, link = request.order, self._links.get(link_name(self._node, request.peer))
-        if link and isinstance(request, Resume) and link.last_words.recall(connection, request):
-            return
-        may_be_own = origin_of(name) == request.peer or connection.may_place(self._node, name)
-        if may_be_own and not made_no_order(link, connection, request):
-            if link is None:  # This node's network file may be older than the link.
-                connection.awaits_link = True
-                if isinstance(request, Resume):
-                    connection.send(Status(name, "catching_up", claim=request.claim))
-                return
-            if link.lacks_word(arrived):
-                self._links.parking.await_word(link, connection, request, arrived, now)
-                return
-        if isinstance(request, Verdict):
-            connection.send(Recorded(name))
-            return
-        is_old = link and 0 < request.opened <= link.end.book.marks.forgotten_through
-        reason = Reason.FORGOTTEN if is_old else None
-        connection.send(Status(name, "unknown", None, reason, claim=request.claim))
 
-    def answer_cancel(
-        self, connection: ClientConnection, request: Cancel, arrived: int, now: int
-    ) -> None:
-        """Ask the peer that the request or a refusal names, or else every peer."""
-        name, ref, links = request.order, request.ref, self._links
-        named = refused_on(links, name)
-        refusal = named.tally.refusal_of(name) if named else None
-        if refusal and connection.is_first_with(name, refusal.submitted):
-            connection.send(Ok(ref))
-            return
-        if request.peer and not (named := links.get(link_name(self._node, request.peer))):
-            connection.send(unasked([request.peer], ref))
-            return
-        unsure = [link for link in ([named] if named else links) if link.lacks_word(arrived)]
-        awaited = [link for link in unsure if link.may_get_word(now)]
-        for link in awaited:
-            links.stirred[link] = None
-            link.end.peer_word.want(arrived, now)
-        if awaited:
-            links.parking.await_word(awaited[0], connection, request, arrived, now)
-        else:
-            peers = [link.end.config.peer for link in unsure]
-            connection.send(unasked(peers, ref) if peers else Ok(ref))
+def answer_cancel(
+    links: NodeLinks, connection: ClientConnection, request: Cancel, arrived: int, now: int
+) -> None:
+    """Ask the peer that the request or a refusal names, or else every peer."""
+    name, ref = request.order, request.ref
+    named = refused_on(links, name)
+    refusal = named.tally.refusal_of(name) if named else None
+    if refusal and connection.is_first_with(name, refusal.submitted):
+        connection.send(Ok(ref))
+        return
+    if request.peer and not (named := links.by_peer.get(request.peer)):
+        connection.send(unasked([request.peer], ref))
+        return
+    unsure = [link for link in ([named] if named else links) if link.lacks_word(arrived)]
+    awaited = [link for link in unsure if link.may_get_word(now)]
+    for link in awaited:
+        links.stirred[link] = None
+        link.end.peer_word.want(arrived, now)
+    if awaited:
+        links.parking.await_word(awaited[0], connection, request, arrived, now)
+    else:
+        peers = [link.end.config.peer for link in unsure]
+        connection.send(unasked(peers, ref) if peers else Ok(ref))
 
 
 def is_about(order: LinkOrder, request: Ack | Resume | Verdict | Cancel) -> bool:

@@ -1,9 +1,9 @@
 """Requests to cancel an order. `ok` says that the order will not go on, after any fault."""
 
 from entlink.link.order import LinkOrder
-from entlink.model.names import link_name, origin_of
+from entlink.model.names import origin_of
 from entlink.model.orders import Reason
-from entlink.node.api.absences import Absences, is_about, refused_on, unasked
+from entlink.node.api.absences import answer_cancel, is_about, refused_on, unasked
 from entlink.node.api.look_up import link_for
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -13,48 +13,46 @@ from entlink.node.service.seat import is_abandoned
 from entlink.wire.client_messages import Cancel, Error, Ok
 
 
-class Cancels:
-    def __init__(self, links: NodeLinks, clients: Clients, absences: Absences) -> None:
-        self._absences = absences
-        self._node = clients.config.name
-        self._links = links
-        self._clients = clients
-
-    def handle(
-        self, connection: ClientConnection, request: Cancel, now: int, arrived: int | None = None
-    ) -> None:
-        name, ref, links = request.order, request.ref, self._links
-        is_own = connection.may_place(self._node, name)
-        is_operator = self._clients.is_operator(connection)
-        link = link_for(links, self._node, connection, request)
-        if link is None and (is_own or is_operator):
-            link = links.asked_on(name) or refused_on(links, name)
-        incoming_on = links.use(link_name(self._node, origin_of(name)))
-        if link is None and incoming_on and not incoming_on.end.replica.caught_up:
-            link = incoming_on  # This disk may have lost the order.
-        if link and link.must_wait(name):
-            asked = link.placing.asked.get(name)
-            if not (asked and asked.connection is None and (is_own or is_operator)):
-                links.parking.park(name, link, connection, request, arrived or now)
-            elif connection.is_first_with(name, asked.request.submitted):
-                connection.send(Ok(ref))  # It was refused, and is cancelled if it was admitted.
-            else:
-                connection.send(unasked([link.end.config.peer], ref))
-            return
-
-        order = link.end.book.find(name) if link else None
-        is_visible = order and (is_operator or order.app == connection.app)
-        if link and order and is_visible and is_about(order, request):
-            if request.if_abandoned and not is_abandoned(
-                connection.client, request.gone, order, link.holders.status(order, now)
-            ):
-                connection.send(Error("busy", "its holder is there, or may be back", ref))
-            else:
-                _cancel(link, order, connection, ref, now)
-        elif is_own or is_visible or (is_operator and link):
-            self._absences.answer_cancel(connection, request, arrived or now, now)
+def handle(
+    links: NodeLinks,
+    clients: Clients,
+    connection: ClientConnection,
+    request: Cancel,
+    now: int,
+    arrived: int | None = None,
+) -> None:
+    name, ref = request.order, request.ref
+    is_own = connection.may_place(name)
+    is_operator = clients.is_operator(connection)
+    link = link_for(links, connection, request)
+    if link is None and (is_own or is_operator):
+        link = links.asked_on(name) or refused_on(links, name)
+    incoming_on = links.to(origin_of(name))
+    if link is None and incoming_on and not incoming_on.end.replica.caught_up:
+        link = incoming_on  # This disk may have lost the order.
+    if link and link.must_wait(name):
+        asked = link.placing.asked.get(name)
+        if not (asked and asked.connection is None and (is_own or is_operator)):
+            links.parking.park(name, link, connection, request, arrived or now)
+        elif connection.is_first_with(name, asked.request.submitted):
+            connection.send(Ok(ref))  # It was refused, and is cancelled if it was admitted.
         else:
-            connection.send(Error("invalid", "there is no such order here", ref))
+            connection.send(unasked([link.end.config.peer], ref))
+        return
+
+    order = link.end.book.find(name) if link else None
+    is_visible = order and (is_operator or order.app == connection.app)
+    if link and order and is_visible and is_about(order, request):
+        if request.if_abandoned and not is_abandoned(
+            connection.client, request.gone, order, link.holders.status(order, now)
+        ):
+            connection.send(Error("busy", "its holder is there, or may be back", ref))
+        else:
+            _cancel(link, order, connection, ref, now)
+    elif is_own or is_visible or (is_operator and link):
+        answer_cancel(links, connection, request, arrived or now, now)
+    else:
+        connection.send(Error("invalid", "there is no such order here", ref))
 
 
 def _cancel(

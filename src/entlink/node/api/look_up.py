@@ -2,7 +2,7 @@
 
 from entlink.link import stages
 from entlink.link.order import LinkOrder
-from entlink.model.names import link_name, origin_of
+from entlink.model.names import origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
 from entlink.node.clients import Clients
@@ -13,27 +13,27 @@ from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, 
 
 
 def link_of(
-    links: NodeLinks, node: str, connection: ClientConnection, request: Ack | Cancel | LookUp
+    links: NodeLinks, connection: ClientConnection, request: Ack | Cancel | LookUp
 ) -> ServedLink | None:
     """Two links can have orders of one name, so the client's own comes first."""
     name = request.order
     if name in connection.reading:
         return links.use(connection.reading[name])
     if not isinstance(request, Ack) and request.peer:
-        link = links.use(link_name(node, request.peer))
+        link = links.to(request.peer)
         if link and (link.must_wait(name) or link.end.book.has(name)):
             return link
     return links.of_order(name)
 
 
 def link_for(
-    links: NodeLinks, node: str, connection: ClientConnection, request: Ack | Cancel
+    links: NodeLinks, connection: ClientConnection, request: Ack | Cancel
 ) -> ServedLink | None:
     """The link for which the connection's earlier requests on the order wait, or its own."""
     may_wait = links.parking.orders and request.order not in connection.reading
     if may_wait and (link := links.parking.link_of(request.order, connection)):
         return links.use(link.end.link)
-    return link_of(links, node, connection, request)
+    return link_of(links, connection, request)
 
 
 def look_up(
@@ -41,7 +41,7 @@ def look_up(
 ) -> Status | Error:
     name, ref, node = request.order, request.ref, clients.config.name
     operator = clients.is_operator(connection)
-    if (link := link_of(links, node, connection, request)) and link.end.replica.caught_up:
+    if (link := link_of(links, connection, request)) and link.end.replica.caught_up:
         order = link.end.book.find(name)
         if order and (operator or order.app == connection.app):
             return _found(link, order, connection, ref, now)
@@ -53,7 +53,7 @@ def look_up(
 
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
     caught_up = [link for link in possible if link.end.replica.caught_up]
-    if operator or connection.may_place(node, name):
+    if operator or connection.may_place(name):
         for link in caught_up:
             asked = link.placing.asked.get(name)
             refused = link.tally.refusal_to_explain(name)
@@ -65,9 +65,9 @@ def look_up(
 
 
 def open_orders(
-    links: NodeLinks, node: str, connection: ClientConnection, request: GetOrders, now: int
+    links: NodeLinks, connection: ClientConnection, request: GetOrders, now: int
 ) -> Orders | Error:
-    link = links.use(link_name(node, request.peer))
+    link = links.to(request.peer)
     if link is None:
         return Error("invalid", f"{request.peer} is not a neighbour", request.ref)
     if not link.end.replica.caught_up:

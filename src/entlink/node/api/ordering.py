@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
-from entlink.model.names import link_name, order_name
+from entlink.model.names import order_name
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
@@ -21,7 +21,6 @@ from entlink.wire.records import Ticket
 
 class Ordering:
     def __init__(self, links: NodeLinks, clients: Clients) -> None:
-        self._node = clients.config.name
         self._links = links
         self._clients = clients
         self._quotes = 0
@@ -40,7 +39,7 @@ class Ordering:
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         submitted = request.submitted
         deadline = min(submitted, request.now) + request.terms.deadline_ns
-        is_removed = link.end.is_removed
+        is_new = name not in link.placing.asked
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if used_on and link.is_caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, deadline, now)
@@ -50,15 +49,11 @@ class Ordering:
             connection.send(refused)
         elif _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
-        elif name not in link.placing.asked and connection.clock.at_least(now) >= deadline:
+        elif is_new and connection.clock.at_least(now) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
-        elif (
-            is_removed
-            and name not in link.placing.asked
-            and connection.is_first_with(name, submitted)
-        ):
+        elif is_new and link.end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
-        elif name not in link.placing.asked and (quote := _objection(link, ticket, now)):
+        elif is_new and (quote := _objection(link, ticket, now)):
             link.tally.refuse(connection, ticket, quote, now, submitted)
         else:
             asking = _request(link, connection, ticket, deadline, connection.client, now)
@@ -66,12 +61,14 @@ class Ordering:
             link.placing.ask(asking, connection, None, deadline, now)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
-        link = self._links.use(link_name(self._node, request.peer))
+        link = self._links.to(request.peer)
         if link is None or link.end.is_removed:  # Unlike an order, it is never a repeat.
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
             return
         self._quotes += 1
-        name = order_name(self._node, connection.app, f"?{self._quotes}")  # not a valid ID
+        name = order_name(
+            self._clients.config.name, connection.app, f"?{self._quotes}"
+        )  # not a valid ID
         ticket = self._ticket(name, connection, request.terms, "", ())
         if quote := _objection(link, ticket, now):
             connection.send(client.Quoted(request.ref, quote))

@@ -4,12 +4,11 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from entlink.link.order import LinkOrder
-from entlink.model.names import link_name, order_name, origin_of
+from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
-from entlink.node.api import reports
-from entlink.node.api.absences import Absences, is_about, made_no_order
-from entlink.node.api.cancels import Cancels
+from entlink.node.api import absences, cancels, reports
+from entlink.node.api.absences import is_about, made_no_order
 from entlink.node.api.console import Console
 from entlink.node.api.look_up import link_for, look_up, open_orders
 from entlink.node.api.ordering import Ordering
@@ -31,12 +30,10 @@ class Requests:
     def __init__(
         self, links: NodeLinks, clients: Clients, console: Console, programs: Programs
     ) -> None:
-        self._node = clients.config.name
         self._links = links
         self._clients = clients
         self._parking = links.parking
         self._parking.handle = self._handle_again
-        self._absences = Absences(links, self._node)
         self._ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
         self._handlers: dict[type, Callable[..., None]] = {
@@ -49,7 +46,7 @@ class Requests:
             client.Operate: self._operate,
             client.RunProgram: programs.handle,
             client.Pong: self._pong,
-            client.Cancel: Cancels(links, clients, self._absences).handle,
+            client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
@@ -143,7 +140,7 @@ class Requests:
     def _get_orders(
         self, connection: ClientConnection, request: client.GetOrders, now: int
     ) -> None:
-        connection.send(open_orders(self._links, self._node, connection, request, now))
+        connection.send(open_orders(self._links, connection, request, now))
 
     def _get_links(self, connection: ClientConnection, request: client.GetLinks, now: int) -> None:
         neighbours = [reports.neighbour(link, now) for link in self._links.present]
@@ -160,8 +157,8 @@ class Requests:
         objection = request.terms.objection or _objection_to(request.bases)
         if not _is_valid(connection, objection, None):
             return
-        name = order_name(self._node, connection.app, request.id)
-        link = self._links.use(link_name(self._node, request.peer))
+        name = order_name(self._clients.config.name, connection.app, request.id)
+        link = self._links.to(request.peer)
         if link and connection.owes_pong:
             self._clients.lags.ordered(connection, now)
             link.end.role.new_lags([connection.app], now)
@@ -183,9 +180,9 @@ class Requests:
     ) -> None:
         name = request.order
         if isinstance(request, client.Ack):
-            link = link_for(self._links, self._node, connection, request)
+            link = link_for(self._links, connection, request)
         else:
-            link = self._links.use(link_name(self._node, request.peer))
+            link = self._links.to(request.peer)
         if link and self._must_park(connection, request, link):
             self._parking.park(name, link, connection, request, arrived or now)
             return
@@ -193,7 +190,7 @@ class Requests:
         order = link.end.book.find(name) if link else None
         if link is None or order is None or not _may(connection, order, request):
             if isinstance(request, client.Resume | client.Verdict):
-                self._absences.answer(connection, request, arrived or now, now)
+                absences.answer(self._links, connection, request, arrived or now, now)
             elif isinstance(request, client.Ack):  # A link that is catching up may have its order.
                 catching_up = (e.end.config.peer for e in self._links if not e.is_caught_up)
                 self._syncs.note_dropped(connection, catching_up)
@@ -229,7 +226,7 @@ class Requests:
             return False
         if isinstance(request, client.Verdict) and made_no_order(link, connection, request):
             return False
-        return origin_of(name) == link.end.config.peer or connection.may_place(self._node, name)
+        return origin_of(name) == link.end.config.peer or connection.may_place(name)
 
     def _pong(self, connection: ClientConnection, _: client.Pong, now: int) -> None:
         """Hand-overs may have been waiting for a pong, but only if the node asked for one."""

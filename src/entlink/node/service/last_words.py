@@ -49,7 +49,7 @@ class OwedReports:
             return False
         order = LinkOrder.at(end.host.node, record)
         state, reason = stages.report(record, record.verdict, is_open=False)
-        found = described(end.link, end.config.peer, order, state, reason, None)
+        found = described(end, order, state, reason, None)
         found.holding = order.side == RECEIVER or connection.client == record.holder.client
         found.reading, found.claim = not found.holding, request.claim
         found.acknowledged = found.committed, found.committed  # The rest comes as a gap.
