@@ -137,6 +137,8 @@ def _cancelling_works(order: Order, history: History, findings: Findings) -> Non
     for entry in asked:
         give_up = entry["t"] + CANCELLED_WITHIN
         timed = entry["client"].clock == order.client.clock == order.outcome["client"].clock
+        # An operator can ask before the order has arrived.
+        timed &= entry["client"].app != "operator" or entry["t"] > order.placing["t"]
         if timed and history.is_calm(order, order.submit["t"], give_up):
             findings.expect("3.17 a cancel ends it", ended < give_up, order.id)
 

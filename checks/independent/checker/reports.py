@@ -49,7 +49,14 @@ def _nothing_is_taken_back(order: Order, finals: list[dict], findings: Findings)
                 holds = entry["state"] in (*FINAL, "catching_up") or entry.get("refused")
                 evidence = order.id, node, told["state"], entry["state"]
                 findings.expect("3.24 nothing is taken back", holds, evidence)
-    if order.answer == "acknowledged" and order.lines_of("recorded"):
+    # A verdict with `submitted` may be about a repeat that was refused, and not about the order.
+    verdicts = [e for e in order.lines_of("verdict") if "submitted" not in e["line"]]
+    is_recorded = any(
+        said["connection"] == answer["connection"] and said["t"] < answer["t"]
+        for said in verdicts
+        for answer in order.lines_of("recorded")
+    )
+    if order.answer == "acknowledged" and is_recorded:
         lasting = all(entry["state"] in FINAL for entry in order.reports if entry.get("final"))
         findings.expect("3.24 nothing is taken back", lasting, (order.id, "it was recorded"))
 

@@ -105,7 +105,7 @@ class HeirApplication(LibraryApplication):
             await self.repeat("again", *(self._first if draw < 0.005 else (name, peer, terms)))
         elif draw < 0.08:
             peer = self.rng.choice(list(self.layout.peers(self.node)))
-            await self._twin.repeat("other terms", name, peer, terms | {"min_fidelity": 0.7})
+            await self._twin.repeat("other terms", name, peer, terms | {"min_fidelity": 0.65})
 
     async def repeat(self, how: str, name: str, peer: str, terms: dict, delay_s: float = 0) -> None:
         await asyncio.sleep(delay_s)

@@ -8,6 +8,7 @@ from ..record import now
 from .stage import MS, SECOND, Holder, Stage
 
 BROKEN, SILENT = 3 * SECOND, 60 * SECOND  # the waits before `unconfirmed`
+MUTE = 55 * SECOND  # the least for a holder that answers pings
 EARLY, LATE = 100 * MS, 3 * SECOND  # for clock bounds; for a lazy sync at each end
 TRIP = 20 * MS
 MARGIN, DRIFT = 50 * MS, 0.005  # by which `remaining_ms` may be early after a reboot
@@ -23,7 +24,7 @@ def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
         earliest = latest = max(now() + BROKEN, holder.deadline + SECOND)
         holder.line.close()
     elif how == "is silent":
-        earliest = latest = holder.deadline + SILENT
+        earliest, latest = holder.deadline + MUTE, holder.deadline + SILENT
         while now() < earliest - SECOND:  # It answers pings. A paused one is waited for.
             holder.line.ask("get_links")
             said = stage.states(holder.name)
