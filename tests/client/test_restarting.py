@@ -222,3 +222,16 @@ def test_ctrl_c_spares_the_commands_order_only_if_it_has_an_id(cluster, alice, b
             lines = subprocess.check_output(command).splitlines()
             assert json.loads(lines[0]) == {"type": "resumed", "order": name}
         assert str(received.outcome()) == ("fulfilled" if own_id else "failed: cancelled")
+
+
+def test_a_resume_that_is_still_waiting_raises_when_its_client_closes(cluster):
+    async def resume_and_close():
+        client = await AsyncClient(cluster.credential("a", "alice"), timeout_s=60).connect()
+        resuming = asyncio.create_task(client.resume(entlink.Cursor("a/alice/key", "b")))
+        await asyncio.sleep(0)
+        await client.close()
+        with pytest.raises(entlink.ClientClosed):
+            await resuming
+
+    cluster.supervisor.kill("b")
+    asyncio.run(resume_and_close())

@@ -2,8 +2,10 @@
 
 import pytest
 
+from entlink.client.session import Session
+from entlink.client.stream import Cursor
 from entlink.lab.virtual.cluster import Cluster
-from entlink.model.orders import Terms
+from entlink.model.orders import Lost, Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, pair_ids
@@ -101,3 +103,13 @@ def test_a_second_client_gets_no_stored_pair_that_a_lost_disk_could_hide(
     cluster.run(2)
     returns_and_reports(cluster, order, receiver)
     assert not surely_void(cluster, order) & handed_over(second)
+
+
+@pytest.mark.parametrize("says_so", [True, False])
+def test_a_cursor_s_voids_are_sure_only_if_it_says_so(cluster, says_so):
+    """A cursor of 0.3.0 does not."""
+    order, app = acknowledged(cluster, "a", "b", key(4000)), cluster.app("a")
+    saved = {"order": order.name, "peer": "b", "void": (Lost(0, 2, "x", "y"),)}
+    cursor = Cursor(**saved, void_in_doubt=()) if says_so else Cursor(**saved)
+    resumed = Session(app.credential, "heir").resume(cursor, 0)
+    assert resumed.cursor.void_in_doubt == (() if says_so else cursor.void)

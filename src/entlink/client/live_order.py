@@ -93,7 +93,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self.resumed, self.opened = True, cursor.opened
         self._if_gone, self._reports_gap = if_gone, report_gap
         self.stream.skip_to(cursor.through, cursor.lost, cursor.settled, cursor.last_seen)
-        self.voids.add(cursor.void, cursor.void_in_doubt)
+        doubt = cursor.void_in_doubt
+        self.voids.add(cursor.void, cursor.void if doubt is None else doubt)
         self.stream.last_seen = cursor.last_seen
         if self.is_requester and self._clock and cursor.clock == self._clock:
             self._known_deadline = cursor.deadline

@@ -52,8 +52,8 @@ class Cursor(Struct, frozen=True):
     """When that period is missed, as a reading of `clock`."""
     opened: wire.Count = 0
     """Tells the order from others of its name."""
-    void_in_doubt: tuple[Lost, ...] = ()
-    """Those runs of `void` that are in doubt."""
+    void_in_doubt: tuple[Lost, ...] | None = None
+    """Those runs of `void` that are in doubt. If the cursor does not say, they all are."""
 
 
 class PairStream(Struct, eq=False, gc=False):

@@ -248,10 +248,10 @@ def _resume(
     if deadline is not None and deadline > now:
         give_up_at = min(give_up_at, deadline)
     try:
-        while order.resuming and not order.is_over:
+        while (order.resuming or order.detached) and not order.is_over:
             if now_ns() >= give_up_at:
                 raise _no_answer_from_both(client)
-            yield reader.wait()[0], give_up_at
+            yield reader.wait()[0], give_up_at  # This raises if closing has detached the order.
     except BaseException:  # also if the answer has just come: the caller will never have the order
         if order.is_resumable and not (order.is_over or order.detached):
             session.detach(order, now_ns(), is_unseen=True)
