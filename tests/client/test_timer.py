@@ -3,13 +3,20 @@
 import asyncio
 import math
 import os
+import time
 
+import msgspec
 import pytest
 
 from entlink.client import timer
+from entlink.client.connection import Connection
+from entlink.client.credential import Credential
+from entlink.client.live_order import READ_ON_NS
 from entlink.client.timer import Timer, sleep_s
-from entlink.model.time import MS, NEVER, US
+from entlink.model.orders import Reason, Terms
+from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.system.clock import now_ns
+from entlink.wire import client_messages as wire
 
 
 def test_rounding_makes_a_timer_at_most_a_millisecond_late():
@@ -67,4 +74,63 @@ def test_it_rings_although_no_descriptor_is_free(monkeypatch):
         assert now_ns() >= at
 
     monkeypatch.setattr(timer, "TimerFd", refuse)
+    asyncio.run(main())
+
+
+class Node(asyncio.Protocol):
+    """Welcomes each client, and says nothing more unless the test does."""
+
+    def __init__(self, transports):
+        self._transports = transports
+
+    def connection_made(self, transport):
+        self._transports.append(transport)
+        say(transport, wire.Welcome("a", wire.VERSION))
+
+
+def encoded(message):
+    return msgspec.json.encode(message) + b"\n"
+
+
+def say(transport, message):
+    transport.write(encoded(message))
+
+
+@pytest.mark.parametrize("is_reason_waiting", [False, True])
+def test_an_outcome_that_is_due_does_not_wait_for_the_loops_other_connections(is_reason_waiting):
+    """The loop stands still past an order's deadline, while lines come for 20 other clients."""
+
+    transports, heard, connections = [], [], []
+
+    def read_slowly(*_):
+        heard.append("line")
+        time.sleep(2 * READ_ON_NS / SECOND)
+
+    async def main():
+        loop = asyncio.get_running_loop()
+        async with await loop.create_server(lambda: Node(transports), "127.0.0.1", 0) as node:
+            credential = Credential("alice", "a", *node.sockets[0].getsockname(), "secret")
+            for _ in range(21):
+                connections.append(Connection(credential, heard.append))
+                await connections[-1].ready()
+            holder, *others = connections
+            for other in others:
+                other.session.data_received = read_slowly
+            order = holder.session.place("b", "bob", Terms("keep", 1, 0.9, 50), now_ns())
+            holder.session.data_received(encoded(wire.Acknowledged(order.name, 0.99)), now_ns())
+            holder.flush()
+            for transport in transports[1:]:
+                say(transport, wire.Ok(0))
+            if is_reason_waiting:
+                say(transports[0], wire.Ended(order.name, "failed", Reason.CANCELLED))
+            heard.clear()
+            time.sleep(0.06)
+            while heard.count("line") < len(others) or not order.is_over:
+                await asyncio.sleep(0)
+            assert heard[:3] != ["line"] * 3
+            assert order.outcome.reason == (
+                Reason.CANCELLED if is_reason_waiting else Reason.DEADLINE
+            )
+            await asyncio.gather(*(each.close() for each in connections))
+
     asyncio.run(main())

@@ -1,8 +1,11 @@
 """Runs a session on an asyncio socket: dials, redials, writes and keeps its timer."""
 
 import asyncio
+import os
 import secrets
+import select
 import socket
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
@@ -54,6 +57,7 @@ class _Line(asyncio.Protocol, asyncio.BufferedProtocol):
             if self._transport:
                 self._transport.abort()
                 self._owner._disconnected()
+                self._owner._timer.ring_overdue()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)  # uvloop's is no subclass
@@ -62,6 +66,7 @@ class _Line(asyncio.Protocol, asyncio.BufferedProtocol):
         else:
             self._transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
             self._owner._connected(self._transport, self._sock)
+            self._owner._timer.ring_overdue()
 
     def pause_writing(self) -> None:
         """The node has stopped reading. A new connection will be told the state."""
@@ -77,6 +82,7 @@ class _Line(asyncio.Protocol, asyncio.BufferedProtocol):
     def data_received(self, data: bytes) -> None:
         if not self.is_dropped.is_set():
             self._owner._received(data)
+            self._owner._timer.ring_overdue()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.drop()
@@ -107,7 +113,7 @@ class Connection:
         self._transport: asyncio.Transport | None = None
         self._side_door: socket.socket | None = None  # the same connection, for other threads
         self._unwritten = b""
-        self._timer = Timer(self._loop, self._wake)
+        self._timer = Timer(self._loop, self._wake, self._read_now)
         self._flush_due = self._timer_is_left = False
         self._trouble = "no answer"
         self._waiters: list[asyncio.Future[None]] = []
@@ -240,6 +246,29 @@ class Connection:
                     self._transport.abort()
             self._flush()
 
+    def _read_now(self) -> bool:
+        """Ahead of the loop, as a line that waits may decide an outcome. Returns whether it could.
+
+        Only the loop can read through TLS, or on Windows.
+        """
+        if self._transport is None or self._transport.is_closing():
+            return True
+        if sys.platform == "win32":
+            return False
+        fd, poll = self._transport.get_extra_info("socket").fileno(), select.poll()
+        poll.register(fd, select.POLLIN)
+        if not poll.poll(0):
+            return True
+        if self._transport.get_extra_info("ssl_object"):
+            return False
+        try:
+            data = os.read(fd, len(_read_buffer.view))
+        except OSError:  # The read has used up the error, so the loop might not see it.
+            self._transport.abort()
+        else:
+            self._received(data)
+        return True
+
     def _disconnected(self) -> None:
         with self._lock:
             if self._side_door:
@@ -279,6 +308,7 @@ class Connection:
 
     async def _stay_connected(self, address: dialling.Address) -> bool:
         """Until the connection is lost. Returns whether there was one."""
+        self._timer.ring_overdue()
         line, host = None, self._resolver.host if self._tls else None
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):

@@ -4,6 +4,7 @@ import asyncio
 import os
 import sys
 from collections.abc import Callable
+from weakref import WeakValueDictionary
 
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.system.clock import now_ns, sleep_ns
@@ -18,11 +19,29 @@ SHORT_NS = 8 * MS
 STOP_SHORT_NS = 3 * MS
 
 
+class _LoopTimers(dict["Timer", None]):
+    """The timers of one event loop that are set."""
+
+    earliest = NEVER
+    """No timer is due before this."""
+
+
+_by_loop = WeakValueDictionary[asyncio.AbstractEventLoop, _LoopTimers]()
+
+
 class Timer:
     """Sleeps on the loop's timer, which is cheap to cancel, and finishes on a precise one."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, ring: Callable[[], object]) -> None:
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        ring: Callable[[], object],
+        read_first: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """`read_first` takes in what its connection has received, and says whether it could."""
         self.at = NEVER
+        self._read_first = read_first
+        self._all = _by_loop.setdefault(loop, _LoopTimers())
         self._loop = loop
         self._ring = ring
         self._handle: asyncio.TimerHandle | None = None
@@ -40,6 +59,26 @@ class Timer:
             self._precise = None
         if at < NEVER:
             self._handle = self._loop.call_later(sleep_s(at - now_ns()), self._wake)
+            self._all[self] = None
+            self._all.earliest = min(self._all.earliest, at)
+        else:
+            self._all.pop(self, None)
+
+    def ring_overdue(self) -> None:
+        """Rings every timer of this loop that is due. Call it with no connection's lock held.
+
+        A loop runs its timers only after all that is ready. With many busy connections, that
+        takes longer than an outcome's margin, so each of them calls this when it has had its turn.
+        """
+        timers = self._all
+        if timers.earliest > (now := now_ns()):
+            return
+        timers.earliest = NEVER
+        for timer in sorted([each for each in timers if each.at <= now], key=lambda each: each.at):
+            if timer._read_first() and timer.at <= now:
+                timer.set(NEVER)
+                timer._ring()
+        timers.earliest = min([timer.at for timer in timers], default=NEVER)
 
     def _wake(self) -> None:
         left_ns = self.at - now_ns()
