@@ -103,3 +103,17 @@ def test_a_defect_in_a_step_of_planning_refuses_that_order_as_hopeless(
     run_to_end(cluster, order)
     assert (order.declined.reason, order.declined.retry_after_ms) == (Reason.HOPELESS, None)
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
+
+
+def test_a_long_step_of_its_own_does_not_make_a_node_call_its_link_down():
+    cluster = Cluster([link()], seed=1)
+    lead = cluster.nodes["a"]
+    end = lead.node.links.get("a:b").end
+    cluster.inject("delay", "a:b", for_s=1, value=150)
+    end.peer.probe()
+    lead.post(lead.node.links.use, "a:b")
+    cluster.run(0.2)
+    assert end.trouble(lead.now()) is Reason.LINK_DOWN
+    lead.node.use_stopwatch(lambda: 190 * MS)
+    end.host.line.charge("a/app", 0, lead.now() - 200 * MS)
+    assert end.trouble(lead.now()) is None

@@ -139,3 +139,12 @@ def test_slow_messages_do_not_stay_in_a_restored_orders_plan():
     cluster.inject("delay", "a:b", for_s=8, value=100)
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_waits_too_short_to_thin_its_orders_are_still_named(node):
+    cluster = Cluster([link(decay_ms=230, success_prob=3e-4)], seed=1)
+    cluster.nodes[node].cpus = Cpus(1, 3 * MS)
+    offer(cluster, SENSING, per_s=8, for_s=3)
+    causes = {cause for _, cause in refusals(offer(cluster, SENSING, per_s=8, for_s=8))}
+    assert "cpu" in causes and "delay" not in causes

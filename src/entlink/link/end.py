@@ -242,9 +242,7 @@ class End:
         if not self.replica.caught_up:
             is_under_way = self.peer.session and not self.replica.awaits_operator
             return Reason.CATCHING_UP if is_under_way else Reason.LINK_DOWN
-        is_silent = self.peer.is_silent(now) and self.peer.is_silent(
-            now - self.ration.strain.trip_ns
-        )
+        is_silent = self.peer.is_silent(now) and self.ration.is_peer_silent(now)
         if self.replica.state is not SERVING or is_silent:
             return Reason.LINK_DOWN
         if self.leads and not self.book.is_whole:  # It cannot tell a repeat from a new order.

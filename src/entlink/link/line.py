@@ -83,7 +83,8 @@ class Line:
 
     def is_jammed(self, now: int) -> bool:
         """Whether an order that a peer has admitted must not get in ahead of those in line."""
-        return self.wait_ns(now) > _JAMMED_NS
+        unarmed_ns = now - min(self.unarmed.values(), default=now)
+        return unarmed_ns > _LONGEST_UNARMED_NS / 2 or now - self._head_since > _JAMMED_NS
 
     def arming_ns(self, now: int) -> int:
         """How long an admitted order may wait to be armed."""
@@ -100,7 +101,7 @@ class Line:
     def charge(self, flow: str, began_cpu_ns: int, now: int) -> None:
         """A flow rests after slow steps, unless it has the node to itself."""
         if (took_ns := self.cpu_ns() - began_cpu_ns) > _SLOW_NS:
-            self._load.excuse_next_timer()
+            self._load.note_long_step(now + took_ns)
             owing, allowance = self._allowances.items(), self._allowances.get(flow, Allowance())
             self._allowances = {name: a for name, a in owing if a.ready_at > now - CREDIT_NS}
             self._allowances[flow] = allowance
@@ -110,7 +111,11 @@ class Line:
     def step(self, links_with_news: int, now: int) -> list[str]:
         """Returns the links that it has worked on."""
         links = self._refuse_expired(now) if now >= self._expires_at else []
-        links.append(self._take_one(links_with_news <= CALM_LINKS, now))
+        is_calm = links_with_news <= CALM_LINKS
+        if self.unarmed:
+            links += self._arm(is_calm, now)
+        elif is_calm:
+            links.append(self._take_one(now))
         if not self.flows:
             self._head_since = self._expires_at = NEVER
         else:
@@ -130,17 +135,22 @@ class Line:
             each.judge(each.request, True, now)
         return [each.link for each in expired]
 
-    def _take_one(self, is_calm: bool, now: int) -> str:
-        """Returns its link, if there is a step to take."""
-        for end, since in self.unarmed.items():
-            if not is_calm and now - since < _LONGEST_UNARMED_NS:
-                return ""
+    def _arm(self, is_calm: bool, now: int) -> list[str]:
+        """One end in a calm turn, and in any turn all that have waited too long."""
+        links: list[str] = []
+        for end, since in list(self.unarmed.items()):
+            if (links or not is_calm) and now - since < _LONGEST_UNARMED_NS:
+                break
             del self.unarmed[end]
             if now - since > MS:
                 self._armings.add(now - since, now)
             end.arm(now)
-            return end.link
-        for flow in self.flows if is_calm else ():
+            links.append(end.link)
+        return links
+
+    def _take_one(self, now: int) -> str:
+        """Returns its link, if there is a step to take."""
+        for flow in self.flows:
             if self._ready_at(flow) <= now:
                 waiting, began_ns = self.flows.pop(flow), self.cpu_ns()
                 link, request, judge, self._head_since, _ = waiting.popleft()

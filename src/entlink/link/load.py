@@ -11,6 +11,7 @@ from collections.abc import Callable
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Strain
 
 CALM = Strain()
@@ -18,6 +19,8 @@ _LATE, _PRESSURE, _ROSE_AT, _SPARED_UNTIL = range(SHARED_CELLS)
 _NODE_LATE_NS, _MACHINE_LATE_NS, _LINE_NS = MS, 250 * US, 30 * MS
 """What to aim for: the mean lateness of a node's timers and of a machine's, and a line's wait."""
 _SMOOTHING_NS, _MOST_COUNTED_NS = 30 * MS, 5 * MS
+_LATELY = 12
+"""A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
 _SPARED_PER_CORE, _SPARED_AT_ONCE = 30, 24
 """So many orders a second cannot be what fills a machine, and refusing them would not help."""
 _STEP, _MOST_STEPS, _FASTEST_RISE_NS = 0.007, 4, 20 * MS
@@ -87,6 +90,7 @@ class Load:
         self.syncs = Samples(in_spells=True)
         self._gauges = [_Gauge(Machine(1, 1, [0.0] * SHARED_CELLS), _NODE_LATE_NS)]
         self._probes = deque[int](maxlen=_PROBES)
+        self._lately_ns, self._listening_since = 0.0, -NEVER
         self._timed_at, self._is_excused, self._announced = 0, False, CALM
 
     def share(self, machine: Machine) -> None:
@@ -94,16 +98,27 @@ class Load:
         if machine.is_crowded:
             self._gauges[1:] = [_Gauge(machine, _MACHINE_LATE_NS)]
 
-    def excuse_next_timer(self) -> None:
-        """One long step, such as a checkpoint, holds it up. That is no lack of CPU."""
-        self._is_excused = True
+    def note_long_step(self, until: int) -> None:
+        """One step, such as a checkpoint, has held the node up. That is no lack of CPU."""
+        self._is_excused, self._listening_since = True, until
+
+    def is_silent(self, channel: Channel, now: int, their_trip_ns: int = 0) -> bool:
+        """Whether an answer is overdue, even allowing for the time that this node has lost."""
+        if not channel.session:
+            return True
+        has_listened = now - self._listening_since > _BUSY_TRIP_NS
+        return has_listened and channel.is_silent(now - max(self.strain.trip_ns, their_trip_ns))
 
     def timer_ran(self, late_ns: int, now: int) -> None:
         if self._is_excused:
             self._is_excused, late_ns = False, 0
         weight, self._timed_at = min((now - self._timed_at) / _SMOOTHING_NS, 0.25), now
+        counted_ns = min(late_ns, _MOST_COUNTED_NS)
         for gauge in self._gauges:
-            gauge.timer_ran(min(late_ns, _MOST_COUNTED_NS), weight)
+            gauge.timer_ran(counted_ns, weight)
+        self._lately_ns += (counted_ns - self._lately_ns) * weight / _LATELY
+        if (self._lately_ns > _NODE_LATE_NS / 2) != self.strain.was_late:
+            self._restate(self.strain.waits, now)
         if now >= self.probe_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
             self._probes.append(late_ns)
             if max(self._probes) < _LONG_WAIT_NS:
@@ -134,9 +149,10 @@ class Load:
         if gap_ns:
             self.probe_at = min(self.probe_at, now + _EASE_EVERY_NS)
             self.began_at = self.began_at if old.gap_ns else now
-        if gap_ns != old.gap_ns or waits != old.waits:
+        was_late = self._lately_ns > _NODE_LATE_NS / 2
+        if (gap_ns, waits, was_late) != (old.gap_ns, old.waits, old.was_late):
             trip_ns = max(_WAITS_PER_TRIP * waits.slow_ns, _BUSY_TRIP_NS if gap_ns else 0)
-            self.strain = Strain(gap_ns, waits, trip_ns)
+            self.strain = Strain(gap_ns, waits, trip_ns, was_late)
             if self.strain.is_far_from(self._announced, 2):
                 self._announced = self.strain
                 self.announce()

@@ -50,6 +50,9 @@ class Ration:
             return own
         return Strain(*map(max, astuple(own), astuple(theirs)))
 
+    def is_peer_silent(self, now: int) -> bool:
+        return self._load.is_silent(self._peer, now, self.theirs.trip_ns)
+
     def new_session(self) -> None:
         self.theirs = self._told = CALM
         self.tell()
@@ -57,7 +60,7 @@ class Ration:
     def tell(self) -> None:
         """A small change is not worth a datagram, and waits for the link's next order."""
         if self._load.strain.is_far_from(self._told, 4):
-            self._send(Pace.URGENT if self._load.strain == CALM else Pace.TWICE)
+            self._send(Pace.TWICE if self._load.strain.trip_ns else Pace.URGENT)
 
     def order_came(self, line_ns: int, now: int) -> None:
         self._load.order_came(line_ns, now)

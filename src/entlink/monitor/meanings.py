@@ -5,7 +5,7 @@ from entlink.model.orders import Cause, Reason
 _REASONS = {
     Reason.FIDELITY_UNREACHABLE: "even a fresh pair on this link is below the fidelity asked for",
     Reason.TOO_FEW_QUBITS: "the link has too few qubits to hold that many pairs at once",
-    Reason.HOPELESS: "the link found no way to finish it in time, even when idle",
+    Reason.HOPELESS: "the link would too seldom finish it in time, even when idle",
     Reason.OVERLOADED: "the link could not serve it in time just then",
     Reason.OVER_SHARE: "it would have taken more than this application's share of the link",
     Reason.LINK_DARK: "the station was heralding no photons",

@@ -85,6 +85,8 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
     """How long its work waits for a CPU, if that is long."""
     trip_ns: int = 0
     """What both may add to a round trip, or to a sync on its thread."""
+    was_late: bool = False
+    """Whether its timers have lately run late, which swells the delays that it measures."""
 
     def is_far_from(self, other: "Strain", factor: int) -> bool:
         low, high = sorted((self.gap_ns, other.gap_ns))

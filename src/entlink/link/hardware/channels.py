@@ -106,5 +106,6 @@ class Hardware:
         self._unanswered_bytes = backlog
 
     def is_silent(self, now: int) -> bool:
-        now -= self._load.strain.trip_ns
-        return not self.generation or self.station.is_silent(now) or self.device.is_silent(now)
+        if self.generation and (self.station.is_silent(now) or self.device.is_silent(now)):
+            return any(self._load.is_silent(each, now) for each in (self.station, self.device))
+        return not self.generation

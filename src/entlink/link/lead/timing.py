@@ -44,7 +44,9 @@ class Timings:
             ends = (load.syncs.delay, load.strain), (self._follower.sync, ration.theirs)
             sync, strain = max(ends, key=lambda end: end[0].slow_ns)
             return sync.slow_ns < _WAITS_PER_SYNC * strain.waits.slow_ns
-        return cause in FOR_DELAYS and ration.strain.waits.slow_ns > 0
+        if cause not in FOR_DELAYS:
+            return False
+        return ration.strain.waits.slow_ns > 0 or (cause is Cause.DELAY and ration.strain.was_late)
 
     def delays(self, ticket: Ticket, now: int, *, with_stalls: bool = True) -> Delays:
         end, load, follower = self._end, self._end.host.load, self._follower
