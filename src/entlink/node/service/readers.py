@@ -294,6 +294,10 @@ class Readers:
         if recorded or order.name not in self._end.book.open:
             ticket = order.record.ticket
             quote = kept_waiting(ticket.terms) if reason is Reason.OVERLOADED else refusal(reason)
+            if (
+                earlier := self._tally.refusal_of(order.name)
+            ) and earlier.answer.quote.reason is reason:
+                quote = earlier.answer.quote  # That knew the cause.
             self._tally.refuse(connection, ticket, quote, now)
             self._unlink(order.name)
 
