@@ -48,9 +48,19 @@ since been used and lost. So an application's account also notes its forgotten p
 ## Refusing a program whole
 
 The node checks every limit before it moves a half, but only the register knows how large a state has grown at other nodes.
-Asking first would add a round trip to each swap, and the answer could be stale by the time of the gates. So the register
-checks again, and may refuse when the halves have already left their links. A moved qubit is named by its pair's ID, and
-moving it again does nothing, so the same program can still be repeated.
+At first the register checked only as it ran the program, to save each swap a round trip. It then refused when the halves had
+already left their links, so a plain `measure` found them gone.
+
+| Option | Result |
+|---|---|
+| Serve `rotate`, `measure` and `release` from the processor for such halves. | They would have a second path, with other decay and no `after_ms`. |
+| Let the simulated device take a half back. | The register would have to open parcels without taking them, and the driver interface would gain a step that no hardware has. |
+| Ask first only if the program names a qubit that is already there. | It is free for swaps, but misses a state that has grown around the half's partner. |
+| **Ask first whenever a program moves halves and joins states or reads a whole one.** | Chosen. In three alternating runs on a busy machine, the median swap went from 1.28 to 1.35 ms to between 1.28 and 1.86 ms. The rate went from 1,300 to 1,820 a second to between 1,320 and 1,600. |
+
+The register finds a half's state by its pair's ID, which the partner's take has told it. The answer can be stale by the time of the gates,
+so the register checks again. A moved qubit is named by its pair's ID, and moving it again does nothing, so a program that loses
+that race can be repeated.
 
 ## Costing nothing
 

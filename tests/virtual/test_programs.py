@@ -141,12 +141,57 @@ def test_a_program_past_a_limit_is_refused_whole_with_its_name(limit, program):
     assert measured_in_link(client, pair) is not None
 
 
-def test_a_state_that_has_grown_elsewhere_refuses_the_gates_and_keeps_the_moved_half():
+@pytest.mark.parametrize("grown_at", "ab")
+def test_a_state_that_earlier_programs_have_grown_leaves_the_half_in_its_link(grown_at):
     cluster = network()
     near, far, ((pair, move),) = Programmer(cluster, "a"), Programmer(cluster, "b"), stored(cluster)
-    far.run(op("move", pair), *ghz(LETTERS[:10]), op("cz", pair, "a"))
+    if grown_at == "a":
+        near.run(*ghz(LETTERS[:11]))
+    else:
+        far.run(op("move", pair), *ghz(LETTERS[:10]), op("cz", pair, "a"))
+        near.run(op("new", "a"))
+    assert near.run(move, op("cnot", pair, "a"))["limit"] == "entangled"
+    assert near.run(op("measure", pair)) == [None]
+    assert measured_in_link(near, pair) is not None
+
+
+def test_halves_whose_partners_share_a_state_count_that_state_once():
+    cluster = network()
+    near, far = Programmer(cluster, "a"), Programmer(cluster, "b")
+    (first, move_first), (second, move_second) = stored(cluster, pairs=2)
+    joins = op("cz", first, "a"), op("cz", second, "a")
+    far.run(op("move", first), op("move", second), *ghz(LETTERS[:8]), *joins)
+    assert near.run(move_first, move_second, op("cz", first, second)) == [0, 0, 0]
+
+
+def test_a_processor_that_dies_before_its_check_leaves_the_half_in_its_link():
+    cluster = network()
+    client, ((pair, move),) = Programmer(cluster, "a"), stored(cluster)
+    client.run(op("new", "q"))
+    cluster.inject("kill_processor", "*", 100)
+    assert client.run(move, op("cz", pair, "q"))["code"] == "busy"
+    assert measured_in_link(client, pair) is not None
+
+
+def test_a_half_that_is_already_there_is_never_taken_to_have_been_turned():
+    cluster = network()
+    client, ((pair, _), (turned, _)) = Programmer(cluster, "a"), stored(cluster, pairs=2)
+    assert client.run(op("move", pair), op("move", turned, half_turn="x")) == [0, 0]
+    assert "already been moved" in client.run(op("move", pair, half_turn="x"))["message"]
+    assert client.run(op("move", pair), op("move", turned, half_turn="x")) == [0, 0]
+    assert client.run(op("move", turned)) == [0]
+
+
+def test_a_state_that_grows_during_a_move_refuses_the_gates_and_keeps_the_moved_half():
+    cluster = network()
+    near, far, ((pair, move),) = Programmer(cluster, "a"), Programmer(cluster, "b"), stored(cluster)
+    far.run(op("move", pair))
     program = move, op("new", "q"), op("cnot", pair, "q")
-    assert near.run(*program)["limit"] == "entangled"
+    cluster.inject("pause_station", "a:b", 0.5)
+    ref = near.submit(*program)
+    cluster.run(0.1)
+    far.run(*ghz(LETTERS[:10]), op("cz", pair, "a"))
+    assert near.answer(ref)["limit"] == "entangled"
     *_, bit = far.run(*(op("release", name) for name in LETTERS[:10]), op("measure", pair))
     assert near.run(*program, op("measure", "q")) == [0, 0, 0, bit]
 

@@ -30,6 +30,8 @@ class Take(_Step, frozen=True, tag=2):
 
     parcel: bytes = b""
     """It is whatever the device answered with."""
+    pair: str = ""
+    """It is the pair's ID, by which a check finds the state of a half that is still in its link."""
 
 
 class Turn(_Step, frozen=True, tag=3):
@@ -88,6 +90,9 @@ class Execute(Struct, frozen=True, array_like=True, tag=2):
     number: int
     app: str
     steps: list[Step]
+    only_checks: bool = False
+    """No step is done, and the answer only says whether they would pass a limit. The takes have no
+    parcels yet. It is asked only of a processor with a `max_entangled`."""
 
 
 class Executed(Struct, frozen=True, array_like=True, tag=2):

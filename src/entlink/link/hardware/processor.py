@@ -78,13 +78,15 @@ class Processor:
         self._last_number += 1
         return self._last_number
 
-    def execute(self, app: str, steps: list[Step], then: Then, now: int) -> None:
+    def execute(
+        self, app: str, steps: list[Step], then: Then, now: int, *, only_checks: bool = False
+    ) -> None:
         """If there is no run, the steps wait for the next."""
         self.use(now)
         if self.channel is None:
             then(None, now)
             return
-        program = Execute(self.new_slot(), app, steps)
+        program = Execute(self.new_slot(), app, steps, only_checks)
         self._unanswered[program.number] = program, then
         if self.ready:
             self.channel.send(program)
@@ -153,4 +155,4 @@ class Processor:
 
 def _answers(executed: Executed, program: Execute) -> bool:
     done = [step for step in program.steps if isinstance(step, Take) or not executed.passed]
-    return len(executed.results) == len(done)
+    return len(executed.results) == (0 if program.only_checks else len(done))

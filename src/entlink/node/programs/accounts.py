@@ -9,6 +9,8 @@ from entlink.wire.program_messages import MoveQubit, NewQubit, Operation, qubits
 @dataclass(slots=True, eq=False)
 class Qubit:
     slot: int
+    half_turn: str | None = None
+    """Its link turned it about this axis as it was moved."""
     client: str = ""
     used_at: int = 0
     """Both are those of the last program that named it."""
@@ -17,7 +19,7 @@ class Qubit:
 
 @dataclass(slots=True, eq=False)
 class Program:
-    """It is waiting, then moving its halves, and then executing."""
+    """It is waiting, then perhaps being checked, then moving its halves, and then executing."""
 
     app: str
     client: str
@@ -35,7 +37,9 @@ class Program:
     """Once it has started, each name has a slot. That of a qubit which is gone stays empty."""
     room: int = 0
     """So many qubits are set aside for it."""
-    started_at: int = 0
+    is_being_checked: bool = False
+    """The processor has yet to say whether it fits, and none of it has been done."""
+    moved_at: int = 0
     moving_on: set[str] = field(default_factory=set)
     """These links have yet to answer."""
     parcels: dict[str, bytes] = field(default_factory=dict)

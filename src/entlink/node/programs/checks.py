@@ -5,6 +5,8 @@ from collections.abc import Collection, Sequence
 from entlink.model.processor import MAX_SHOWN_QUBITS, MAX_SHOWN_STATES, Limit
 from entlink.wire import client_messages as client
 from entlink.wire.program_messages import (
+    Cnot,
+    Cz,
     MoveQubit,
     NewQubit,
     Operation,
@@ -46,6 +48,14 @@ def objection(operations: Sequence[Operation], ref: int) -> client.Error | None:
         if frees(operation):
             freed.update(qubits)
     return None
+
+
+def depends_on_sizes(operations: Sequence[Operation]) -> bool:
+    """Returns whether the sizes of its qubits' states decide if a program is within the limits."""
+    return any(
+        isinstance(each, Cnot | Cz) or (isinstance(each, ReadState) and each.whole)
+        for each in operations
+    )
 
 
 def room_for(operations: Sequence[Operation], held: Collection[str], moved: Collection[str]) -> int:

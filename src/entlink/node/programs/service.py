@@ -1,16 +1,17 @@
 """Runs applications' programs on the node's processor. Each operation is done at most once.
 
 A program waits for earlier ones that name its qubits. It is then checked against the limits, its
-halves are moved on their links, and its steps go to the processor in one message.
+halves are moved on their links, and its steps go to the processor in one message. Only the
+processor knows how large a state is, so it is asked before the moves if that can matter.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from functools import partial
 
 from msgspec import msgpack
 
-from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take, limit_passed
+from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take
 from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
 from entlink.link.hardware.repeats import Asked
 from entlink.model.config import ProcessorEnd
@@ -35,6 +36,7 @@ MOVE_WITHIN_NS = SECOND
 PROGRAM_PRICE_NS, OPERATION_PRICE_NS = 100 * US, 40 * US
 """Each is several times what the node spends, so programs leave most of its time to orders."""
 _CREDIT_NS = 4 * MS
+_SILENT = "no processor answers"
 
 _Moves = dict[ServedLink, list[MoveQubit]]
 
@@ -82,7 +84,10 @@ class Programs:
             else:
                 account.qubits.clear()
                 for program in list(account.started):
-                    self._finish(program, [None] * len(program.operations), now)
+                    if program.is_being_checked:
+                        self._withdraw(program, client.Error("busy", _SILENT, program.ref), now)
+                    else:
+                        self._finish(program, [None] * len(program.operations), now)
             self._start_waiting(account, now)
             self._refuse_overdue(account, now if config else NEVER)
             if account.qubits or account.waiting or account.started:
@@ -94,7 +99,7 @@ class Programs:
         idle = account.idle_qubits()
         self._reclaim(app, [name for name in idle if idle[name].used_at <= unused_since], now)
         for program in list(account.started):
-            if program.moving_on and now - program.started_at >= MOVE_WITHIN_NS:
+            if program.moving_on and now - program.moved_at >= MOVE_WITHIN_NS:
                 self._execute(program, now)
 
     # Waiting
@@ -127,9 +132,7 @@ class Programs:
         account.paid_until = max(account.paid_until, now - _CREDIT_NS) + price_ns * (1 + others)
 
     def _refuse_overdue(self, account: Account, now: int) -> None:
-        why = (
-            "earlier programs have yet to end" if self._processor.ready else "no processor answers"
-        )
+        why = "earlier programs have yet to end" if self._processor.ready else _SILENT
         for program in [each for each in account.waiting if now - each.asked.at >= PATIENCE_NS]:
             self._refuse(program, client.Error("busy", why, program.ref))
 
@@ -152,8 +155,7 @@ class Programs:
             name: held.get(name) or Qubit(self._processor.new_slot()) for name in program.names
         }
         program.room = checks.room_for(program.operations, held, moved)
-        error = self._objection(program, moves, config, ready)
-        if error := error or _too_entangled(program, moved, ready):
+        if error := self._objection(program, moves, config, ready):
             self._refuse(program, error)
             return True
         if not all(link.end.operations.has_room(program.app) for link in moves):
@@ -165,10 +167,10 @@ class Programs:
                 return False
             self._refuse(program, checks.over_limit(limit, allowed, program.ref))
         else:
-            self._start(program, moves, ready.run, now)
+            self._start(program, moves, ready, now)
         return True
 
-    def _moves_of(self, program: Program, held: dict[str, Qubit]) -> _Moves:
+    def _moves_of(self, program: Program, held: Container[str]) -> _Moves:
         """Returns its moves of halves that the application still has in a link."""
         moves: _Moves = {}
         for each in program.operations:
@@ -187,6 +189,11 @@ class Programs:
         for operation in program.operations:
             if isinstance(operation, NewQubit) and operation.qubit in held:
                 return client.Error("invalid", f"there already is a qubit {operation.qubit!r}", ref)
+            if isinstance(operation, MoveQubit) and operation.half_turn:
+                there = held.get(operation.qubit)
+                if there and there.half_turn != operation.half_turn:
+                    why = f"{operation.qubit} has already been moved, without that turn"
+                    return client.Error("invalid", why, ref)
             if isinstance(operation, ReadState):
                 if not config.settings.show_states:
                     why = "states are hidden: see `entlink processor set --show-states`"
@@ -226,14 +233,37 @@ class Programs:
 
     # Moving and executing
 
-    def _start(self, program: Program, moves: _Moves, run: int, now: int) -> None:
+    def _start(self, program: Program, moves: _Moves, ready: Ready, now: int) -> None:
         account = self._accounts[program.app]
         account.waiting.remove(program)
         account.started.append(program)
-        program.started_at = now
         program.asked.notes = [qubit.forgotten_refs for qubit in program.qubits.values()]
         program.asked.notes += [account.forgotten_refs] * program.allocates
+        if moves and ready.max_entangled and checks.depends_on_sizes(program.operations):
+            program.is_being_checked = True
+            coming = {move.qubit: b"" for halves in moves.values() for move in halves}
+            checked = partial(self._checked, program, program.names.keys() - coming)
+            steps = _steps_of(program, coming)
+            self._processor.execute(program.app, steps, checked, now, only_checks=True)
+        else:
+            self._move(program, moves, ready.run, now)
+
+    def _checked(
+        self, program: Program, unmoved: set[str], executed: Executed | None, now: int
+    ) -> None:
+        if executed is None or not (ready := self._processor.ready):
+            return  # `_review` has dealt with the end of the run.
+        program.is_being_checked = False
+        if executed.passed:
+            self._executed(program, executed, now)
+        else:  # A hold may have ended meanwhile, or a link.
+            self._move(program, self._moves_of(program, unmoved), ready.run, now)
+
+    def _move(self, program: Program, moves: _Moves, run: int, now: int) -> None:
+        program.moved_at = now
         for link, halves in moves.items():
+            for half in halves:
+                program.qubits[half.qubit].half_turn = half.half_turn
             if link.end.config.is_removed:
                 self._release(link, program.app, halves, now)
                 continue
@@ -247,17 +277,14 @@ class Programs:
     def _moved(self, program: Program, link: str, parcels: dict[str, bytes], now: int) -> None:
         if link in program.moving_on:
             program.moving_on.remove(link)
-            if (
-                now - program.started_at < MOVE_WITHIN_NS
-            ):  # A parcel does not decay, as a half does.
+            if now - program.moved_at < MOVE_WITHIN_NS:  # A parcel does not decay, as a half does.
                 program.parcels |= parcels
             if not program.moving_on:
                 self._execute(program, now)
 
     def _execute(self, program: Program, now: int) -> None:
         program.moving_on.clear()
-        takes = [Take((program.qubits[pair].slot,), each) for pair, each in program.parcels.items()]
-        steps = [*takes, *_steps_of(program)]
+        steps = _steps_of(program, program.parcels)
         self._processor.execute(program.app, steps, partial(self._executed, program), now)
 
     def _executed(self, program: Program, executed: Executed | None, now: int) -> None:
@@ -268,9 +295,7 @@ class Programs:
             if next(results) is not None:
                 account.qubits[pair] = program.qubits[pair]
         if executed.passed:
-            self._end(program, now)
-            account.repeats.withdraw(program.client, program.ref)
-            program.asked.finish(_over_state_limit(executed.passed, ready, program.ref))
+            self._withdraw(program, _over_state_limit(executed.passed, ready, program.ref), now)
         else:
             answers: list[Result] = []
             for operation in program.operations:
@@ -292,6 +317,12 @@ class Programs:
         self._end(program, now)
         program.asked.finish(client.ProgramResults(program.ref, results))
 
+    def _withdraw(self, program: Program, error: client.Error, now: int) -> None:
+        """Refuse a program that has started."""
+        self._end(program, now)
+        self._accounts[program.app].repeats.withdraw(program.client, program.ref)
+        program.asked.finish(error)
+
     def _end(self, program: Program, now: int) -> None:
         account = self._accounts[program.app]
         account.started.remove(program)
@@ -312,18 +343,10 @@ class Programs:
             self._processor.execute(app, steps, lambda _executed, _now: None, now)
 
 
-def _steps_of(program: Program) -> list[Step]:
+def _steps_of(program: Program, parcels: dict[str, bytes]) -> list[Step]:
     slots = program.slots
-    return [step for each in program.operations if (step := step_for(each, slots))]
-
-
-def _too_entangled(program: Program, moved: set[str], ready: Ready) -> client.Error | None:
-    """A half counts with its partner. Only the processor knows of any others in a qubit's state."""
-    if ready.max_entangled is None:
-        return None
-    sizes = {slot: 1 + (name in moved) for name, slot in program.slots.items()}
-    limit = limit_passed(_steps_of(program), lambda slot: (slot, sizes[slot]), ready.max_entangled)
-    return _over_state_limit(limit, ready, program.ref) if limit else None
+    takes = [Take((slots[pair],), parcel, pair) for pair, parcel in parcels.items()]
+    return [*takes, *(step for each in program.operations if (step := step_for(each, slots)))]
 
 
 def _over_state_limit(limit: Limit, ready: Ready, ref: int) -> client.Error:

@@ -22,7 +22,7 @@ from entlink.hardware.processor import (
     Turn,
     limit_passed,
 )
-from entlink.model.processor import Matrix, ProcessorSettings
+from entlink.model.processor import Limit, Matrix, ProcessorSettings
 from entlink.model.time import MS, NEVER
 from entlink.simulator.parcels import Place
 from entlink.simulator.processor import gates
@@ -63,8 +63,9 @@ class SimulatedProcessor:
             self._register.begin(command.run)
             self._replies.append(Ready(command.run, MAX_ENTANGLED, shows_states=True))
             return
-        taken = [self._take(step, now) for step in command.steps if isinstance(step, Take)]
-        places = {(self._run, slot) for step in command.steps for slot in step.slots}
+        steps = [] if command.only_checks else command.steps
+        taken = [self._take(step, now) for step in steps if isinstance(step, Take)]
+        places = {(self._run, slot) for step in steps for slot in step.slots}
         self._queues.setdefault(command.app, deque()).append(_Job(command, taken, places))
 
     def poll(self, now: int) -> int:
@@ -89,7 +90,8 @@ class SimulatedProcessor:
         self._discard([*self._decayed_until])
 
     def _take(self, step: Take, now: int) -> Result:
-        if not self._register.take(place := (self._run, step.slots[0]), step.parcel, now):
+        place = self._run, step.slots[0]
+        if not self._register.take(place, step.parcel, step.pair, now):
             return None
         self._decayed_until[place] = now
         return 0
@@ -99,12 +101,12 @@ class SimulatedProcessor:
         beside, in_use = self._states.beside, self._register.in_use
         while queue:
             job, passed = queue[0], None
-            steps = job.program.steps
+            steps = [] if job.program.only_checks else job.program.steps
             if not job.has_begun:
                 # No other program may enlarge a state between this check and the last step.
                 if not all(in_use.isdisjoint(beside(place)) for place in job.places):
                     return
-                passed = limit_passed(steps, self._state_of, MAX_ENTANGLED)
+                passed = self._limit_passed(job.program)
                 in_use |= job.places
                 job.has_begun = True
             while not passed and len(job.results) < len(steps):
@@ -115,9 +117,20 @@ class SimulatedProcessor:
             in_use -= queue.popleft().places
             self._replies.append(Executed(self._run, job.program.number, job.results, passed))
 
-    def _state_of(self, slot: int) -> tuple[Hashable, int]:
-        qubits = self._states.beside(place := (self._run, slot)) or [place]
-        return qubits[0], len(qubits)
+    def _limit_passed(self, program: Execute) -> Limit | None:
+        """A half that has yet to be moved counts with its partner, wherever that is."""
+        takes = (step for step in program.steps if program.only_checks and isinstance(step, Take))
+        coming = {step.slots[0]: step.pair for step in takes}
+
+        def state_of(slot: int) -> tuple[Hashable, int]:
+            place = self._run, slot
+            if slot in coming:
+                qubits = self._register.beside_half_of(coming[slot]) or [place, coming[slot]]
+            else:
+                qubits = self._states.beside(place) or [place]
+            return qubits[0], len(qubits)
+
+        return limit_passed(program.steps, state_of, MAX_ENTANGLED)
 
     def _do(self, step: Step, places: list[Place], now: int) -> Result:
         states, settings, place = self._states, self._settings, places[0]

@@ -5,7 +5,7 @@ The first of a pair's parcels to arrive creates both qubits. The second claims t
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from random import Random
 from typing import NamedTuple, Self
 
@@ -34,8 +34,9 @@ class Register:
         """They are listed by link."""
         self.in_use: set[Hashable] = set()
         """These are the qubits of programs that have begun, and have not ended."""
-        self._unclaimed = OrderedDict[Place, int]()
-        """It has the time at which each pair was created, oldest first."""
+        self._unclaimed = OrderedDict[Place, tuple[int, str]]()
+        """It has the time at which each pair was created, and its ID, oldest first."""
+        self._unclaimed_by_id: dict[str, _OtherHalf] = {}
         self._dropped_through: dict[int, int] = {}
         """For each run that goes on, no pair with a higher slot has lost its unclaimed half."""
 
@@ -50,11 +51,15 @@ class Register:
     def end(self, run: int) -> None:
         self._dropped_through.pop(run, None)
 
-    def take(self, place: Place, sealed: bytes, now: int) -> bool:
+    def beside_half_of(self, pair_id: str) -> Sequence[Hashable]:
+        """Returns the state of a half that is still in its link, if its partner has come here."""
+        return self.states.beside(self._unclaimed_by_id.get(pair_id))
+
+    def take(self, place: Place, sealed: bytes, pair_id: str, now: int) -> bool:
         """Returns whether the half is now in that place. If not, it is gone."""
         self.drop_unclaimed(now)
         parcel = unseal(sealed, self.parcel_secrets)
-        if parcel is None or not self._find_half(place, parcel, now):
+        if parcel is None or not self._find_half(place, parcel, pair_id, now):
             return False
         self.states.apply(place, gates.PAULIS[parcel.pauli])
         if parcel.frame:
@@ -64,15 +69,20 @@ class Register:
 
     def drop_unclaimed(self, now: int) -> None:
         unclaimed = self._unclaimed
-        while unclaimed and (
-            len(unclaimed) >= MAX_UNCLAIMED or next(iter(unclaimed.values())) + UNCLAIMED_NS <= now
-        ):
-            (run, slot), _ = unclaimed.popitem(last=False)
-            self.states.measure(_OtherHalf((run, slot)))
+        while unclaimed:
+            (run, slot), (created_at, _) = next(iter(unclaimed.items()))
+            if len(unclaimed) < MAX_UNCLAIMED and now < created_at + UNCLAIMED_NS:
+                return
+            self.states.measure(self._claim((run, slot)))
             if run in self._dropped_through:
                 self._dropped_through[run] = max(self._dropped_through[run], slot)
 
-    def _find_half(self, place: Place, parcel: Parcel, now: int) -> bool:
+    def _claim(self, pair: Place) -> _OtherHalf:
+        _, pair_id = self._unclaimed.pop(pair)
+        self._unclaimed_by_id.pop(pair_id, None)
+        return _OtherHalf(pair)
+
+    def _find_half(self, place: Place, parcel: Parcel, pair_id: str, now: int) -> bool:
         if parcel.pair is None:
             self.states.add(place)
             if parcel.partner_along:
@@ -81,11 +91,12 @@ class Register:
                 self.states.apply(place, gates.from_z(along))
             return True
         run, slot = parcel.pair
-        if self._unclaimed.pop(parcel.pair, None) is not None:
-            self.states.rename(_OtherHalf(parcel.pair), place)
+        if parcel.pair in self._unclaimed:
+            self.states.rename(self._claim(parcel.pair), place)
         elif slot > self._dropped_through.get(run, slot):
             self.states.add_pair(place, _OtherHalf(parcel.pair))
-            self._unclaimed[parcel.pair] = now
+            self._unclaimed[parcel.pair] = now, pair_id
+            self._unclaimed_by_id[pair_id] = _OtherHalf(parcel.pair)
         else:  # The other half may have been used, in a state that this register no longer has.
             return False
         return True
