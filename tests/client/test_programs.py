@@ -1,6 +1,7 @@
 """Programs in both Python clients, against real processes."""
 
 import asyncio
+import json
 import re
 import sys
 from contextlib import ExitStack
@@ -130,6 +131,18 @@ def test_a_restart_leaves_qubits_gone_and_the_processor_usable(perfect, part):
             p.release(old)
             bits = p.measure(p.new())
         assert bits == [0]
+
+
+def test_status_says_whether_the_processor_answers(perfect, capsys):
+    def status(*options):
+        assert main(["status", "-d", str(perfect.layout.directory), "--timeout=30", *options]) == 0
+        return capsys.readouterr().out
+
+    assert json.loads(status("--json"))["processors"] == {"processor.0": "up"}
+    assert "processor.0" not in status()
+    perfect.supervisor.pause("processor.0")
+    assert "Programs fail, as these processors do not answer: processor.0." in status("a")
+    perfect.supervisor.resume("processor.0")
 
 
 def test_the_qubits_of_a_program_without_an_answer_count_as_gone(perfect):

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from typing import Literal, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.model.incarnations import why_it_waits
 from entlink.model.names import ends_of, link_name
@@ -18,6 +19,7 @@ from entlink.monitor.probe import (
     credential_trouble,
     watched_nodes,
 )
+from entlink.monitor.processors import ProcessorState, processor_states
 from entlink.runtime.config.incarnations import why_replaced
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -87,6 +89,8 @@ class Overview(Struct, frozen=True):
     """Links with both ends on one host, whose history the loss of that host would destroy."""
     replaced_heard: list[str] = []
     """Links on which a replaced part has lately been told to stop, so its host has old files."""
+    processors: dict[str, ProcessorState] = {}
+    """Only `status` asks them. No order depends on one, so they do not count towards health."""
     version: int = VERSION
 
     def around(self, names: Collection[str]) -> "Overview":
@@ -118,7 +122,8 @@ async def survey(
         if isinstance(reading, NoAnswer) and (why := _why_replaced_here(layout, network, node)):
             readings[node] = NoAnswer(why)
     overview = assess(network, readings)
-    return overview.around(nodes) if nodes else overview, readings
+    processors = await processor_states(layout, network, readings, timeout_s)
+    return replace(overview.around(nodes) if nodes else overview, processors=processors), readings
 
 
 def _why_replaced_here(layout: Layout, network: Network, node: str) -> str | None:

@@ -9,6 +9,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from entlink.client.aio import AsyncClient
+from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError, EntlinkError
 from entlink.runtime.config.layout import Layout
@@ -44,6 +45,16 @@ class NodeProbe:
 
     async def look_up(self, order: str) -> Status | NoAnswer:
         return await self._ask(lambda client: client.look_up(order))
+
+    async def try_processor(self) -> NoAnswer | None:
+        """Run programs that do nothing."""
+
+        async def release_nothing(client: AsyncClient) -> None:
+            for _ in range(2):  # The first is also answered if the node gives the processor up.
+                async with client.program() as program:
+                    program.release(Qubit(""))
+
+        return await self._ask(release_nothing)
 
     async def aclose(self) -> None:
         async with self._turn:

@@ -57,6 +57,10 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
             "In the last hour, parts that had been replaced were told to stop on "
             f"{_some(overview.replaced_heard, everything)}. Export to their former hosts."
         )
+    if silent := [part for part, state in overview.processors.items() if state == "down"]:
+        summary.append(
+            f"Programs fail, as these processors do not answer: {_some(silent, everything)}."
+        )
     sections = [
         summary,
         columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
