@@ -192,6 +192,8 @@ async def main(args: argparse.Namespace) -> None:
     line = await Line.over(hers)
     try:
         await alice(args.credentials[0], line, args.pairs)
+    except entlink.EntlinkError as error:
+        raise SystemExit(f"alice: {error}") from None
     finally:
         line.close()
         await process.wait()

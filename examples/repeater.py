@@ -52,7 +52,7 @@ async def gather_halves(
     halves: dict[str, entlink.Qubit] = {}
     if neighbour is None:
         return halves
-    with suppress(entlink.Refused, entlink.Unanswered, entlink.NoOrder):
+    try:
         if orders:
             terms = {"min_fidelity": 0.8, "deadline_ms": 1000 * DEADLINE_S, "hold_ms": 200}
             order = await client.create_keep(*neighbour, pairs=PAIRS_A_ROUND, **terms)
@@ -63,6 +63,11 @@ async def gather_halves(
                 async with client.program() as program:
                     for pair in () if block.lost else block:
                         halves[pair.id] = program.move(pair, phi_plus=True)
+    except entlink.Refused as refusal:
+        if refusal.quote.retry_after_ms is None:  # No later round can do better.
+            raise ValueError(str(refusal)) from None
+    except (entlink.Unanswered, entlink.NoOrder):
+        pass
     return halves
 
 
