@@ -1,5 +1,8 @@
 """What the examples leave out: other requests and gates, running networks, and bad input."""
 
+import signal
+from contextlib import ExitStack
+
 import pytest
 
 from tests.netqasm.running import INSTALLED, command, fidelity, run, write
@@ -92,6 +95,23 @@ def test_it_runs_on_a_running_network_which_shows_no_states(cluster, tmp_path):
 def test_a_role_that_waits_for_a_pair_in_vain_says_so(tmp_path):
     done = command(pair_of(tmp_path, "pass", "epr.recv_keep()"), "--timeout=0.2")
     assert done.returncode == 1 and "bob waited 0.2 s for another role to create" in done.stderr
+
+
+def test_results_that_are_no_numbers_are_still_json(tmp_path):
+    results, _ = run(write(tmp_path, alice='return float("nan"), complex(1, float("inf"))'))
+    assert results["alice"] == ["nan", [1, "inf"]]
+
+
+@pytest.mark.parametrize("name", ["SIGTERM", "SIGHUP"])
+def test_a_signal_removes_the_network_and_its_secrets(tmp_path, monkeypatch, name):
+    (scratch := tmp_path / "scratch").mkdir()
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    number = signal.Signals[name].value
+    body = f"import os, time; os.kill(os.getpid(), {number}); time.sleep(600)"
+    with ExitStack() as stack:  # A child would inherit a signal that is ignored.
+        stack.callback(signal.signal, number, signal.signal(number, signal.SIG_DFL))
+        assert command(write(tmp_path, alice=body)).returncode == 128 + number
+    assert not [*scratch.iterdir()]
 
 
 @pytest.mark.parametrize(

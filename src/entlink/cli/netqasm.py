@@ -17,6 +17,7 @@ from pathlib import Path
 import entlink
 from entlink.cli.errors import CommandError
 from entlink.cli.options import credential_of
+from entlink.cli.signals import tidying_on_signals
 from entlink.model.physics import Calibration
 from entlink.model.processor import ProcessorSettings
 from entlink.netqasm.application import Application, ApplicationError
@@ -60,7 +61,7 @@ def run(args: argparse.Namespace) -> int:
         logging.getLogger("NetQASM").setLevel(logging.INFO)
     try:
         application = Application.load(args.folder, args.node, args.input)
-        with ExitStack() as stack:
+        with tidying_on_signals(), ExitStack() as stack:
             scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="entlink-")))
             nodes = application.nodes
             if args.dir is None:

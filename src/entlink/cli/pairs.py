@@ -3,8 +3,6 @@
 import argparse
 import math
 import os
-import signal
-import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -12,6 +10,7 @@ from pathlib import Path
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, credential_of
 from entlink.cli.printer import NAMED_BASES
+from entlink.cli.signals import tidying_on_signals
 from entlink.client.blocking import Client
 from entlink.client.credential import ENVIRONMENT_VARIABLE
 from entlink.client.errors import EntlinkError
@@ -46,24 +45,10 @@ def connected(args: argparse.Namespace) -> Iterator[Client]:
     elif not path and not os.environ.get(ENVIRONMENT_VARIABLE):
         raise CommandError(f"say who you are: --as, --credential or ${ENVIRONMENT_VARIABLE}")
     try:
-        with _unwinding_on_signals(), Client(path) as client:
+        with tidying_on_signals(), Client(path) as client:
             yield client
     except EntlinkError as error:
         raise CommandError(str(error)) from error
-
-
-@contextmanager
-def _unwinding_on_signals() -> Iterator[None]:
-    """SIGTERM and SIGHUP close the client as Ctrl-C does, unless they are ignored."""
-    ending = (n for n in signal.Signals if n.name in ("SIGTERM", "SIGHUP"))  # Windows has one
-    fatal = [n for n in ending if signal.getsignal(n) == signal.SIG_DFL]
-    for number in fatal:
-        signal.signal(number, lambda caught, _: sys.exit(128 + caught))
-    try:
-        yield
-    finally:
-        for number in fatal:
-            signal.signal(number, signal.SIG_DFL)
 
 
 def _parse_bases(text: str) -> tuple[Basis, ...]:

@@ -4,11 +4,9 @@ import argparse
 import fcntl
 import os
 import signal
-import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager, suppress
-from threading import current_thread, main_thread
+from contextlib import closing, contextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -16,6 +14,7 @@ from entlink import Client, Credential, EntlinkError
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, credential_of, layout_of
+from entlink.cli.signals import tidying_on_signals
 from entlink.client.credential import CredentialSource
 from entlink.model.config import History
 from entlink.runtime.config.layout import Layout
@@ -91,21 +90,10 @@ def alone(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
 
     try:
         wait_for(take, args.timeout, "another command is still at work on")
-        with _tidying_on_signals():
+        with tidying_on_signals():
             yield
     finally:
         os.close(fd)
-
-
-@contextmanager
-def _tidying_on_signals() -> Iterator[None]:
-    """A time-out or a lost terminal undoes as much as Ctrl-C does."""
-    fatal = [n for n in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(n) is signal.SIG_DFL]
-    with ExitStack() as stack:
-        for number in fatal if current_thread() is main_thread() else ():
-            signal.signal(number, lambda number, _: sys.exit(128 + number))
-            stack.callback(signal.signal, number, signal.SIG_DFL)
-        yield
 
 
 def report(layout: Layout, node: str, timeout_s: float) -> DeskAnswer | None:

@@ -1,6 +1,7 @@
 """Puts entlink behind NetQASM's SDK, and plays each role of an application in a thread."""
 
 import importlib
+import math
 import os
 import sys
 from collections import deque
@@ -146,7 +147,9 @@ def _plain(value: Any) -> Any:
     if isinstance(value, list | tuple):
         return [_plain(each) for each in value]
     if isinstance(value, complex):
-        return [value.real, value.imag]
+        return _plain([value.real, value.imag])
+    if isinstance(value, float) and not math.isfinite(value):
+        return str(value)  # JSON has no such numbers.
     if value is None or isinstance(value, bool | float | str):
         return value
     return int(value) if isinstance(value, int) else str(value)
