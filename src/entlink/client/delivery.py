@@ -1,4 +1,4 @@
-"""Hands one order's pairs and voids to the application, and acknowledges them to the node."""
+"""Hands one order's pairs and voids to the application, and words what the node is told of it."""
 
 from operator import index
 
@@ -7,10 +7,11 @@ from msgspec import field
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
-from entlink.client.order import Order
+from entlink.client.order import Order, Outcome
 from entlink.client.outbox import Outbox
+from entlink.client.stages import RESUMING
 from entlink.model.limits import SHORT_HOLD_NS
-from entlink.model.orders import Lost, Terms
+from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
 from entlink.model.time import MS, NEVER
@@ -23,6 +24,8 @@ class Delivery(Order, eq=False, kw_only=True):
     """The half of `LiveOrder` that never changes the order's stage."""
 
     _out: Outbox
+    claim: int
+    """It tells the answers to this client's `resume` from those to one that it has given up."""
     active_at: int = -NEVER
     """When the order last did something that the nodes may have more to say about."""
     _keeps: bool = False  # The order is known to be for stored pairs.
@@ -31,6 +34,8 @@ class Delivery(Order, eq=False, kw_only=True):
     _release_by: int = 0  # By then the application should have released what it last took.
     _unread: list[Block] = field(default_factory=list)  # These are lost, and not yet taken.
     _overdue_since: int = NEVER  # The holder found then that it had not run at its deadline.
+    _displaced: bool = False  # Another client has taken this one's place.
+    _if_gone: str | None = None  # The holder must have let go, or have had this lifeline.
 
     @property
     def has_blocks(self) -> bool:
@@ -49,6 +54,14 @@ class Delivery(Order, eq=False, kw_only=True):
             self.outcome and self.outcome.fulfilled and not (self._keeps and self.is_resumable)
         )
         return self.stream.seen > 0 and not is_whole
+
+    @property
+    def has_acknowledged(self) -> bool:
+        """Whether the order has pairs that would be voided if the nodes never heard so."""
+        is_ours = self.opened and self.stage is not RESUMING and self.declined is None
+        return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
+
+    # Pairs and voids
 
     def acknowledge(self, through: int, now: int) -> None:
         try:
@@ -155,6 +168,46 @@ class Delivery(Order, eq=False, kw_only=True):
         if stream.reported > start and self._reports_gap and not self.is_over:
             self._unread.append(stream.gap(self.name, start, now))
             self._out.events.append(events.PairsReady(now, self))
+
+    # What the client tells its node
+
+    def _resumption(self, now: int) -> wire.Resume:
+        stream, resuming = self.stream, self.resuming
+        place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
+        past = stream.last_seen, stream.settled
+        deadline = self._known_deadline if self.holding or resuming else None
+        claim = wire.Resume(*place, resuming, deadline, *past, now=now)
+        claim.claim, claim.opened, claim.watching = self.claim, self.opened, self._displaced
+        if self._request:
+            claim.submitted = self._request.submitted
+        elif resuming and self.is_requester:
+            claim.if_abandoned, claim.gone = self._if_gone is not None, self._if_gone or ""
+        if resuming or not self.is_requester:
+            claim.lifeline = self._out.lifeline
+        return claim
+
+    def last_ack(self, now: int) -> wire.Ack:
+        """This acknowledgement stands alone, and can be repeated however late."""
+        said = self._resumption(now)
+        place = said.through, said.lost, said.settled
+        void_saved = self.voids.saved if self.is_resumable else None
+        return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
+
+    def verdict(self, now: int) -> wire.Verdict:
+        outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
+        assert outcome.state != "unconfirmed"
+        state, reason = outcome.state, outcome.reason
+        submitted = self._request.submitted if self._request else None
+        said = self.name, self.peer, state, reason, False, submitted
+        return wire.Verdict(*said, opened=self.opened, now=now)
+
+    def send_verdict(self, now: int) -> None:
+        verdict = self.verdict(now)
+        can_wait = verdict.outcome == "fulfilled" and self._release_by > now
+        self._out.send(verdict, self._release_by if can_wait else 0)
+
+    def send_cancel(self, now: int) -> None:
+        self._out.send(wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now))
 
     def _send_ack(self, known_through: int, now: int) -> None:
         stream = self.stream

@@ -42,17 +42,13 @@ CANCEL_PATIENCE_NS = SECOND
 
 
 class LiveOrder(Delivery, eq=False, kw_only=True):
-    claim: int
-    """It tells the answers to this client's `resume` from those to one that it has given up."""
     scheduled_at: int = NEVER
     """The time of the order's timer in the `OrderBook`."""
     more_may_follow: bool = False
     """Whether the order has failed, but its node still has it open."""
     is_crowded: bool = False
     """Whether the node has just asked for the room that the order's unread pairs take."""
-    _displaced: bool = False  # Another client has taken this one's place.
     _may_be_anothers: bool = False  # Another client may have made the order, or may fulfil it.
-    _if_gone: str | None = None  # The holder must have let go, or have had this lifeline.
     _deadline: int = NEVER
     _resumed_at: int = -NEVER
     _complete_through: int = NEVER  # The node's `complete` gives this position.
@@ -61,12 +57,6 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     @property
     def wake_at(self) -> int:
         return self.fail_at if self._request else min(self.fail_at, self.stream.expires_at)
-
-    @property
-    def has_acknowledged(self) -> bool:
-        """Whether the order has pairs that would be voided if the nodes never heard so."""
-        is_ours = self.opened and self.stage is not RESUMING and self.declined is None
-        return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
 
     # The ways to begin
 
@@ -122,7 +112,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self.stream.skip_to(past.acknowledged, past.lost, past.settled, past.last_seen)
         self._move(ENDED)
 
-    # What the client tells its node
+    # A new connection
 
     def repeat(self, now: int) -> None:
         """Tell a new connection where the order stands."""
@@ -141,44 +131,6 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         """The order is over, and a new connection will be asked about it in its turn."""
         if self.stage is ENDED:
             self.awaits = Awaits.STATUS
-
-    def _resumption(self, now: int) -> wire.Resume:
-        stream, resuming = self.stream, self.resuming
-        place = self.name, self.peer, stream.acknowledged, stream.saved_lost, stream.seen
-        past = stream.last_seen, stream.settled
-        deadline = self._known_deadline if self.holding or resuming else None
-        claim = wire.Resume(*place, resuming, deadline, *past, now=now)
-        claim.claim, claim.opened, claim.watching = self.claim, self.opened, self._displaced
-        if self._request:
-            claim.submitted = self._request.submitted
-        elif resuming and self.is_requester:
-            claim.if_abandoned, claim.gone = self._if_gone is not None, self._if_gone or ""
-        if resuming or not self.is_requester:
-            claim.lifeline = self._out.lifeline
-        return claim
-
-    def last_ack(self, now: int) -> wire.Ack:
-        """This acknowledgement stands alone, and can be repeated however late."""
-        said = self._resumption(now)
-        place = said.through, said.lost, said.settled
-        void_saved = self.voids.saved if self.is_resumable else None
-        return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
-
-    def verdict(self, now: int) -> wire.Verdict:
-        outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
-        assert outcome.state != "unconfirmed"
-        state, reason = outcome.state, outcome.reason
-        submitted = self._request.submitted if self._request else None
-        said = self.name, self.peer, state, reason, False, submitted
-        return wire.Verdict(*said, opened=self.opened, now=now)
-
-    def send_verdict(self, now: int) -> None:
-        verdict = self.verdict(now)
-        can_wait = verdict.outcome == "fulfilled" and self._release_by > now
-        self._out.send(verdict, self._release_by if can_wait else 0)
-
-    def send_cancel(self, now: int) -> None:
-        self._out.send(wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now))
 
     # What the application does
 
