@@ -23,7 +23,7 @@ from entlink.client.connection import LINGER_S, Connection
 from entlink.client.credential import CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
 from entlink.client.events import Event, Outcome
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.session import logger
 from entlink.client.stream import Cursor
@@ -303,7 +303,7 @@ class Client(BaseClient):
 
 
 def _due_at(subject: object) -> int:
-    return subject.fail_at if isinstance(subject, Order) else NEVER
+    return subject.fail_at if isinstance(subject, ClientOrder) else NEVER
 
 
 _connected: WeakSet[Client] = WeakSet()

@@ -7,7 +7,7 @@ from msgspec import field
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
-from entlink.client.order import Order, Outcome
+from entlink.client.order import ClientOrder, Outcome
 from entlink.client.outbox import Outbox
 from entlink.client.stages import RESUMING
 from entlink.model.limits import SHORT_HOLD_NS
@@ -20,7 +20,7 @@ from entlink.wire import client_messages as wire
 RELEASE_SLACK_NS = 5 * MS
 
 
-class Delivery(Order, eq=False, kw_only=True):
+class Delivery(ClientOrder, eq=False, kw_only=True):
     """The half of `LiveOrder` that never changes the order's stage."""
 
     _out: Outbox

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from entlink.client.blocks import Block
 from entlink.client.errors import EntlinkError
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.order import Outcome as Outcome
 from entlink.model.orders import Lost, Quote, Reason
 from entlink.wire import client_messages as wire
@@ -39,7 +39,7 @@ class Answered(Event, frozen=True):
 
 
 class OrderEvent(Event, frozen=True):
-    order: Order
+    order: ClientOrder
 
 
 class OrderAcknowledged(OrderEvent, frozen=True):

@@ -10,7 +10,7 @@ from typing import Any, ClassVar
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.delivery import Delivery
-from entlink.client.order import Order, Outcome, OutcomeState
+from entlink.client.order import ClientOrder, Outcome, OutcomeState
 from entlink.client.past import Past
 from entlink.client.stages import (
     DECLINED,
@@ -454,7 +454,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     """What a node can say about an order."""
 
 
-def live(order: Order) -> LiveOrder:
+def live(order: ClientOrder) -> LiveOrder:
     """The order behind the record that an event has given to the application."""
     assert isinstance(order, LiveOrder)
     return order

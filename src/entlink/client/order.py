@@ -48,7 +48,7 @@ class Outcome(Struct, frozen=True, gc=False):
         return f"{self.state}: {self.reason}" if self.reason else self.state
 
 
-class Order(Struct, eq=False):
+class ClientOrder(Struct, eq=False):
     name: str
     peer: str
     is_requester: bool

@@ -14,7 +14,7 @@ from entlink.client.blocks import Block
 from entlink.client.errors import ClientClosed
 from entlink.client.events import Outcome
 from entlink.client.live_order import live
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.session import Session
 from entlink.client.stream import Cursor
 from entlink.model.orders import Lost, Terms
@@ -33,7 +33,7 @@ Steps = Generator[Wait, None, T]
 class Reader(Generic[B]):
     """An application's progress through one order."""
 
-    def __init__(self, session: Session, order: Order, *, auto_ack: bool) -> None:
+    def __init__(self, session: Session, order: ClientOrder, *, auto_ack: bool) -> None:
         self.session = session
         self.order = order = live(order)
         self._auto_ack = auto_ack

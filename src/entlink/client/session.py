@@ -17,7 +17,7 @@ from entlink.client.credential import Credential
 from entlink.client.errors import ClientClosed, Denied, EntlinkError, InvalidRequest, error_for
 from entlink.client.leavings import Leavings
 from entlink.client.live_order import LiveOrder, live
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.outbox import Outbox
 from entlink.client.questions import Question as Question
 from entlink.client.questions import Questions
@@ -182,10 +182,10 @@ class Session:
             self._out.lifeline = self._lifeline.text
         return self._out.lifeline
 
-    def open_order(self, name: str) -> Order | None:
+    def open_order(self, name: str) -> ClientOrder | None:
         return self._orders.open.get(name)
 
-    def knows(self, order: Order) -> bool:
+    def knows(self, order: ClientOrder) -> bool:
         return self._orders.known.get(order.name) is order
 
     def is_recording(self, name: str) -> bool:
@@ -256,13 +256,13 @@ class Session:
         lifeline = self._out.lifeline
         return self.ask(wire.Accept, now, senders=tuple(senders), lifeline=lifeline, **limits)
 
-    def take(self, order: Order, now: int) -> Block | None:
+    def take(self, order: ClientOrder, now: int) -> Block | None:
         """The order's next pairs. This is their delivery, and `now` is its time."""
         block = (order := live(order)).take(now)
         self._orders.review(order)
         return block
 
-    def acknowledge(self, order: Order, through: int, now: int) -> None:
+    def acknowledge(self, order: ClientOrder, through: int, now: int) -> None:
         """The measured pairs before `through` are saved, and the node may erase them."""
         order, before = live(order), order.stream.acknowledged
         order.acknowledge(through, now)
@@ -275,17 +275,17 @@ class Session:
         """Free delivered qubits. Never name a lost pair: the node reclaims those."""
         self._out.release(list(pair_ids), now)
 
-    def cancel(self, order: Order, now: int) -> None:
+    def cancel(self, order: ClientOrder, now: int) -> None:
         """The outcome follows as usual, and says whether this came in time."""
         (order := live(order)).cancel(now)
         self._orders.review(order)
 
-    def abandon(self, order: Order, now: int) -> None:
+    def abandon(self, order: ClientOrder, now: int) -> None:
         """Give up placing it. Unlike `cancel`, this spares an earlier client's order of that ID."""
         (order := live(order)).give_up(Reason.CANCELLED, now)
         self._orders.review(order)
 
-    def detach(self, order: Order, now: int, *, is_unseen: bool = False) -> None:
+    def detach(self, order: ClientOrder, now: int, *, is_unseen: bool = False) -> None:
         """Leave a measured or standing order running, for another client to resume.
 
         It `is_unseen` if the application gave up on resuming it.

@@ -9,7 +9,7 @@ from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.session import Session
 from entlink.client.unrecorded import Unrecorded
 from entlink.system.clock import now_ns
@@ -38,7 +38,7 @@ class BaseClient(ABC):
         self._on_event = on_event
         self._session: Session | None = None
         self._answers: dict[int, events.Answer | None] = {}
-        self._incoming: deque[Order] = deque(maxlen=MAX_UNRECEIVED)
+        self._incoming: deque[ClientOrder] = deque(maxlen=MAX_UNRECEIVED)
         self._accepting = False
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""

@@ -6,7 +6,7 @@ from typing import Any
 
 from entlink.client import events
 from entlink.client.credential import Credential
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.session import Question, Session
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
@@ -61,13 +61,13 @@ class ApplicationProcess(Process):
     def habits(self, habits: Habits) -> None:
         self._habits = self.player.habits = habits
 
-    def order(self, peer: str, terms: Terms, **options: Any) -> Order:
+    def order(self, peer: str, terms: Terms, **options: Any) -> ClientOrder:
         """Place an order now. The result shows what becomes of it as the cluster runs."""
         order = self.player.place(peer, terms, **options)
         self.nudge()
         return order
 
-    def cancel(self, order: Order) -> None:
+    def cancel(self, order: ClientOrder) -> None:
         self.post(self.player.cancel, order)
 
     def ask(self, question: type[Question], **fields: Any) -> events.Answer:

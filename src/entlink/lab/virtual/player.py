@@ -12,7 +12,7 @@ from msgspec import Struct, structs
 
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
@@ -129,13 +129,13 @@ class QuirkyPlayer(Player):
         receiver: str | None = None,
         id: str | None = None,
         bases: Sequence[Basis] = wire.DEFAULT_BASES,
-    ) -> Order:
+    ) -> ClientOrder:
         """By default the receiver is the application of the same name."""
         self._notebook.orders_placed += 1
         id = id or f"o{self._notebook.orders_placed}"
         return self._place(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
 
-    def cancel(self, order: Order) -> None:
+    def cancel(self, order: ClientOrder) -> None:
         now = self._clock()
         self._record(records.Cancelled(*self._about(order.name, now)))
         self._session.cancel(order, now)
@@ -205,7 +205,7 @@ class QuirkyPlayer(Player):
         else:
             super().handle(event)
 
-    def _place(self, placed: Placed) -> Order:
+    def _place(self, placed: Placed) -> ClientOrder:
         peer, receiver, terms, id, bases, submitted = placed
         order = self._session.place(
             peer, receiver, terms, self._clock(), id=id, bases=bases, submitted=submitted
@@ -218,18 +218,18 @@ class QuirkyPlayer(Player):
         self._record(records.Submitted(*about, peer, receiver, asked, None, deadline_at))
         return order
 
-    def _follow(self, order: Order) -> None:
+    def _follow(self, order: ClientOrder) -> None:
         super()._follow(order)
         if order.is_resumable:
             self._notebook.cursors.setdefault(order.name, order.cursor)
 
-    def _close(self, order: Order, state: str) -> None:
+    def _close(self, order: ClientOrder, state: str) -> None:
         super()._close(order, state)
         self._notebook.open.pop(order.name, None)
         if self.habits.saves_outcomes:
             self._notebook.cursors.pop(order.name, None)
 
-    def _keep(self, order: Order, block: Block) -> None:
+    def _keep(self, order: ClientOrder, block: Block) -> None:
         if isinstance(block, MeasuredBlock) and not block.lost:
             pairs = block.prefix, block.seqs, bytes(block.bells)
             about = self._about(order.name, block.at_ns)
@@ -242,7 +242,7 @@ class QuirkyPlayer(Player):
             if order.name in self._notebook.cursors and order.terms.periods:
                 self._notebook.cursors[order.name] = order.cursor
 
-    def _save(self, order: Order, through: int) -> None:
+    def _save(self, order: ClientOrder, through: int) -> None:
         saved = self._notebook.cursors.get(order.name)
         if saved and saved.through < through:
             cursor = order.cursor

@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
-from entlink.client.order import Order as LiveOrder
+from entlink.client.order import ClientOrder
 from entlink.client.session import MAX_OPEN_ORDERS, Session
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
@@ -50,8 +50,8 @@ class Player:
         self._drifts = true_time is not None
         self._true_time = true_time or int
         self._accept_ref = 0
-        self._open: dict[str, LiveOrder] = {}
-        self._streams: dict[str, LiveOrder] = {}
+        self._open: dict[str, ClientOrder] = {}
+        self._streams: dict[str, ClientOrder] = {}
         self._holds: list[tuple[int, str, list[str]]] = []
 
     @property
@@ -112,7 +112,7 @@ class Player:
         elif isinstance(event, events.Answered) and event.ref == self._accept_ref:
             self.accepting = isinstance(event.answer, wire.Ok)
 
-    def _handle_order_event(self, event: events.OrderEvent, order: LiveOrder) -> None:
+    def _handle_order_event(self, event: events.OrderEvent, order: ClientOrder) -> None:
         about = self._about(order.name, self._clock())
         match event:
             case events.OrderAcknowledged():
@@ -145,7 +145,7 @@ class Player:
                 self._record(records.LookedUp(*about, about[0], status.state, status.reason))
                 self._close(order, "unconfirmed")
 
-    def _keep(self, order: LiveOrder, block: Block) -> None:
+    def _keep(self, order: ClientOrder, block: Block) -> None:
         about = self._about(order.name, block.at_ns)
         pairs = block.prefix, block.seqs, bytes(block.bells)
         if block.lost:
@@ -163,7 +163,7 @@ class Player:
             )
             self._save(order, block.end)
 
-    def _save(self, order: LiveOrder, through: int) -> None:
+    def _save(self, order: ClientOrder, through: int) -> None:
         now = self._clock()
         self._record(records.Cursor(*self._about(order.name, now), through))
         self._session.acknowledge(order, through, now)
@@ -172,15 +172,15 @@ class Player:
         self._session.release(pair_ids, self._clock())
         self._record(records.Released(*self._about(name, at), len(pair_ids)))
 
-    def _hold(self, order: LiveOrder) -> None:
+    def _hold(self, order: ClientOrder) -> None:
         self._open[order.name] = order
         self.tally["open"] += 1
 
-    def _follow(self, order: LiveOrder) -> None:
+    def _follow(self, order: ClientOrder) -> None:
         if order.is_resumable:
             self._streams[order.name] = order
 
-    def _close(self, order: LiveOrder, state: str) -> None:
+    def _close(self, order: ClientOrder, state: str) -> None:
         self._streams.pop(order.name, None)
         if self._open.pop(order.name, None):
             self.tally["open"] -= 1

@@ -5,7 +5,7 @@ from itertools import compress
 
 from msgspec import Struct
 
-from entlink.client.order import Order
+from entlink.client.order import ClientOrder
 from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.promises.outcomes import PEER_RETURN_NS
@@ -213,11 +213,11 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
     return max([now, *deadlines]) + SILENT_HOLDER_NS
 
 
-def _was_busy(probe: Order) -> bool:
+def _was_busy(probe: ClientOrder) -> bool:
     return isinstance(probe.declined, Quote) and probe.declined.reason in BUSY
 
 
-def _retesting_s(cluster: Cluster, way: tuple[str, str], probe: Order) -> float:
+def _retesting_s(cluster: Cluster, way: tuple[str, str], probe: ClientOrder) -> float:
     """How long the link may take to be tested, if that is why it refused the probe."""
     if not (isinstance(probe.declined, Quote) and probe.declined.reason is Reason.LINK_NOISY):
         return 0
@@ -228,7 +228,7 @@ def _retesting_s(cluster: Cluster, way: tuple[str, str], probe: Order) -> float:
     return max((retesting_ns(fault, pairs_per_s) for fault in on_link), default=0) / SECOND
 
 
-def _unfulfilled(probes: list[Order]) -> Iterator[Failure]:
+def _unfulfilled(probes: list[ClientOrder]) -> Iterator[Failure]:
     for probe in probes:
         if not (probe.outcome and probe.outcome.fulfilled):
             yield Failure("fresh_order_failed", f"{probe.name}: {probe.outcome or probe.declined}")
