@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from entlink import Reason
 from entlink.wire import client_messages as wire
@@ -64,12 +65,13 @@ def test_the_tutorial_works_from_an_empty_folder(tmp_path):
     assert re.search(r"refused: hopeless.*\n0\.\d+ for \d+ stored pair", output)
 
 
-def test_the_reference_runs_as_one_program(cluster, tmp_path):
+@pytest.mark.parametrize(("name", "orders"), [("docs/client.md", 3), ("docs/resuming.md", 1)])
+def test_a_reference_page_runs_as_one_program(cluster, tmp_path, name, orders):
     (tmp_path / "network").symlink_to(cluster.layout.directory)
-    code = "".join(text for language, text in blocks("docs/client.md") if language == "python")
+    code = "".join(text for language, text in blocks(name) if language == "python")
     (tmp_path / "reference.py").write_text(code)
     with ExitStack() as jobs:
-        shell("entlink receive --as b/bob --orders 3 &", tmp_path, jobs)
+        shell(f"entlink receive --as b/bob --orders {orders} &", tmp_path, jobs)
         assert shell("python reference.py", tmp_path, jobs).endswith("fulfilled\n")
 
 

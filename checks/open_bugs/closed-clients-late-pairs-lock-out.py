@@ -1,7 +1,7 @@
 """Late pairs of clients that have closed pile up, and lock their application out for the retention time.
 
-Promises: docs/client.md#events ("Once an application's ended orders on a link number over 256 ... its clients
-give up the oldest such pairs"), L23 (`too_many_orders` means a full queue), L26. 0.2.0 acknowledged such pairs.
+Promises: docs/resuming.md ("Once over 256 of its ended orders have such pairs ... its clients
+give up the oldest"), L23 (`too_many_orders` means a full queue), L26. 0.2.0 acknowledged such pairs.
 Steps: a program opens a client, places a key order with a tight deadline, reads it to its end, asks for its
 outcome, and closes, again and again. An order that fails at its deadline often has pairs that come after its
 loop has ended. Such orders stay open past the bound of 256. With `--full`, which takes some minutes, it goes on
