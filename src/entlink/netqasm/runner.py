@@ -39,7 +39,7 @@ class _Controller(qnodeos.QNodeController):
         return Executor
 
 
-class Connection(connection.BaseNetQASMConnection):
+class NetqasmConnection(connection.BaseNetQASMConnection):
     """What applications import as `NetQASMConnection`."""
 
     source: ClassVar[PairSource]
@@ -74,7 +74,7 @@ class Connection(connection.BaseNetQASMConnection):
 
 def get_qubit_state(qubit: Any, reduced_dm: bool = True) -> Any:
     """None where the operator does not show states, as on hardware."""
-    Connection.flush(qubit._conn)  # The state is to follow the gates that the program has named.
+    NetqasmConnection.flush(qubit._conn)  # The state follows the gates that have been named.
     try:
         state = qubit._conn.executor.state_of(
             qubit._conn.app_id, int(qubit.qubit_id), not reduced_dm
@@ -120,10 +120,10 @@ def _install(source: PairSource) -> None:
     """NetQASM has no hook for another back end, so this one replaces that for debugging."""
     settings.set_simulator(settings.Simulator.DEBUG)
     external: Any = importlib.import_module("netqasm.sdk.external")
-    external.NetQASMConnection, external.get_qubit_state = Connection, get_qubit_state
+    external.NetQASMConnection, external.get_qubit_state = NetqasmConnection, get_qubit_state
     connection.DebugConnection.node_ids = {role.name: role.number for role in source.roles}
     _SocketHub._CONNECT_SLEEP_TIME = _SocketHub._RECV_SLEEP_TIME = POLL_S
-    Connection.source = source
+    NetqasmConnection.source = source
 
 
 def _main_of(role: str) -> Callable[..., Any]:

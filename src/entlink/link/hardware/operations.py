@@ -17,7 +17,7 @@ from entlink.link.alarms import Alarms
 from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold, Qubits
-from entlink.link.hardware.repeats import Asked, Repeats, Send
+from entlink.link.hardware.repeats import RememberedRequest, Repeats, Send
 from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.time import MS
 from entlink.wire import client_messages as client
@@ -89,7 +89,9 @@ class Operations:
         """`key` is (application, client, ref): a repeat is answered, not done again."""
         app, asker, ref = key
         account = self._accounts[app]
-        asked = Asked(hash(msgpack.encode((request.actions, request.after_ms))), now, send)
+        asked = RememberedRequest(
+            hash(msgpack.encode((request.actions, request.after_ms))), now, send
+        )
         if account.repeats.answer_if_repeat(asker, ref, asked):
             return
         if not (holds := self._holds_for(key, request, now)):
@@ -164,7 +166,7 @@ class Operations:
                 del self._accounts[app]
 
     def _answer(
-        self, app: str, request: client.Operate, asked: Asked, done: Done, now: int
+        self, app: str, request: client.Operate, asked: RememberedRequest, done: Done, now: int
     ) -> None:
         """A simulated half whose partner has been moved is measured where that one is."""
         results, account = done.results, self._accounts[app]

@@ -17,7 +17,7 @@ Send = Callable[[client.Event], None]
 
 
 @dataclass(slots=True, eq=False)
-class Asked:
+class RememberedRequest:
     digest: int
     """It tells a repeat from another request with the same `ref`."""
     at: int
@@ -33,13 +33,13 @@ class Asked:
 
 class Repeats:
     def __init__(self) -> None:
-        self._recent: dict[tuple[str, int], Asked] = {}
+        self._recent: dict[tuple[str, int], RememberedRequest] = {}
         """The keys are a client and a `ref`, oldest first."""
 
     def __len__(self) -> int:
         return len(self._recent)
 
-    def answer_if_repeat(self, asker: str, ref: int, asked: Asked) -> bool:
+    def answer_if_repeat(self, asker: str, ref: int, asked: RememberedRequest) -> bool:
         """Returns whether the `ref` is in use. An answer that is yet to come goes to `asked`."""
         earlier = self._recent.get((asker, ref))
         if earlier is None:
@@ -52,7 +52,7 @@ class Repeats:
             asked.send(earlier.answer)
         return True
 
-    def add(self, asker: str, ref: int, asked: Asked) -> None:
+    def add(self, asker: str, ref: int, asked: RememberedRequest) -> None:
         self._recent[asker, ref] = asked
         if len(self._recent) > REMEMBERED:
             self._forget(next(key for key, each in self._recent.items() if each.answer))

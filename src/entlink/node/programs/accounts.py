@@ -2,12 +2,12 @@
 
 from dataclasses import dataclass, field
 
-from entlink.link.hardware.repeats import Asked, ForgottenRefs, Repeats
+from entlink.link.hardware.repeats import ForgottenRefs, RememberedRequest, Repeats
 from entlink.wire.program_messages import MoveQubit, NewQubit, Operation, qubits_of
 
 
 @dataclass(slots=True, eq=False)
-class Qubit:
+class ProcessorQubit:
     slot: int
     half_turn: str | None = None
     """Its link turned it about this axis as it was moved."""
@@ -18,14 +18,14 @@ class Qubit:
 
 
 @dataclass(slots=True, eq=False)
-class Program:
+class ProgramRun:
     """It is waiting, then perhaps being checked, then moving its halves, and then executing."""
 
     app: str
     client: str
     ref: int
     operations: list[Operation]
-    asked: Asked
+    asked: RememberedRequest
     names: dict[str, None] = field(init=False)
     """These are all the qubits that it names, in order."""
     allocates: bool = field(init=False)
@@ -33,7 +33,7 @@ class Program:
     """It allocates or moves, and so may need room."""
     is_in_doubt: bool = False
     """It may have been done before, and so its qubits are to be gone."""
-    qubits: dict[str, Qubit] = field(default_factory=dict)
+    qubits: dict[str, ProcessorQubit] = field(default_factory=dict)
     """Once it has started, each name has a slot. That of a qubit which is gone stays empty."""
     room: int = 0
     """So many qubits are set aside for it."""
@@ -58,9 +58,9 @@ class Program:
 
 @dataclass(slots=True)
 class Account:
-    qubits: dict[str, Qubit] = field(default_factory=dict)
-    waiting: list[Program] = field(default_factory=list)
-    started: list[Program] = field(default_factory=list)
+    qubits: dict[str, ProcessorQubit] = field(default_factory=dict)
+    waiting: list[ProgramRun] = field(default_factory=list)
+    started: list[ProgramRun] = field(default_factory=list)
     """No two of them name the same qubit."""
     repeats: Repeats = field(default_factory=Repeats)
     forgotten_refs: ForgottenRefs = field(default_factory=dict)
@@ -73,13 +73,13 @@ class Account:
     def used(self) -> int:
         return len(self.qubits) + sum(program.room for program in self.started)
 
-    def may_have_done(self, program: Program) -> bool:
+    def may_have_done(self, program: ProgramRun) -> bool:
         """Returns whether it could be the repeat of a program that is no longer remembered."""
         notes = [self.qubits[name].forgotten_refs for name in program.names if name in self.qubits]
         notes += [self.forgotten_refs] * program.allocates
         return any(program.ref in refs.get(program.client, ()) for refs in notes)
 
-    def idle_qubits(self) -> dict[str, Qubit]:
+    def idle_qubits(self) -> dict[str, ProcessorQubit]:
         """Those that no program names, least recently used first."""
         named = {name for program in (*self.started, *self.waiting) for name in program.names}
         return {name: qubit for name, qubit in self.qubits.items() if name not in named}

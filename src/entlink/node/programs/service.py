@@ -13,7 +13,7 @@ from msgspec import msgpack
 
 from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take
 from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
-from entlink.link.hardware.repeats import Asked
+from entlink.link.hardware.repeats import RememberedRequest
 from entlink.model.config import ProcessorEnd
 from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, Limit
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -22,7 +22,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.programs import checks
-from entlink.node.programs.accounts import Account, Program, Qubit
+from entlink.node.programs.accounts import Account, ProcessorQubit, ProgramRun
 from entlink.node.programs.steps import actions_for, step_for
 from entlink.wire import client_messages as client
 from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees, qubits_of
@@ -55,7 +55,7 @@ class Programs:
             return
         app, asker, ref = connection.app, connection.client, request.ref
         account, operations = self._accounts[app], request.operations
-        asked = Asked(hash(msgpack.encode(operations)), now, connection.send)
+        asked = RememberedRequest(hash(msgpack.encode(operations)), now, connection.send)
         if account.repeats.answer_if_repeat(asker, ref, asked):
             return
         if self._processor.config is None:
@@ -65,7 +65,7 @@ class Programs:
         if len(account.waiting) >= MAX_WAITING:
             connection.send(client.Error("busy", "this application has too many programs", ref))
             return
-        program = Program(app, asker, ref, operations, asked)
+        program = ProgramRun(app, asker, ref, operations, asked)
         program.is_in_doubt = account.may_have_done(program)
         account.asked_at = now
         account.repeats.add(asker, ref, asked)
@@ -123,7 +123,7 @@ class Programs:
             if program.asked.answer is None:
                 named.update(program.names)
 
-    def _charge(self, account: Account, program: Program, now: int) -> None:
+    def _charge(self, account: Account, program: ProgramRun, now: int) -> None:
         """The applications that have programs share the node's time equally."""
         others = sum(
             each.paid_until > now for each in self._accounts.values() if each is not account
@@ -136,7 +136,9 @@ class Programs:
         for program in [each for each in account.waiting if now - each.asked.at >= PATIENCE_NS]:
             self._refuse(program, client.Error("busy", why, program.ref))
 
-    def _try_to_start(self, program: Program, config: ProcessorEnd, ready: Ready, now: int) -> bool:
+    def _try_to_start(
+        self, program: ProgramRun, config: ProcessorEnd, ready: Ready, now: int
+    ) -> bool:
         """Returns False if it must wait, for room that other programs may soon make."""
         account = self._accounts[program.app]
         held = {name: account.qubits[name] for name in program.names if name in account.qubits}
@@ -152,7 +154,8 @@ class Programs:
             return True
         moved = {move.qubit for halves in moves.values() for move in halves}
         program.qubits = {
-            name: held.get(name) or Qubit(self._processor.new_slot()) for name in program.names
+            name: held.get(name) or ProcessorQubit(self._processor.new_slot())
+            for name in program.names
         }
         program.room = checks.room_for(program.operations, held, moved)
         if error := self._objection(program, moves, config, ready):
@@ -170,7 +173,7 @@ class Programs:
             self._start(program, moves, ready, now)
         return True
 
-    def _moves_of(self, program: Program, held: Container[str]) -> _Moves:
+    def _moves_of(self, program: ProgramRun, held: Container[str]) -> _Moves:
         """Returns its moves of halves that the application still has in a link."""
         moves: _Moves = {}
         for each in program.operations:
@@ -181,7 +184,7 @@ class Programs:
         return moves
 
     def _objection(
-        self, program: Program, moves: _Moves, config: ProcessorEnd, ready: Ready
+        self, program: ProgramRun, moves: _Moves, config: ProcessorEnd, ready: Ready
     ) -> client.Error | None:
         ref, held = program.ref, self._accounts[program.app].qubits
         if error := checks.objection(program.operations, ref):
@@ -206,7 +209,7 @@ class Programs:
                 return client.Error("invalid", why, ref)
         return None
 
-    def _lack_of_room(self, program: Program, config: ProcessorEnd, now: int) -> Limit | None:
+    def _lack_of_room(self, program: ProgramRun, config: ProcessorEnd, now: int) -> Limit | None:
         """The qubits of the application's own departed clients make way, if that is enough."""
         if not program.room:
             return None
@@ -225,7 +228,7 @@ class Programs:
         self._reclaim(app, left[:lacking], now)
         return None
 
-    def _refuse(self, program: Program, error: client.Error) -> None:
+    def _refuse(self, program: ProgramRun, error: client.Error) -> None:
         account = self._accounts[program.app]
         account.waiting.remove(program)
         account.repeats.withdraw(program.client, program.ref)
@@ -233,7 +236,7 @@ class Programs:
 
     # Moving and executing
 
-    def _start(self, program: Program, moves: _Moves, ready: Ready, now: int) -> None:
+    def _start(self, program: ProgramRun, moves: _Moves, ready: Ready, now: int) -> None:
         account = self._accounts[program.app]
         account.waiting.remove(program)
         account.started.append(program)
@@ -249,7 +252,7 @@ class Programs:
             self._move(program, moves, ready.run, now)
 
     def _checked(
-        self, program: Program, unmoved: set[str], executed: Executed | None, now: int
+        self, program: ProgramRun, unmoved: set[str], executed: Executed | None, now: int
     ) -> None:
         if executed is None or not (ready := self._processor.ready):
             return  # `_review` has dealt with the end of the run.
@@ -259,7 +262,7 @@ class Programs:
         else:  # A hold may have ended meanwhile, or a link.
             self._move(program, self._moves_of(program, unmoved), ready.run, now)
 
-    def _move(self, program: Program, moves: _Moves, run: int, now: int) -> None:
+    def _move(self, program: ProgramRun, moves: _Moves, run: int, now: int) -> None:
         program.moved_at = now
         for link, halves in moves.items():
             for half in halves:
@@ -274,7 +277,7 @@ class Programs:
         if not program.moving_on:
             self._execute(program, now)
 
-    def _moved(self, program: Program, link: str, parcels: dict[str, bytes], now: int) -> None:
+    def _moved(self, program: ProgramRun, link: str, parcels: dict[str, bytes], now: int) -> None:
         if link in program.moving_on:
             program.moving_on.remove(link)
             if now - program.moved_at < MOVE_WITHIN_NS:  # A parcel does not decay, as a half does.
@@ -282,12 +285,12 @@ class Programs:
             if not program.moving_on:
                 self._execute(program, now)
 
-    def _execute(self, program: Program, now: int) -> None:
+    def _execute(self, program: ProgramRun, now: int) -> None:
         program.moving_on.clear()
         steps = _steps_of(program, program.parcels)
         self._processor.execute(program.app, steps, partial(self._executed, program), now)
 
-    def _executed(self, program: Program, executed: Executed | None, now: int) -> None:
+    def _executed(self, program: ProgramRun, executed: Executed | None, now: int) -> None:
         if executed is None or not (ready := self._processor.ready):
             return  # `_review` has dealt with the end of the run.
         account, results = self._accounts[program.app], iter(executed.results)
@@ -313,17 +316,17 @@ class Programs:
         for each in self._accounts.values():
             self._start_waiting(each, now)
 
-    def _finish(self, program: Program, results: list[Result], now: int) -> None:
+    def _finish(self, program: ProgramRun, results: list[Result], now: int) -> None:
         self._end(program, now)
         program.asked.finish(client.ProgramResults(program.ref, results))
 
-    def _withdraw(self, program: Program, error: client.Error, now: int) -> None:
+    def _withdraw(self, program: ProgramRun, error: client.Error, now: int) -> None:
         """Refuse a program that has started."""
         self._end(program, now)
         self._accounts[program.app].repeats.withdraw(program.client, program.ref)
         program.asked.finish(error)
 
-    def _end(self, program: Program, now: int) -> None:
+    def _end(self, program: ProgramRun, now: int) -> None:
         account = self._accounts[program.app]
         account.started.remove(program)
         program.moving_on.clear()
@@ -343,7 +346,7 @@ class Programs:
             self._processor.execute(app, steps, lambda _executed, _now: None, now)
 
 
-def _steps_of(program: Program, parcels: dict[str, bytes]) -> list[Step]:
+def _steps_of(program: ProgramRun, parcels: dict[str, bytes]) -> list[Step]:
     slots = program.slots
     takes = [Take((slots[pair],), parcel, pair) for pair, parcel in parcels.items()]
     return [*takes, *(step for each in program.operations if (step := step_for(each, slots)))]
