@@ -7,7 +7,8 @@ from .findings import Findings
 from .history import FROZEN, MS, SECOND, History, Order
 
 SILENT_HOLDER = 3 * SECOND  # a node takes a holder for lost after this long
-HARMLESS = ("pause", "fill", "cut", "lose", "jumble", "dark", "slow", "reload")  # no process ends
+HARMLESS = ("pause", "fill", "cut", "lose", "jumble", "dark", "slow", "reload", "recalibrate")
+"""These faults end no process."""
 STANDS_STILL = 600 * MS  # by when a node that is being paused surely does
 
 REASONS = {

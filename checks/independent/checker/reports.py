@@ -14,11 +14,7 @@ def check(history: History, findings: Findings) -> None:
             if entry["state"] in FINAL and entry["t"] >= order.since and not entry.get("unanswered")
         ]
         if order.answer == "acknowledged" and order.is_passed_on:
-            reasons = {entry["reason"] for entry in finals if entry["state"] == "failed"}
-            # A known issue: a holder that is cut off cannot hear of another's cancel.
-            cut_off = not order.client.was_connected(order.placing["t"], order.deadline)
-            excused = cut_off and reasons == {"deadline", "cancelled"}
-            findings.expect("3.23 one reason", len(reasons) < 2, (order.id, reasons), excused)
+            _one_reason(order, finals, history, findings)
             _own_cancel_is_the_reason(order, history, findings)
         _nothing_is_taken_back(order, finals, findings)
         _confirmed_cancel_holds(order, findings)
@@ -27,6 +23,28 @@ def check(history: History, findings: Findings) -> None:
             findings.expect(
                 "5.4 measured orders survive", not missed, (order.id, "handover_missed")
             )
+
+
+def _one_reason(order: Order, finals: list[dict], history: History, findings: Findings) -> None:
+    """A holder that is cut off from its node cannot hear the reason, and gives one of its own."""
+    failures = [entry for entry in finals if entry["state"] == "failed"]
+    own = next((e for e in failures if e is order.outcome and e["client"] is order.client), None)
+    reasons = {entry["reason"] for entry in failures}
+    excused = False
+    if own and len(reasons) > 1:
+        faults = history.faults_on(order, order.placing["t"], own["t"])
+        is_held_up = any(
+            fault["action"] == "pause" and fault.get("node", fault["target"]) == order.client.node
+            for fault in faults
+        )
+        is_cut_off = is_held_up or not order.client.was_connected(order.placing["t"], own["t"])
+        others = {entry["reason"] for entry in failures if entry["client"] is not order.client}
+        is_its_own = own["reason"] in ("deadline", "handover_missed") or (
+            own["reason"] == "cancelled"
+            and (order.client.closed_at < own["t"] or order.requester["cancel"])
+        )
+        excused = is_cut_off and is_its_own and len(others) < 2
+    findings.expect("3.23 one reason", len(reasons) < 2, (order.id, reasons), excused)
 
 
 def _binds(order: Order, told: dict, asker: Client) -> bool:

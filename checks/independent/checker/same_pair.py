@@ -70,6 +70,8 @@ def _may_be_in_doubt(pair: dict, order: Order, history: History) -> bool:
     faults = history.faults_during(order.link, order.client.clock, order.submit["t"], pair["t"])
     parts = [fault for fault in faults if "app" not in fault]
     restarted = {fault["target"] for fault in parts if fault["action"] not in HARMLESS}
+    # A new calibration starts the link afresh at its station.
+    restarted |= {fault["target"] for fault in parts if fault["action"] == "recalibrate"}
     silenced = any(
         fault["action"] in SILENCES and fault["end"] - fault["t"] >= LONG_SILENCE for fault in parts
     )

@@ -193,7 +193,8 @@ class Upheavals(Faults):
     async def _recalibrate(self, link: str, for_s: float) -> None:
         with self._layout.editing() as described:
             described["links"][link]["calibration"]["km"] += 1
-        await self._reload_all()
+        with self._during("recalibrate", link):
+            await self._reload_all()
 
     async def _rotate(self, _: str, for_s: float) -> None:
         with self._during("reload", "*"):
