@@ -1,14 +1,18 @@
 """A void is marked in doubt unless the other application is known to lack the pairs."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.session import Session
+from entlink.client.unrecorded import Unrecorded
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.sweep import run_seed
 from entlink.model.orders import Terms
+from entlink.node.connection import MAX_AWAITED_LINKS
 from entlink.node.service import losses
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, restart
@@ -245,3 +249,39 @@ def test_the_search_finds_a_hand_in_that_has_no_effect(monkeypatch):
     monkeypatch.setattr(Session, "hand_in", lambda *_: None)
     failures = (each for seed in range(1000) for each in run_seed(seed, "closing").failures)
     assert any(failure.kind == "handed_in_pair_voided" for failure in failures)
+
+
+def test_each_client_that_hands_in_a_verdict_hears_that_it_is_recorded(cluster):
+    order = cluster.app("a").order("b", ONE_PAIR)
+    cluster.run_until(lambda: order.outcome)
+    (report,) = closed_unheard(cluster, "a", hands_in=False)
+    cluster.run(2)
+    cluster.inject("pause", "b", for_s=1)
+    later = [RawClient(cluster, "a", "app", client) for client in ("one", "other")]
+    for client in later:
+        client.write(msgspec.json.encode(replace(report.verdict, now=cluster.loop.now)) + b"\n")
+    cluster.run(3)
+    assert [len(client.of_type("recorded")) for client in later] == [1, 1]
+
+
+@pytest.mark.parametrize("kind", ["ack", "cancel", "verdict"])
+def test_a_node_whose_file_lacks_the_link_does_not_pass_for_having_recorded_a_report(cluster, kind):
+    name, app = "a/app/1", cluster.app("a")
+    lines = {
+        "ack": wire.Ack(name, 400, opened=7, now=0),
+        "cancel": wire.Cancel(name, peer="c", opened=7, ref=0, now=0),
+        "verdict": wire.Verdict(name, "c", "fulfilled", opened=7, client="gone", now=0),
+    }
+    reports = [Unrecorded(name, "c", "a/app", **{kind: lines[kind]})]
+    app.post(lambda: app.session.hand_in(reports, app.now()))
+    cluster.run(1)
+    assert app.session.still_unrecorded(reports) == reports
+
+
+def test_one_connection_can_wait_for_only_so_many_links(cluster):
+    client = RawClient(cluster, "a", "app")
+    for number in range(MAX_AWAITED_LINKS + 1):
+        assert not client.closed
+        client.send("ack", order="a/app/1", through=1, peer=f"n{number}")
+        cluster.run(0.01)
+    assert client.closed and client.of_type("error")[0]["code"] == "busy"

@@ -158,4 +158,4 @@ class Reports:
     def _say(self, report: Unrecorded, now: int) -> None:
         for line in report.lines:
             fresh = {"ref": self._out.next_ref()} if type(line) is wire.Cancel else {}
-            self._out.send(replace(line, now=now, **fresh))
+            self._out.send(replace(line, peer=report.peer, now=now, **fresh))

@@ -24,6 +24,7 @@ from entlink.wire.client_messages import (
 _decode = msgspec.json.Decoder(Request).decode
 _COST_NS = SECOND // REQUESTS_PER_S
 _REMEMBERED_SENDERS = 1024
+MAX_AWAITED_LINKS = 256
 _log = logging.getLogger("entlink.clients")
 
 
@@ -53,8 +54,8 @@ class ClientConnection:
         self.closed = False
         self.rejected = False
         """Whether it was this node that closed it."""
-        self.awaits_link = False
-        """Whether it has asked about an order on a link that this node does not know of."""
+        self.awaited_links: set[str] = set()
+        """The peers that it has named for its orders, and to which this node knows of no link."""
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
@@ -74,6 +75,12 @@ class ClientConnection:
     def send(self, event: Event) -> None:
         if not self.closed:
             self._outbox.setdefault(self, []).append(event)
+
+    def await_link(self, peer: str) -> None:
+        """This node's network file may be older than that link."""
+        self.awaited_links.add(peer)
+        if len(self.awaited_links) > MAX_AWAITED_LINKS:
+            self.reject(Error("busy", "too many requests name peers that are no neighbours"))
 
     def reject(self, error: Error) -> None:
         """Say why, and close."""

@@ -102,7 +102,7 @@ class NodeLinks:
         for new in ends.values():
             self._add(new)
         for connection in self._clients.connections.values() if ends else ():
-            if connection.awaits_link:  # A client repeats its requests when it reconnects.
+            if connection.awaited_links:  # A client repeats its requests when it reconnects.
                 connection.reject(Error("busy", "this node has a new link: connect again"))
 
     def _add_removed(self, name: str) -> ServedLink:

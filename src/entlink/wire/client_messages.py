@@ -123,6 +123,8 @@ class Ack(_Request, omit_defaults=True):
     """Of a standing order: the application has had the periods before this, served or missed."""
     opened: Count = 0
     """If given, it is ignored for any other order of this name."""
+    peer: Name | None = None
+    """If given, `sync` can say that the node has no link to this peer."""
 
 
 class Resume(_Request, omit_defaults=True):

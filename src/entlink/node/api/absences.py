@@ -26,8 +26,8 @@ def answer(
         return
     may_be_own = origin_of(name) == request.peer or connection.may_place(name)
     if may_be_own and not made_no_order(link, connection, request):
-        if link is None:  # This node's network file may be older than the link.
-            connection.awaits_link = True
+        if link is None:
+            connection.await_link(request.peer)
             if isinstance(request, Resume):
                 connection.send(Status(name, "catching_up", claim=request.claim))
             return
@@ -54,6 +54,7 @@ def answer_cancel(
         return
     if request.peer and not (named := links.by_peer.get(request.peer)):
         connection.send(unasked([request.peer], ref))
+        connection.await_link(request.peer)
         return
     unsure = [link for link in ([named] if named else links) if link.lacks_word(arrived)]
     awaited = [link for link in unsure if link.may_get_word(now)]

@@ -101,7 +101,7 @@ def _found(
     if found.state != "running" and record.verdict and record.verdict.refused:
         quote = refusal(found.reason) if found.reason else Quote(0.0)
         return Status(order.name, "unknown", ref, peer=found.peer, terms=found.terms, refusal=quote)
-    if record.verdict and link.verdicts.unrecorded.get(order.name) is connection:
+    if record.verdict and connection in link.verdicts.unrecorded.get(order.name, ()):
         found.state, found.reason = record.verdict.state, record.verdict.reason  # It said so.
     awaits_verdict = record.failure and not (record.verdict or record.both_ends_restarted)
     if awaits_verdict and link.readers.has_told_the_end(order, connection):  # It is the holder.

@@ -89,7 +89,8 @@ class Requests:
             link.claims.hung_up(connection, now)
 
     def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
-        self._syncs.add(connection, request.ref, self._save_last_words(connection, now))
+        behind = self._save_last_words(connection, now) | connection.awaited_links
+        self._syncs.add(connection, request.ref, behind)
 
     def _save_last_words(self, connection: ClientConnection, now: int) -> set[str]:
         """Parked requests wait in memory while the peer is away, and a restart would lose them.
@@ -189,9 +190,12 @@ class Requests:
 
         order = link.end.book.find(name) if link else None
         if link is None or order is None or not _may(connection, order, request):
+            is_ack = isinstance(request, client.Ack)
             if isinstance(request, client.Resume | client.Verdict):
                 absences.answer(self._links, connection, request, arrived or now, now)
-            elif isinstance(request, client.Ack):  # A link that is catching up may have its order.
+            elif is_ack and request.peer and request.peer not in self._links.by_peer:
+                connection.await_link(request.peer)
+            elif is_ack:  # A link that is catching up may have its order.
                 catching_up = (e.end.config.peer for e in self._links if not e.is_caught_up)
                 self._syncs.note_dropped(connection, catching_up)
             return

@@ -41,8 +41,8 @@ class Verdicts:
         self._tally = tally
         self._clients = clients
         self._pulses = Pulses()
-        self.unrecorded: dict[str, ClientConnection] = {}
-        """By order, the holder that is waiting for `recorded`."""
+        self.unrecorded: dict[str, list[ClientConnection]] = {}
+        """By order, who waits for `recorded`: the holder, and any that hand its verdict in."""
         self._undecided: set[LinkOrder] = set()  # of a removed link
 
     def decide(
@@ -81,7 +81,8 @@ class Verdicts:
             return
         is_over = order.name not in end.book.open or (record.ended and end.replica.is_safe(order))
         if is_over or not order.stored:
-            self.unrecorded.pop(order.name).send(client.Recorded(order.name))
+            for connection in self.unrecorded.pop(order.name):
+                connection.send(client.Recorded(order.name))
 
     def speak_for_heir(self, order: LinkOrder, now: int, *, is_holder_gone: bool) -> None:
         """A client has asked to take over an order that has ended, and awaits the answer."""
@@ -148,7 +149,10 @@ class Verdicts:
             self._undecided.discard(order)
         elif not record.verdict.refused:
             verdict = record.verdict
-        self.unrecorded[order.name] = holder
+        if earlier := self.unrecorded.get(order.name):
+            earlier[:] = [*(c for c in earlier if not (c.closed or c is holder)), holder]
+        else:
+            self.unrecorded[order.name] = [holder]
         end.watch.forget(order)
         if verdict != record.verdict:
             order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
