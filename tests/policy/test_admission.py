@@ -208,7 +208,8 @@ def test_flows_that_take_all_places_for_standing_orders_leave_the_next_one(monke
 
     def admit(flow, number):
         terms = Terms.standing(1, 0.8, 100_000 + 1000 * number, 100, confidence=0.5)
-        return policy.admit(job(terms, flow), NOW)
+        quote = policy.admit(asked := job(terms, flow), NOW)
+        return policy.admit(asked, NOW) if asked.steps else quote  # The lead asks again too.
 
     for flow in "wxy":
         number = 0

@@ -516,7 +516,7 @@ class End:
         if self.hardware.generation:
             self.grants.begin(epoch, self.qubits.held())
             self.readout.begin(measuring_nonce(epoch.nonce))
-        self.role.new_epoch(epoch, now)
+        self.role.new_epoch(now)
         if is_new_session:
             self.applications.caught_up(now)
         self.applications.ask_again(now)

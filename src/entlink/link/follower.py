@@ -85,7 +85,7 @@ class Follower:
     def peer_restarted(self) -> None:
         """A new lead knows of no holds."""
 
-    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
+    def new_epoch(self, now: int) -> None:
         self._condition = None  # with the deadlines that the lead could not yet move
         self._vouching.note()
         unheard, self._unheard = self._unheard, {}

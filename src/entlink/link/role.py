@@ -8,7 +8,6 @@ from entlink.link.order import LinkOrder
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration
 from entlink.wire import peer_messages as peer
-from entlink.wire import records
 
 Handler = Callable[[Any, int], object]
 
@@ -30,8 +29,8 @@ class Role(Protocol):
 
     def peer_restarted(self) -> None: ...
 
-    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
-        """It is safe."""
+    def new_epoch(self, now: int) -> None:
+        """A new epoch is safe."""
 
     def new_calibration(self, old: Calibration) -> None:
         """The operator has changed it. The next epoch is the first to use it."""

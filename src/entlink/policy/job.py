@@ -35,8 +35,6 @@ class Job(Struct, eq=False):
     """A standing order's periods cannot start before this time, when the order came."""
     period: int = 0
     """A standing order's first period that may yet be served."""
-    leaves_search: bool = False
-    """Whether the policy may leave slow work to the lead, in `search` and `steps`."""
 
     # The policy sets these when it admits the job. The lead sets them if it restores the job.
     reservation: Reservation | None = None

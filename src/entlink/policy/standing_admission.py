@@ -69,7 +69,8 @@ def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote |
     if (quote := objection(link := schedule.link, reserve, job.terms)) is None:
         return None
     quote = explanations.for_good(objection(schedule.calibrated, reserve, job.terms), quote.chance)
-    return replace(quote, counter_offers=_offers(job, link, 1.0, 1 - reserve))
+    job.search = _search(link, 1.0, job.terms, job.delays, 1 - reserve)
+    return quote
 
 
 def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
@@ -88,7 +89,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     trial = job.trial
     if not (isinstance(trial, Trial) and trial.holds_for(standing, new)):
         trial = job.trial = Trial(standing, new)
-        if job.leaves_search and len(trial.others) > _TRIED_AT_ONCE:
+        if len(trial.others) > _TRIED_AT_ONCE:
             job.steps = trial.steps
             return StandingRuling(too_busy(int(_RETRY_MS * MS)))
     deque(trial.steps, 0)
@@ -166,14 +167,14 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
 
 def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> StandingRuling:
     """Only the room that bookings leave is sure enough for an offer."""
-    retry_ms, offers = _RETRY_MS, tuple[CounterOffer, ...]()
+    retry_ms = _RETRY_MS
     if cause is Cause.RESERVE:
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
         most = math.floor(schedule.room_for(job) * 64) / 64
-        offers = _offers(job, schedule.link, schedule.rate, most)
+        job.search = _search(schedule.link, schedule.rate, job.terms, job.delays, most)
     reason = Reason.OVER_SHARE if cause is Cause.RESERVE else Reason.OVERLOADED
-    return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), offers, cause))
+    return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), cause=cause))
 
 
 @lru_cache(maxsize=256)
@@ -193,14 +194,6 @@ def _share(link: Calibration, rate: float, terms: Terms, delays: Delays, most: f
     rhythm = rhythm_for(link, rate, terms, delays, most)
     share = promise(rhythm.risk, terms)
     return share if share >= terms.confidence and rhythm.part <= most else 0.0
-
-
-def _offers(job: Job, link: Calibration, rate: float, most: float) -> tuple[CounterOffer, ...]:
-    search = _search(link, rate, job.terms, job.delays, most)
-    if job.leaves_search:
-        job.search = search
-        return ()
-    return tuple(filter(None, search))
 
 
 def _search(

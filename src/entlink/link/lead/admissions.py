@@ -128,7 +128,7 @@ class Admissions:
             job = job or self._job(ticket, request.deadline, now)
             job.stands_for = request.stands_for
             if ticket.terms.periods and job.not_before == -NEVER:
-                job.not_before, job.leaves_search = self._end.clock.at_most(now), True
+                job.not_before = self._end.clock.at_most(now)
             self._judge(request, job, now)
 
     def failed(self, order: LinkOrder, now: int) -> None:

@@ -115,7 +115,7 @@ class Lead:
         """Both ends' holds are over. The devices say when the last halves are reset."""
         self._policy.held.forget()
 
-    def new_epoch(self, epoch: records.Epoch, now: int) -> None:
+    def new_epoch(self, now: int) -> None:
         end = self._end
         self._epochs.active = True
         self._streams.clear()
