@@ -257,6 +257,21 @@ class End:
         is_final = not may_move or self.deadlines_moved_to == self.clock.name
         return order.expires is not None and is_final
 
+    def must_wait(self, name: str) -> bool:
+        """Whether this end cannot yet answer for an order, or check what is said of it."""
+        unanswered = name not in self.book.open and self.host.link_of_request.get(name) == self.link
+        is_unsure = name in self.fences.inherited or self.book.is_damaged(name)
+        return unanswered or is_unsure or not self.replica.caught_up
+
+    def lacks_word(self, since: int) -> bool:
+        """Whether an order that this end lacks may have existed at that time all the same.
+
+        A removed link may have no peer to ask, and admits no orders that this end could miss.
+        """
+        if self.is_removed:
+            return not self.replica.caught_up
+        return not (self.peer_word.is_since(since) and self.book.is_whole)
+
     def own_trouble(self, now: int) -> Reason | None:
         if self.host.log.trouble:
             return Reason.DISK_TROUBLE

@@ -26,7 +26,11 @@ class PeerWord:
         return self._heard_since >= since
 
     def can_come(self, now: int) -> bool:
-        return self._replica.state is SERVING and not self._channel.is_silent(now)
+        """Whether an answer is likely within a round trip, and would then prove an absence."""
+        replica = self._replica
+        return (
+            replica.state is SERVING and not self._channel.is_silent(now) and replica.book.is_whole
+        )
 
     def want(self, since: int, now: int) -> None:
         self._wanted_since = max(self._wanted_since, since)

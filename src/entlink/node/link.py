@@ -36,15 +36,13 @@ from entlink.wire.records import REQUESTER
 class ServedLink:
     """To its end, this is `Applications`."""
 
-    def __init__(
-        self, host: Host, config: LinkEnd, clients: Clients, parking: "Parking[ServedLink]"
-    ) -> None:
+    def __init__(self, host: Host, config: LinkEnd, clients: Clients, parking: Parking) -> None:
         self.end = end = End(host, config)
         self.lead = Lead(end) if end.leads else None
         self.removal = Removal(end)
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
-        self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, self))
+        self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, end))
         self.verdicts = Verdicts(end, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
         self.progress = Progress(end, self.readers)
@@ -59,32 +57,6 @@ class ServedLink:
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
         end.join(self.lead or Follower(end), self)
-
-    @property
-    def is_caught_up(self) -> bool:
-        return self.end.replica.caught_up
-
-    def must_wait(self, name: str) -> bool:
-        """Whether it cannot yet answer for an order of this name, or check what is said of it."""
-        end = self.end
-        unanswered = name in self.placing.asked and name not in end.book.open
-        is_unsure = name in end.fences.inherited or end.book.is_damaged(name)
-        return unanswered or is_unsure or not end.replica.caught_up
-
-    def lacks_word(self, since: int) -> bool:
-        """Whether an order that this end lacks may have existed at that time all the same.
-
-        A removed link may have no peer to ask, and admits no orders that this end could miss.
-        """
-        end = self.end
-        if end.is_removed:
-            return not end.replica.caught_up
-        return not (end.peer_word.is_since(since) and end.book.is_whole)
-
-    def may_get_word(self, now: int) -> bool:
-        """Whether that is likely to change within a round trip."""
-        end = self.end
-        return end.peer_word.can_come(now) and end.book.is_whole
 
     # What its end tells it
 
@@ -143,7 +115,7 @@ class ServedLink:
 
     def _find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""
-        self._parking.resume(self, now)
+        self._parking.resume(self.end, now)
         self.receiving.adopt_orphans(now)
 
     def _void_if_unread(self, order: LinkOrder) -> None:

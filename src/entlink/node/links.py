@@ -20,7 +20,7 @@ class NodeLinks:
         """Those that may have something to send."""
         self.wake_at: dict[ServedLink, int] = {}
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
-        self.parking = Parking[ServedLink](clients.is_operator)
+        self.parking = Parking(clients.is_operator)
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
         self.log = host.log

@@ -146,7 +146,7 @@ class Node:
                 link, _ = stirred.popitem()
                 try:
                     if links.parking.orders:
-                        links.parking.resume(link, now)
+                        links.parking.resume(link.end, now)
                     wake_at[link] = link.end.transmit(output.commands, output.datagrams, now)
                 except DiskError as error:
                     self._fall_out_of_step(link, error, now)

@@ -31,8 +31,8 @@ def answer(
             if isinstance(request, Resume):
                 connection.send(Status(name, "catching_up", claim=request.claim))
             return
-        if link.lacks_word(arrived):
-            links.parking.await_word(link, connection, request, arrived, now)
+        if link.end.lacks_word(arrived):
+            links.parking.await_word(link.end, connection, request, arrived, now)
             return
     if isinstance(request, Verdict):
         connection.send(Recorded(name))
@@ -56,13 +56,13 @@ def answer_cancel(
         connection.send(unasked([request.peer], ref))
         connection.await_link(request.peer)
         return
-    unsure = [link for link in ([named] if named else links) if link.lacks_word(arrived)]
-    awaited = [link for link in unsure if link.may_get_word(now)]
+    unsure = [link for link in ([named] if named else links) if link.end.lacks_word(arrived)]
+    awaited = [link for link in unsure if link.end.peer_word.can_come(now)]
     for link in awaited:
         links.stirred[link] = None
         link.end.peer_word.want(arrived, now)
     if awaited:
-        links.parking.await_word(awaited[0], connection, request, arrived, now)
+        links.parking.await_word(awaited[0].end, connection, request, arrived, now)
     else:
         peers = [link.end.config.peer for link in unsure]
         connection.send(unasked(peers, ref) if peers else Ok(ref))

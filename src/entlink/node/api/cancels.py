@@ -30,10 +30,10 @@ def handle(
     incoming_on = links.to(origin_of(name))
     if link is None and incoming_on and not incoming_on.end.replica.caught_up:
         link = incoming_on  # This disk may have lost the order.
-    if link and link.must_wait(name):
+    if link and link.end.must_wait(name):
         asked = link.placing.asked.get(name)
         if not (asked and asked.connection is None and (is_own or is_operator)):
-            links.parking.park(name, link, connection, request, arrived or now)
+            links.parking.park(name, link.end, connection, request, arrived or now)
         elif connection.is_first_with(name, asked.request.submitted):
             connection.send(Ok(ref))  # It was refused, and is cancelled if it was admitted.
         else:

@@ -21,7 +21,7 @@ def link_of(
         return links.use(connection.reading[name])
     if not isinstance(request, Ack) and request.peer:
         link = links.to(request.peer)
-        if link and (link.must_wait(name) or link.end.book.has(name)):
+        if link and (link.end.must_wait(name) or link.end.book.has(name)):
             return link
     return links.of_order(name)
 
@@ -31,8 +31,8 @@ def link_for(
 ) -> ServedLink | None:
     """The link for which the connection's earlier requests on the order wait, or its own."""
     may_wait = links.parking.orders and request.order not in connection.reading
-    if may_wait and (link := links.parking.link_of(request.order, connection)):
-        return links.use(link.end.link)
+    if may_wait and (end := links.parking.end_of(request.order, connection)):
+        return links.use(end.link)
     return link_of(links, connection, request)
 
 

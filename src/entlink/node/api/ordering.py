@@ -41,7 +41,7 @@ class Ordering:
         deadline = min(submitted, request.now) + request.terms.deadline_ns
         is_new = name not in link.placing.asked
         used_on = self._links.asked_on(name) or self._links.of_order(name)
-        if used_on and link.is_caught_up and (order := link.end.book.find(name)):
+        if used_on and link.end.replica.caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, deadline, now)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))

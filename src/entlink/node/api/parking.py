@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterator
-from typing import Generic, NamedTuple, Protocol, TypeVar
+from typing import NamedTuple
 
 from msgspec import json
 
@@ -16,22 +16,6 @@ _Request = client.Order | _AboutAnOrder
 _OVERHEAD_BYTES = 512
 _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
 """One application's closed clients may leave so much waiting, of each kind of request."""
-
-
-class _AwaitedLink(Protocol):
-    end: End
-
-    @property
-    def is_caught_up(self) -> bool: ...
-
-    def must_wait(self, name: str) -> bool: ...
-
-    def lacks_word(self, since: int) -> bool: ...
-
-    def may_get_word(self, now: int) -> bool: ...
-
-
-L = TypeVar("L", bound=_AwaitedLink)
 
 
 class _Parked(NamedTuple):
@@ -67,10 +51,10 @@ class _Queue:
         if size <= _LAST_WORDS_BYTES:
             self.last_words[key], self._last_bytes[app, kind] = parked, size
 
-    def take_last_words(self, link: _AwaitedLink) -> list[tuple[str, _Parked]]:
+    def take_last_words(self, end: End) -> list[tuple[str, _Parked]]:
         """The closed clients' requests that need wait no longer, each with its order."""
         taken = []
-        for key in [key for key in self.last_words if not link.must_wait(key[0])]:
+        for key in [key for key in self.last_words if not end.must_wait(key[0])]:
             name, app, _, kind = key
             taken.append((name, parked := self.last_words.pop(key)))
             self._last_bytes[app, kind] -= parked.size
@@ -91,83 +75,83 @@ class _Queue:
         return taken
 
 
-class Parking(Generic[L]):
+class Parking:
     handle: Callable[[ClientConnection, _Request, int, int], None]
     """The handler is given the present time, and the time at which the request first arrived."""
 
     def __init__(self, is_operator: Callable[[ClientConnection], bool]) -> None:
-        self.orders: dict[L, _Queue] = {}
+        self.orders: dict[End, _Queue] = {}
         self._is_operator = is_operator
 
     def park(
-        self, name: str, link: L, connection: ClientConnection, request: _Request, arrived: int
+        self, name: str, end: End, connection: ClientConnection, request: _Request, arrived: int
     ) -> None:
         """Keep the request until the link can answer for an order of this name."""
-        if isinstance(request, client.Cancel | client.Verdict) and link.must_wait(name):
-            order = link.end.book.open.get(name)
+        if isinstance(request, client.Cancel | client.Verdict) and end.must_wait(name):
+            order = end.book.open.get(name)
             if order and (order.app == connection.app or self._is_operator(connection)):
                 order.is_unwanted = True
-        self._add(name, link, _Parked(connection, request, _size(request), arrived, False))
+        self._add(name, end, _Parked(connection, request, _size(request), arrived, False))
 
     def await_word(
-        self, link: L, connection: ClientConnection, request: _AboutAnOrder, arrived: int, now: int
+        self, end: End, connection: ClientConnection, request: _AboutAnOrder, arrived: int, now: int
     ) -> None:
         """Keep the request until the peer has answered a question that was sent after it came."""
         if not connection.closed:  # Otherwise nobody is left to hear the answer.
-            link.end.peer_word.want(arrived, now)
+            end.peer_word.want(arrived, now)
             parked = _Parked(connection, request, _size(request), arrived, True)
-            self._add(request.order, link, parked)
+            self._add(request.order, end, parked)
 
-    def _add(self, name: str, link: L, parked: _Parked) -> None:
+    def _add(self, name: str, end: End, parked: _Parked) -> None:
         connection = parked.connection
-        queue = self.orders.get(link) or self.orders.setdefault(link, _Queue())
+        queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
         queue.add(name, parked)
         if queue.counts[connection] > MAX_PARKED or queue.bytes[connection.app] > MAX_PARKED_BYTES:
             connection.reject(client.Error("busy", "too many requests are waiting for one link"))
 
-    def link_of(self, name: str, connection: ClientConnection) -> L | None:
+    def end_of(self, name: str, connection: ClientConnection) -> End | None:
         """The link for which this connection's requests about the order are waiting."""
-        for link, queue in self.orders.items():
+        for end, queue in self.orders.items():
             if name in queue.by_connection.get(connection, ()):
-                return link
+                return end
         return None
 
-    def resume(self, link: L, now: int) -> None:
+    def resume(self, end: End, now: int) -> None:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
-        if (queue := self.orders.get(link)) is None or not link.is_caught_up:
+        if (queue := self.orders.get(end)) is None or not end.replica.caught_up:
             return
-        for name, (connection, request, _, arrived, _) in queue.take_last_words(link):
-            connection.reading[name] = link.end.link  # Another link may have an order of that name.
+        for name, (connection, request, _, arrived, _) in queue.take_last_words(end):
+            connection.reading[name] = end.link  # Another link may have an order of that name.
             self.handle(connection, request, now, arrived)
         for name, waiting in list(queue.by_order.items()):
-            if not (link.must_wait(name) or _all_await_word(waiting, link, now)):
-                self.retry(link, name, now)
+            if not (end.must_wait(name) or _all_await_word(waiting, end, now)):
+                self.retry(end, name, now)
         if not (queue.by_order or queue.last_words):
-            self.orders.pop(link, None)
+            self.orders.pop(end, None)
 
-    def retry(self, link: L, name: str, now: int) -> None:
+    def retry(self, end: End, name: str, now: int) -> None:
         """Handle the requests about one order again. Any that must still wait are parked anew."""
-        for parked in self.orders[link].take(name) if link in self.orders else ():
+        for parked in self.orders[end].take(name) if end in self.orders else ():
             if not parked.connection.closed:  # A reload may have taken its application away.
                 self.handle(parked.connection, parked.request, now, parked.arrived)
 
     def last_words_of(
         self, connection: ClientConnection
-    ) -> Iterator[tuple[L, str, list[_Request]]]:
+    ) -> Iterator[tuple[End, str, list[_Request]]]:
         """The connection's requests that would outlast it, by link and order."""
-        for link, queue in self.orders.items() if not connection.rejected else ():
+        for end, queue in self.orders.items() if not connection.rejected else ():
             for name in queue.by_connection.get(connection, ()):
                 own = (
                     each.request for each in queue.by_order[name] if each.connection is connection
                 )
-                yield link, name, list(filter(_outlasts_its_client, own))
+                yield end, name, list(filter(_outlasts_its_client, own))
 
-    def forget(self, connection: ClientConnection) -> list[tuple[L, str]]:
+    def forget(self, connection: ClientConnection) -> list[tuple[End, str]]:
         """Keep only the connection's last words. Returns the orders that it was asking about."""
         awaited = []
-        for link, queue in self.orders.items():
+        for end, queue in self.orders.items():
             for name in list(queue.by_connection.get(connection, ())):
-                awaited.append((link, name))
+                awaited.append((end, name))
                 for parked in queue.take(name, connection):
                     if _outlasts_its_client(parked.request) and not connection.rejected:
                         queue.keep_last_word(name, parked)
@@ -178,13 +162,13 @@ def _size(request: _Request) -> int:
     return len(json.encode(request)) + _OVERHEAD_BYTES
 
 
-def _all_await_word(waiting: list[_Parked], link: _AwaitedLink, now: int) -> bool:
+def _all_await_word(waiting: list[_Parked], end: End, now: int) -> bool:
     """Whether each connection's first request awaits the peer. A cancel awaits no silent peer."""
     first = {parked.connection: parked for parked in reversed(waiting)}
     return all(
         parked.needs_word
-        and link.lacks_word(parked.arrived)
-        and (type(parked.request) is not client.Cancel or link.may_get_word(now))
+        and end.lacks_word(parked.arrived)
+        and (type(parked.request) is not client.Cancel or end.peer_word.can_come(now))
         for parked in first.values()
     )
 

@@ -77,7 +77,7 @@ class Requests:
         self._syncs.forget(connection)
         self._save_last_words(connection, now)
         read = self._orders_read_by(connection)
-        awaited = (link.end.book.open.get(name) for link, name in self._parking.forget(connection))
+        awaited = (end.book.open.get(name) for end, name in self._parking.forget(connection))
         for order in (*filter(None, awaited), *(order for _, order in read)):
             if order.record.holder.client == connection.client:
                 order.note_holder(has_left=not connection.rejected)
@@ -98,10 +98,10 @@ class Requests:
         Returns the peers of the links on which some could not be saved.
         """
         behind = set()
-        for link, name, requests in list(self._parking.last_words_of(connection)):
-            order = link.end.book.open.get(name)
+        for end, name, requests in list(self._parking.last_words_of(connection)):
+            link, order = self._links.by_peer[end.config.peer], end.book.open.get(name)
             if order is None or not self._save_early(link, order, connection, requests, now):
-                behind.add(link.end.config.peer)
+                behind.add(end.config.peer)
             self._links.stirred[link] = None
             self._links.log.hurry()
         return behind
@@ -168,7 +168,7 @@ class Requests:
             link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)
         ):
             # The order may have been admitted before.
-            self._parking.park(name, link, connection, request, arrived or now)
+            self._parking.park(name, link.end, connection, request, arrived or now)
         else:
             self._ordering.place(name, link, connection, request, now)
 
@@ -185,7 +185,7 @@ class Requests:
         else:
             link = self._links.to(request.peer)
         if link and self._must_park(connection, request, link):
-            self._parking.park(name, link, connection, request, arrived or now)
+            self._parking.park(name, link.end, connection, request, arrived or now)
             return
 
         order = link.end.book.find(name) if link else None
@@ -196,7 +196,8 @@ class Requests:
             elif is_ack and request.peer and request.peer not in self._links.by_peer:
                 connection.await_link(request.peer)
             elif is_ack:  # A link that is catching up may have its order.
-                catching_up = (e.end.config.peer for e in self._links if not e.is_caught_up)
+                ends = (each.end for each in self._links)
+                catching_up = (end.config.peer for end in ends if not end.replica.caught_up)
                 self._syncs.note_dropped(connection, catching_up)
             return
         match request:
@@ -209,10 +210,10 @@ class Requests:
                     link.claims.let_go(order, connection, request, now)
             case client.Resume() if (
                 statements.knows_more(link.end.link, connection.client, request, order)
-                and link.lacks_word(arrived or now)
+                and link.end.lacks_word(arrived or now)
                 and not connection.closed
             ):  # The answer would be `unknown`, but it may be this node that is out of date.
-                self._parking.await_word(link, connection, request, arrived or now, now)
+                self._parking.await_word(link.end, connection, request, arrived or now, now)
             case client.Resume():
                 holds = request.take_over or order.record.holder.client == connection.client
                 if request.deadline is not None and order.side == REQUESTER and holds:
@@ -224,9 +225,9 @@ class Requests:
     ) -> bool:
         """A request waits behind its client's earlier ones, or if the order could be its own."""
         name = request.order
-        if self._parking.orders and self._parking.link_of(name, connection) is link:
+        if self._parking.orders and self._parking.end_of(name, connection) is link.end:
             return True
-        if not link.must_wait(name):
+        if not link.end.must_wait(name):
             return False
         if isinstance(request, client.Verdict) and made_no_order(link, connection, request):
             return False
