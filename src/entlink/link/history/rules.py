@@ -103,6 +103,8 @@ def merge(one: Record, other: Record) -> Record:
         if one.revision != other.revision
         else max(one.landmark, other.landmark),
     )
+    if one.revision == other.revision:  # A record from a disk of format 1 may lack some of these.
+        merged.clock, merged.holder = one.clock or other.clock, max(one.holder, other.holder)
     _trim(merged)
     return with_later_pairs(merged, older)
 
