@@ -63,7 +63,8 @@ def test_the_plots_leave_standing_orders_out_as_the_text_does(bench):
 
 
 def test_orders_admitted_below_their_confidence_count_among_all(bench):
-    _, figures, _ = bench(sets(60, 0.02, deadline_ms=200), (), "--policy", "admit-all")
+    text, figures, _ = bench(sets(60, 0.02, deadline_ms=200), (), "--policy", "admit-all")
+    assert f"left out {figures['orders']['failed']} failed orders" in text
     assert figures["chances"]["all"]["failed"] == figures["orders"]["failed"] > 0
 
 

@@ -230,6 +230,11 @@ def test_the_link_with_the_most_pairs_leads_and_near_equals_keep_their_places(da
             sign_in(page, dashboard)
         expect(page.locator("#ranking td:last-child")).to_have_text(["200", str(one), str(other)])
         expect(page.locator("#ranking td a")).to_have_text(["c:d", "a:b", "b:c"])
+    widths = page.locator("#map line").evaluate_all(
+        "es => es.map(e => e.getAttribute('stroke-width'))"
+    )
+    assert max(widths, key=float) == page.locator('[data-name="c:d"]').get_attribute("stroke-width")
+    assert len(set(widths)) == 3
 
 
 @pytest.mark.parametrize("typed", ["n0006:", "N0006:n00"])

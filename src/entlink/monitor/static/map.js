@@ -86,12 +86,12 @@ export class NetworkMap {
 
   #drawLinks(near, fadeOthers, crowded) {
     const { links } = this.#network;
-    const top = Math.max(1, ...links.map((link) => link.fulfilled));
+    const top = Math.max(1, ...links.map((link) => link.pairs));
     const floor = crowded ? 0.17 * this.#view.zoom ** 0.4 : 0.6;
     const isLoud = (link) => isTrouble(link) || link.state === "overloaded" || link.restarted;
     const volume = Math.min(1, LOUD_LINKS / links.filter(isLoud).length) ** 0.7;
     for (const link of links) {
-      const load = link.fulfilled / top;
+      const load = Math.sqrt(link.pairs / top);
       // A long line would otherwise take more of the eye than a short one with the same traffic.
       const length = Math.hypot(link.a.x - link.b.x, link.a.y - link.b.y);
       const weight = crowded ? Math.min(1, 0.15 / length) ** 0.7 : 1;

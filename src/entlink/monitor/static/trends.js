@@ -43,15 +43,16 @@ export class Trends {
     const percentiles = [["median", "busy"], ["p90", "catching_up"], ["p99", "rose"]];
     const wait = ([name, colour], i) => series(name, colour, (s) => s.wait_ms?.[i] ?? null);
     this.#waits.show(times, percentiles.map(wait));
-    if (history.length) showFigures({ ...history.at(-1), pairs: meanPairs(history, window_s) });
+    if (history.length) showFigures(history.at(-1), delivered(history, window_s));
   }
 }
 
 /** Measured pairs come in batches seconds apart, so one sample has none and the next too many. */
-function meanPairs(history, window_s) {
+function delivered(history, window_s) {
   const last = history.at(-1);
   const recent = history.filter((s) => s === last || (s.known && s.time_s > last.time_s - window_s));
-  return sum(recent.map((sample) => sample.pairs)) / recent.length;
+  const pairs = sum(recent.map((sample) => sample.pairs)) / recent.length;
+  return { label: `Delivered, ${window_s} s`, pairs, isPartial: recent.some((sample) => sample.left_out) };
 }
 
 function commonestReasons(history) {
@@ -62,14 +63,14 @@ function commonestReasons(history) {
   return [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a));
 }
 
-function showFigures({ known, fulfilled, pairs, refused, failed, wait_ms, left_out }) {
+function showFigures({ known, fulfilled, refused, failed, wait_ms, left_out }, mean) {
   const ended = fulfilled + all({ ...failed, cancelled: 0 });
-  const rate = (label, value, unit) =>
-    known ? figure(label, `${left_out ? "≥ " : ""}${number(value)}`, unit) : figure(label, "unknown");
+  const rate = (label, value, unit, isPartial = left_out) =>
+    known ? figure(label, `${isPartial ? "≥ " : ""}${number(value)}`, unit) : figure(label, "unknown");
   patch(
     byId("figures"),
     rate("Fulfilled", fulfilled, "orders/s"),
-    rate("Delivered", pairs, "pairs/s"),
+    rate(mean.label, mean.pairs, "pairs/s", mean.isPartial),
     rate("Refused", all(refused), "orders/s"),
     figure("Promises kept", ended ? String(Math.floor(1000 * (fulfilled / ended)) / 10) : "–", "%"),
     figure("Median wait", wait_ms ? number(wait_ms[0]) : "–", "ms"),

@@ -38,16 +38,16 @@ def verdict(figures: Figures) -> str:
 
 def reservations(figures: Figures) -> list[str]:
     """Sentences about what went wrong without counting as a violation, or was not checked."""
-    chances = figures.chances
+    untested = figures.chances.all.failed - figures.chances.tested.failed
     excused = {
         "pairs worse than promised, by noise too recent to be noticed": (
             figures.pairs_off_calibration
         ),
-        "failures of admitted orders": chances.all.failed - chances.tested.failed,
         "outcomes that came late to a frozen application": figures.late_while_frozen,
     }
     sentences = {
         "It excused": "; ".join(f"{n:,} {what}" for what, n in excused.items() if n),
+        "Its test of chances left out": untested and f"{untested:,} failed orders",
         "It left unverified": _counts(figures.unverified).replace("_", " "),
     }
     return [f"{start} {rest}." for start, rest in sentences.items() if rest]
