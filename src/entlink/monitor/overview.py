@@ -26,6 +26,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.placement import exposed_links
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 from entlink.wire.client_messages import LinkReport, LinkState, Report
 
 VERSION = 1
@@ -127,7 +128,7 @@ async def survey(
 
 
 def _why_replaced_here(layout: Layout, network: Network, node: str) -> str | None:
-    return why_replaced(layout, network, node) if layout.successor(node).exists() else None
+    return why_replaced(layout, network, node) if exists(layout.successor(node)) else None
 
 
 def assess(
