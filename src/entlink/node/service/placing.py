@@ -174,7 +174,7 @@ class Placing:
         is_up = end.trouble(now) in (None, Reason.DISK_TROUBLE, Reason.DRAINING)
         if not (is_up and (cause or end.peer.heard_at > asked.at)):
             return replace(_LINK_DOWN, cause=cause if cause is Cause.DISK else None)
-        return replace(kept_waiting(asked.request.ticket.terms), cause=cause or Cause.DELAY)
+        return replace(kept_waiting(asked.request.ticket.terms), cause=cause)
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
