@@ -130,6 +130,7 @@ def heir_to_an_unshared_settlement(ends, comes_by):
     cluster.inject("kill", peer, for_s=5)
     ends.lose(30, 5, 10, 25)
     ends.receiver.close()
+    cluster.run(0.001)  # Lines of two connections can overtake each other.
     heir = RawClient(cluster, ends.loser, "app", "heir")
     if comes_by == "resume":
         heir.send("resume", order=ends.name, peer=peer, through=0)
