@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from entlink.client.stream import Cursor
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.node import NodeProcess
+from entlink.model.config import LinkEnd
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged, restart, states
@@ -215,3 +216,23 @@ def test_no_answer_from_absence_comes_while_the_peer_is_frozen(seed):
         cluster.run(0.1 * pause_s + rng.choice([0.0005, 0.2]))
     cluster.run_until(lambda: len(told(client)) >= asked, within_s=10)
     assert sorted(answer["claim"] for answer in told(client)) == list(range(1, asked + 1))
+
+
+@ENDS
+@pytest.mark.parametrize("file_counts_a_removal", [False, True])
+def test_a_link_that_only_seems_removed_calls_no_later_order_unknown(
+    cluster, requester, receiver, file_counts_a_removal
+):
+    """The node comes back with an old disk, and with a file from when the link did not exist."""
+    assert run_to_end(cluster, acknowledged(cluster, requester, receiver, key(50))) == ["fulfilled"]
+    node, present = cluster.nodes[requester], cluster.nodes[requester].config
+    disk = node.disk.snapshot()
+    order = acknowledged(cluster, requester, receiver, key(4000))
+    links = tuple(end for end in present.links if end.peer != receiver)
+    removed = (LinkEnd.removed(receiver, 1),) * file_counts_a_removal
+    restart(cluster, {requester: disk})
+    node.config = replace(present, links=links, removed_links=removed)
+    cluster.run(5)
+    assert order.outcome is None
+    node.reload(present)
+    assert run_to_end(cluster, order) == ["fulfilled"]

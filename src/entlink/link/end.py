@@ -263,13 +263,16 @@ class End:
         is_unsure = name in self.fences.inherited or self.book.is_damaged(name)
         return unanswered or is_unsure or not self.replica.caught_up
 
-    def lacks_word(self, since: int) -> bool:
+    def lacks_word(self, since: int, opened: int = 0) -> bool:
         """Whether an order that this end lacks may have existed at that time all the same.
 
-        A removed link may have no peer to ask, and admits no orders that this end could miss.
+        A removed link may have no peer to ask, and admits no orders that this end could miss. But
+        an order that was `opened` after all that this disk has shows that the disk is old. The
+        network file may then be old too, and the link serving.
         """
         if self.is_removed:
-            return not self.replica.caught_up
+            is_unseen = opened > self.book.last_stamp and not self.peer_word.is_since(since)
+            return is_unseen or not self.replica.caught_up
         return not (self.peer_word.is_since(since) and self.book.is_whole)
 
     def own_trouble(self, now: int) -> Reason | None:

@@ -98,12 +98,16 @@ class Book:
         return self.lacks == _NOTHING and self.link not in self.unread_links
 
     @property
-    def next_epoch(self) -> int:
-        """Past every stamp that it has. A catch-up brings orders before it brings their epoch."""
+    def last_stamp(self) -> int:
         marks, archived = self.marks, self._ledger.last_position(self.link)
         revisions = (order.record.revision for order in self.open.values())
-        last_stamp = max(marks.filed_through, marks.forgotten_through, archived, *revisions)
-        return max(self.epoch, last_stamp >> STAMP_BITS) + 1
+        gone = marks.filed_through, marks.forgotten_through, self.removed.through
+        return max(*gone, archived, *revisions)
+
+    @property
+    def next_epoch(self) -> int:
+        """Past every stamp that it has. A catch-up brings orders before it brings their epoch."""
+        return max(self.epoch, self.last_stamp >> STAMP_BITS) + 1
 
     def is_ahead_of(self, other: Marks) -> bool:
         """If so, it has every order of the other's that ever reached both disks.

@@ -8,6 +8,7 @@ Another application's order gets the same answers as one that does not exist.
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
+from entlink.node.api.parking import held_order
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
@@ -31,7 +32,7 @@ def answer(
             if isinstance(request, Resume):
                 connection.send(Status(name, "catching_up", claim=request.claim))
             return
-        if link.end.lacks_word(arrived):
+        if link.end.lacks_word(arrived, held_order(request)):
             links.parking.await_word(link.end, connection, request, arrived, now)
             return
     if isinstance(request, Verdict):

@@ -8,6 +8,7 @@ from msgspec import json
 
 from entlink.link.end import End
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
+from entlink.model.names import origin_of
 from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
 
@@ -158,6 +159,13 @@ class Parking:
         return awaited
 
 
+def held_order(request: _Request) -> int:
+    """The `opened` of the order that a holder asks after, or 0. Only a holder decides by that."""
+    if not isinstance(request, client.Resume) or request.take_over:
+        return 0
+    return 0 if origin_of(request.order) == request.peer else request.opened
+
+
 def _size(request: _Request) -> int:
     return len(json.encode(request)) + _OVERHEAD_BYTES
 
@@ -167,7 +175,7 @@ def _all_await_word(waiting: list[_Parked], end: End, now: int) -> bool:
     first = {parked.connection: parked for parked in reversed(waiting)}
     return all(
         parked.needs_word
-        and end.lacks_word(parked.arrived)
+        and end.lacks_word(parked.arrived, held_order(parked.request))
         and (type(parked.request) is not client.Cancel or end.peer_word.can_come(now))
         for parked in first.values()
     )
