@@ -2,7 +2,7 @@
 
 **Problem.** To move a node, an operator edited its `host`, and it started elsewhere with an empty disk and the same secrets. Nothing
 told the two processes apart. When a host with both ends of a link came back, that link served in two places, and one order was
-[both failed and fulfilled](bugs/returned-host-fulfils-failed-order.md). [protocol.md](../docs/protocol.md#moving-a-node) has the rules that end this.
+[both failed and fulfilled](bugs/returned-host-fulfils-failed-order.md). [recovery.md](../docs/recovery.md#moving-a-node) has the rules that end this.
 
 ## The model
 

@@ -9,7 +9,7 @@
 
 **Fix.** That copy is gone. A removed link is the same object without hardware, and cancels its orders. Its nodes keep a
 channel under a new secret, so the old one is still revoked. An end that cannot reach the other [goes on
-alone](../../docs/protocol.md#removing-a-link).
+alone](../../docs/recovery.md#removing-a-link).
 
 **Cost.** About 1% more bytecodes an order, so two budgets rose by 300 and 500.
 One idle channel for each removed link whose nodes both stay, and one idle link in memory for each former

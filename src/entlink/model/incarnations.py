@@ -1,6 +1,6 @@
 """A part that changes hosts gets a new incarnation, and its neighbours shut the old one out.
 
-docs/protocol.md#moving-a-node has the rules.
+docs/recovery.md#moving-a-node has the rules.
 """
 
 from typing import NamedTuple
