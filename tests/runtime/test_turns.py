@@ -102,3 +102,11 @@ def test_those_who_hang_up_while_they_wait_get_no_handshake(secure):
         client.shutdown(socket.SHUT_WR)
     secure.until(lambda: len(secure.closed) == 30)
     assert secure.cpu_ns == 0
+
+
+def test_those_who_hang_up_before_they_are_accepted_get_no_handshake(secure):
+    for _ in range(30):
+        with socket.create_connection(secure.listener._socket.getsockname()) as client:
+            client.send(client_hello())
+    secure.until(lambda: len(secure.closed) == 30)
+    assert secure.cpu_ns == 0

@@ -193,7 +193,9 @@ class ClientListener:
             connection = _Connection(next(self._numbers), stream, tls, self._strangers)
             self._strangers.members[connection] = None
             self._connections[connection.number] = connection
-            self._loop.watch(stream.fileno(), partial(self._serve, connection))
+            self._loop.watch(
+                stream.fileno(), partial(self._serve, connection), EPOLLIN | EPOLLRDHUP
+            )
             self._service.client_connected(connection.number, now_ns())
 
     def _serve(self, connection: _Connection, events: int) -> None:
@@ -202,10 +204,9 @@ class ClientListener:
         if connection.closing:
             if events & (EPOLLHUP | EPOLLERR):
                 self._drop(connection)
-        elif connection in connection.party.queue:
-            if connection.awaits_handshake and events & _HUNG_UP:
-                self._drop(connection)  # It has tired of waiting, and needs no handshake.
-        elif events & (EPOLLIN | _HUNG_UP):
+        elif connection.awaits_handshake and events & _HUNG_UP:
+            self._drop(connection)  # It has tired of waiting, here or before it was accepted.
+        elif events & (EPOLLIN | _HUNG_UP) and connection not in connection.party.queue:
             if not connection.party.queue and self._has_turn(connection.party):
                 self._take_turn(connection)
             else:

@@ -1,0 +1,22 @@
+# Partly mended: a crowd of TLS applications is slow to come back
+
+**How it showed.** Of 3,000 applications with TLS, about 1,900 were back 30 s after their node's restart, while the node used under half a core.
+
+**Cause.** There are at least three, counted on three cores of a busy machine.
+
+1. A handshake took 2.3 to 2.7 ms, and strangers pay about 2.8 times that from their allowance. So 3,000 need about 20 s at best.
+2. A client gives up after 3 s, which it can spend in the kernel's queue. The listener looked for a hang-up only once a connection was in its
+   own queue, and served the newest first. So it picked exactly those that it had not yet looked at.
+3. In one run, about 800 clients that were already back lost their connections again. That was not traced.
+
+**Fix.** Only the second is mended. The listener watches for a hang-up from the start, and such a connection gets no handshake.
+
+| | Connections that ended right after their handshake | Back within 30 s |
+|---|---|---|
+| Before | 0, 424, 1,073 | 3,000, 2,649, 1,825 |
+| After | 14, 26, 163 | 3,000, 3,000, 1,473 (the third cause) |
+
+**What failed.** A first fix tested for the hang-up but did not ask the kernel for it, and so did nothing. Three runs passed with it all the
+same, and only the quick test showed that. Runs differ so much that the table is weak evidence.
+
+**Test.** tests/runtime/test_turns.py.
