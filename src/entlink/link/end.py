@@ -53,13 +53,13 @@ class End:
     applications: Applications
 
     def __init__(self, host: Host, config: LinkEnd) -> None:
-        """`join` completes it."""
+        """The end is not usable until `join` has been called."""
         node, random_bytes = host.node, host.random_bytes
         self.host = host
         self.config = config
         self.is_removed = config.is_removed
         self.calibration = config.calibration
-        """The latest epoch's, lowered by `fidelity_loss`."""
+        """The calibration of the latest epoch, lowered by `fidelity_loss`."""
         self.fidelity_loss = 0.0
         """What test pairs had shown when that epoch opened."""
         self.link = link_name(node, config.peer)
@@ -115,20 +115,20 @@ class End:
             corrects=self.leads,
         )
         self.herald_delays = Samples(in_spells=True)
-        """From the binding until this end reads the herald, with what its clock leaves unsure."""
+        """The times from a binding until this end read its herald, plus the clocks' uncertainty."""
         self.unnoted: Hold | None = None
         """After `receive`: the node must call `note_herald` before anything else here."""
         self.deaf_until = 0
-        """It ignores its peer until then, as catching up at once would fail in the same way."""
+        """This end ignores its peer until then, as an earlier catch-up would only fail again."""
         self.lead_drains = False
-        """As the follower has been told. Only the lead refuses orders for it."""
+        """Whether the follower has heard that the lead drains. Only the lead refuses for that."""
         self.deadlines_moved_to = 0
         """The clock on which a deadline that is still a guess will get no correction."""
         self.epoch_is_due = False
-        """Whether the lead is waiting for a sync, to open one."""
+        """Whether the lead is waiting for a sync before it opens a new epoch."""
         self._sessions = (0, 0, 0)
         self.was_silent = False
-        """The hardware, when the role last looked. It is told of each change from that."""
+        """Whether the hardware was silent when the role last looked. The role hears of changes."""
         self._is_in_round = False
         self._next_rounds: deque[LinkOrder] = deque()
         self._to_arm: list[int] = []  # the stamps of safe grants
@@ -164,7 +164,7 @@ class End:
     # What the node calls
 
     def configure(self, config: LinkEnd, now: int) -> None:
-        """Its orders and fences stay, whatever has changed. Its holds stay with their device."""
+        """Orders and fences outlast any change. Held qubits do unless their device has moved."""
         old, parties = self.config, config.parties
         self.config = self.succession.config = config
         self.is_removed = config.is_removed
@@ -193,7 +193,7 @@ class End:
             self._handlers[type(message)](message, now)
 
     def note_herald(self) -> None:
-        """What can wait until a herald's pairs have left, but not for anything else."""
+        """Do the part of a herald's work that can wait until its pairs have left, but no longer."""
         assert self.unnoted is not None
         hold, self.unnoted = self.unnoted, None
         order, now = hold.order, hold.since
@@ -364,7 +364,7 @@ class End:
             self.changed(order, now)
 
     def note_cancelled(self, order: LinkOrder) -> None:
-        """On disk, so that it is cancelled after any restart."""
+        """Save the cancel, so that the order is still cancelled after any restart."""
         record, is_open = order.record, order.name in self.book.open
         if is_open and not (record.notes.cancelled or record.failure or record.verdict):
             self.replica.note(order, records.Notes(cancelled=True))
@@ -431,7 +431,7 @@ class End:
     # The peer
 
     def _ask_for_damaged_orders(self) -> None:
-        """The catch-up of a new session does that."""
+        """Start a new session, whose catch-up asks the peer for the orders that were damaged."""
         if self.link in self.book.lacking and self.replica.state is SERVING and self.peer.session:
             self.peer.reset()
 
@@ -518,7 +518,7 @@ class End:
             self.changed(order, now)
 
     def _begin_epoch(self, epoch: records.Epoch, now: int) -> None:
-        """The one place where every open order is gone through."""
+        """This is the only place where the end goes through every open order."""
         replica, orders = self.replica, list(self.book.open.values())
         is_new_session = replica.state is not SERVING
         if not replica.has_merged:

@@ -1,4 +1,4 @@
-"""A draining end asks what applications still hold at the other, as its restart drops that too."""
+"""A draining end asks which qubits are held at its peer, since its restart drops those too."""
 
 from entlink.link.hardware.qubits import Qubits
 from entlink.model.time import NEVER, SECOND
@@ -7,7 +7,7 @@ from entlink.wire.peer_messages import QubitsHeld
 
 _ASK_EVERY_NS = SECOND // 50
 _PATIENCE_NS = 2 * SECOND
-"""For a silent peer that has yet to answer. One that has is waited for until its holds end."""
+"""How long to wait for a silent peer's first answer. After one, its holds are waited out."""
 
 
 class FarHolds:
@@ -21,7 +21,7 @@ class FarHolds:
         self._has_answered = False  # in this drain
 
     def count(self, now: int) -> tuple[int | None, int]:
-        """Those of stored orders, or None until the peer has answered, and of standing orders."""
+        """The peer's held qubits of stored orders (None until it answers) and of standing ones."""
         answer, is_silent = self._answer, not self._ask(now)
         self._wanted_since = min(self._wanted_since, now)
         patient_until = 0 if answer else self._wanted_since + _PATIENCE_NS

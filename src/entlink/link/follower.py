@@ -23,7 +23,7 @@ from entlink.wire import records
 from entlink.wire.channel import Pace
 
 _MAX_UNHEARD = 1024
-"""No link has more qubits."""
+"""This many reports are enough, since no link has more qubits."""
 
 
 class Follower:
@@ -60,10 +60,10 @@ class Follower:
         }
 
     def tell(self, notice: peer.Notice, now: int) -> None:
-        """Out of step, it is told again when the next epoch is safe."""
+        """A notice that cannot go to the lead now is repeated when the next epoch is safe."""
         end = self._end
         is_serving, pace = end.replica.state is SERVING, Pace.URGENT
-        if type(notice) is peer.Freed:  # which no open order shows
+        if type(notice) is peer.Freed:  # No open order shows this, so it must be kept.
             if is_serving and end.peer.session and not end.peer.backlog:
                 self._unheard.clear()
             self._unheard[notice.first_half], pace = notice, Pace.TWICE
@@ -123,7 +123,7 @@ class Follower:
             self._report_timing(apps, Pace.TWICE, now)
 
     def _report_timing(self, apps: Iterable[str], pace: Pace, now: int) -> None:
-        """A slow herald is told again before it is forgotten."""
+        """Tell the lead this end's delays if they changed, or before it would forget them."""
         end, load, told = self._end, self._end.host.load, self._lags
         lags = end.host.lags.by_app
         news = {app: lags[app] for app in apps if app in lags and lags[app] != told.get(app)}
@@ -154,7 +154,7 @@ class Follower:
         if (order := end.replica.receive(fact)) is None:
             return
         if order.side == records.RECEIVER and order.record.revision == order.record.opened:
-            end.ration.order_came(end.host.line.wait_ns(now), now)  # It has passed no line here.
+            end.ration.order_came(end.host.line.wait_ns(now), now)  # The order skipped this line.
         end.opened(order, slot, now)
 
     def _on_committed(self, committed: records.Committed, now: int) -> None:

@@ -25,7 +25,7 @@ class LagSource(Protocol):
 
 @dataclass(slots=True)
 class Host:
-    """Shared by all of a node's links."""
+    """All of a node's links share one host."""
 
     node: str
     policy: str
@@ -34,7 +34,7 @@ class Host:
     load: Load
     lags: LagSource
     link_of_order: dict[str, str]
-    """For every open order."""
+    """The link of every open order, by the order's name."""
     random_bytes: Callable[[int], bytes]
     processor: Processor
     draining: bool = False
@@ -44,7 +44,7 @@ class Host:
     """Whether the client with this lifeline runs, if that can be told."""
     line: Line = field(init=False)
     link_of_request: dict[str, str] = field(default_factory=dict)
-    """For every order of this node's that a lead has yet to answer."""
+    """The link of every order that was placed here, and that its lead has yet to answer."""
 
     def __post_init__(self) -> None:
         self.line = Line(self.load, self.link_of_order)

@@ -22,11 +22,11 @@ _LONGEST_UNARMED_NS = 30 * MS
 _JAMMED_NS = 60 * MS
 _WAITS_PART = 0.7
 MAX_IN_LINE = MAX_OPEN_PER_LINK
-"""Of one flow, with those that nobody awaits any more."""
+"""One flow may have this many orders in line, counting those that nobody awaits any more."""
 _SLOW_NS = 2 * MS
 
 Judge = Callable[[Request, bool, int], None]
-"""Is told whether it is too late."""
+"""A judge answers an order. Its second argument says that the order has waited too long."""
 
 
 class Arming(Protocol):
@@ -53,7 +53,7 @@ class Line:
         self.unarmed: dict[Arming, int] = {}
         """Since when each end has had a grant to arm."""
         self.flows: dict[str, deque[_Waiting]] = {}
-        """New orders. Their flows take turns, so a flood keeps only itself waiting."""
+        """The new orders of each flow. Flows take turns, so a flood keeps only itself waiting."""
         self.is_taken = False
         """Whether this turn has judged an order. The node clears it."""
         self.cpu_ns: Callable[[], int] = lambda: 0
@@ -123,7 +123,7 @@ class Line:
         return links
 
     def _refuse_expired(self, now: int) -> list[str]:
-        """All at once, wherever they stand. At one a turn they could fill the line."""
+        """Refuse every expired order at once, since at one a turn they could fill the line."""
         expired = [each for waiting in self.flows.values() for each in waiting if each.until <= now]
         for flow in {flow_of(each.request.ticket.name) for each in expired}:
             self.flows[flow] = deque(each for each in self.flows[flow] if each.until > now)
@@ -136,7 +136,7 @@ class Line:
         return [each.link for each in expired]
 
     def _arm(self, is_calm: bool, now: int) -> list[str]:
-        """One end in a calm turn, and in any turn all that have waited too long."""
+        """Arm one end's grants if the turn is calm, and in any turn all that are overdue."""
         links: list[str] = []
         for end, since in list(self.unarmed.items()):
             if (links or not is_calm) and now - since < _LONGEST_UNARMED_NS:
@@ -149,7 +149,7 @@ class Line:
         return links
 
     def _take_one(self, now: int) -> str:
-        """Returns its link, if there is a step to take."""
+        """Judge the next order that is ready, if there is one, and return its link."""
         for flow in self.flows:
             if self._ready_at(flow) <= now:
                 waiting, began_ns = self.flows.pop(flow), self.cpu_ns()

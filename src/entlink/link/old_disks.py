@@ -36,7 +36,7 @@ class OldDisks:
         self._totals: dict[bool, Totals] = {}  # by whether they are of stored pairs
 
     def bear_witness(self, order: LinkOrder) -> None:
-        """At the lead, of an order that has failed, once applications may be told so."""
+        """The lead remembers a failure and tells the station, once its verdict is safe."""
         record = order.record
         is_news = record.ticket.terms.is_resumable and record.opened not in self._failed.reasons
         verdict = self._replica.safe_verdict(order)
@@ -45,7 +45,7 @@ class OldDisks:
             self._station.send(FailedOrderHashes(news))
 
     def remind_station(self) -> None:
-        """It may have restarted."""
+        """Tell the station every remembered failure, as it may have restarted."""
         if self._failed.reasons:
             self._station.send(FailedOrderHashes(self._failed.reasons))
 
@@ -58,7 +58,7 @@ class OldDisks:
         self._totals[totals.are_stored] = totals
 
     def keep_house(self) -> None:
-        """Call once caught up."""
+        """Call only after this end has caught up."""
         records = (order.record for order in self._replica.book.open.values())
         if self._totals and not any(record.both_ends_restarted for record in records):
             self._totals.clear()
@@ -73,7 +73,7 @@ class OldDisks:
                 self._cancel(order, Reason.HISTORY_LOST, now)
 
     def review_failure(self, order: LinkOrder, now: int) -> None:
-        """Hear the witnesses that need no client."""
+        """Look for proof of a failure in the station's count and a standing order's timetable."""
         is_early = order.standing and not order.uncertainty_ns and has_periods_left(order, now)
         if is_early or self._had_too_few(order.record):
             self.note_short(order)
@@ -95,7 +95,7 @@ class OldDisks:
         )
 
     def _had_too_few(self, record: Record) -> bool:
-        """Whether the station shows that it was not fulfilled before this process started."""
+        """Whether the station's count shows that the order was not fulfilled before a restart."""
         terms = record.ticket.terms
         totals = self._totals.get(terms.mode == "keep")
         if totals is None or totals.run != record.run or terms.periods:

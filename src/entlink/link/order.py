@@ -34,7 +34,7 @@ class FarEnd(Struct):
 
 class LinkOrder(Struct, eq=False):
     record: Record
-    """Only the `Book` changes it, by the facts that it applies."""
+    """Only the `Book` changes the record, by the facts that it applies."""
     name: str
     flow: str
     side: int
@@ -43,7 +43,7 @@ class LinkOrder(Struct, eq=False):
     stored: bool
     standing: bool
 
-    # Its deadline
+    # The order's deadline
     due: int
     """When the lead gives up, on the link's present clock."""
     expires: int | None = None
@@ -51,13 +51,13 @@ class LinkOrder(Struct, eq=False):
     uncertainty_ns: int = 0
     """If `expires` is only a guess, how much later the truth may be."""
 
-    # Its pairs
+    # The order's pairs
     heralded: int = 0
     """This process has heard of every stored pair before this position."""
     period: int = 0
-    """A standing order's last set that this process heard of was for the period before this."""
+    """For a standing order, the period after that of the last set that this process heard of."""
     margin_ns: int = 0
-    """How long a hand-over of its present grant may take."""
+    """How long a hand-over of the order's present grant may take."""
     witnessed_from: int = NEVER
     """The pairs from this position on were made while this process ran."""
     sent: list[Lost] = field(default_factory=list)
@@ -67,17 +67,17 @@ class LinkOrder(Struct, eq=False):
     outcomes: dict[int, SavedOutcomes] = field(default_factory=dict)
     """By commit stamp: this end's measurement results, until they are acknowledged."""
 
-    # Its clients
+    # The order's clients
     attended: bool = False
-    """Whether a client at this end is reading it."""
+    """Whether a client at this end is reading the order."""
     cancelled: Reason | None = None
-    """Why this end has asked the lead to fail it."""
+    """Why this end has asked the lead to fail the order."""
     is_unwanted: bool = False
-    """A client's request to end it is waiting until this end can answer for it."""
+    """Whether a client's request to end the order is waiting until this end can answer it."""
     acknowledged: bool = False
-    """Whether this process has told the holder that it is admitted."""
+    """Whether this process has told the holder that the order is admitted."""
     stated_deadline: int = 0
-    """On the holder's clock, if it has told this process."""
+    """The deadline on the holder's clock, if the holder has told this process."""
     holder_left: bool = False
     """Whether this process has had a sign, other than silence, that the holder is gone."""
     vouched: bool = False
@@ -85,26 +85,26 @@ class LinkOrder(Struct, eq=False):
     declined_by: set[str] = field(default_factory=set)
     """The receiving clients that have let go."""
     seen_unfulfilled: bool = False
-    """Whether a client or another witness has shown this process that it was never fulfilled."""
+    """Whether a witness has shown this process that the order was never fulfilled."""
     saw_removal: bool = False
-    """Whether this process served its link when that was removed."""
+    """Whether this process was serving the link when the link was removed."""
     left_at: int = 0
-    """When a client of this end last stopped reading it."""
+    """When a client of this end last stopped reading the order."""
     quiet_since: int | None = None
-    """When housekeeping first found that it had ended."""
+    """When housekeeping first found that the order had ended."""
 
     # At the lead
     waited_ns: int = 0
-    """For how long the link has served since it ended, while an application had pairs to save."""
+    """For how long the link has been up while the ended order had unacknowledged pairs."""
     far: FarEnd = field(default_factory=FarEnd)
     watched_grant: int = 0
     """The stamp of a standing order's last grant that was given a time limit."""
     planned_for_ns: int = 0
     """How slow a hand-over was when that grant was planned."""
     rests_in: int | None = None
-    """The period that it leaves to other orders, after a set that was kept too long."""
+    """The period that a standing order gives up, because its last set was kept too long."""
     failing: Reason | None = None
-    """Why it is to fail, once its grant is closed."""
+    """Why the order is to fail, once its grant is closed."""
 
     @classmethod
     def at(cls, node: str, record: Record) -> "LinkOrder":
@@ -135,7 +135,7 @@ class LinkOrder(Struct, eq=False):
 
     @property
     def is_released(self) -> bool:
-        """Whether its holder, or its last receiving client, has let go."""
+        """Whether the order's holder, or its last receiving client, has let go."""
         record = self.record
         if self.side == RECEIVER:
             return record.notes.seats[RECEIVER].client in self.declined_by
@@ -143,14 +143,14 @@ class LinkOrder(Struct, eq=False):
 
     @property
     def is_left(self) -> bool:
-        """It is released, and no client has read on since, not even the one that let go."""
+        """Whether the order is released, and no client at all has read it since."""
         return self.is_released and (
             self.side == RECEIVER or not self.record.notes.seats[REQUESTER].generation
         )
 
     @property
     def holder(self) -> str:
-        """Empty once it has let go. To hold the order again, it must take it over."""
+        """The holder's ID, or "" once it has let go. Only a take-over then gives it the order."""
         record = self.record
         return (
             "" if record.notes.released >= (record.holder.generation or 1) else record.holder.client
@@ -164,11 +164,11 @@ class LinkOrder(Struct, eq=False):
 
     @property
     def is_spoilt(self) -> bool:
-        """Whether that keeps it from being fulfilled."""
+        """Whether lost pairs keep the order from being fulfilled."""
         return self.has_missed_pairs and not self.standing
 
     def fail(self, reason: Reason) -> None:
-        """At the lead. The first reason stands, unless the record already has a failure."""
+        """The lead calls this. The first reason stands, unless the record has a failure."""
         self.failing = self.record.failure or self.failing or reason
 
     def attend(self, present: bool) -> None:
@@ -178,7 +178,7 @@ class LinkOrder(Struct, eq=False):
             self.vouched = True
 
     def attend_there(self, present: bool) -> None:
-        """At the lead, the same of a client of the follower."""
+        """The lead has heard that a client of the follower has begun to read, or has stopped."""
         self.far.is_attended, self.far.is_announced = present, True
         self.vouched |= present and self.side == REQUESTER
 
@@ -215,7 +215,7 @@ class LinkOrder(Struct, eq=False):
         sent = self.sent
         if sent and sent[-1].position <= start <= sent[-1].end:
             start, end = sent[-1].position, max(end, sent.pop().end)
-        elif sent:  # Those that have been acknowledged no longer matter.
+        elif sent:  # Runs that have been acknowledged no longer matter.
             sent[:] = [run for run in sent if run.end > self.cursor.through]
         insort(sent, Lost(start, end - start, "", ""))
 

@@ -1,4 +1,4 @@
-"""The peer's fresh word, without which an order's absence from this end proves nothing.
+"""Has the peer confirm that this end is up to date, before it says that an order is unknown.
 
 A node can be out of date and not know it: it may have been frozen while another took its place.
 So it asks its peer for an echo. The channel keeps its order, and a session has the same two

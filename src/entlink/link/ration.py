@@ -29,7 +29,7 @@ _HEAD_START_NS = SECOND // 4
 class _Flow:
     credit: float
     pause_ns: int
-    """The mean time between its orders, the refused ones included."""
+    """The mean time between the flow's orders, the refused ones included."""
     ordered_at: int
     refused: int = 0
 
@@ -44,7 +44,7 @@ class Ration:
 
     @property
     def strain(self) -> Strain:
-        """The worse of both ends."""
+        """The greater of the two ends' strains, field by field."""
         own, theirs = self._load.strain, self.theirs
         if theirs is CALM:
             return own
@@ -95,7 +95,7 @@ class Ration:
         return too_busy(int(min((1 - flow.credit) * gap_ns / ticket.weight, _LONGEST_WAIT_NS)))
 
     def stands_for(self, ticket: Ticket) -> int:
-        """An order that has passed also stands for those of its flow refused since the last."""
+        """Count an order that got through, plus its flow's refusals since the last that did."""
         if not (self._flows and (flow := self._flows.get(flow_of(ticket.name)))):
             return 1
         refused, flow.refused = flow.refused, 0

@@ -1,4 +1,4 @@
-"""What an end does when its link is removed. It stays as it was, but has no hardware.
+"""What an end does when its link is removed. The end keeps its orders, but has no hardware.
 
     serving -> removed <-> alone
 
@@ -32,7 +32,7 @@ from entlink.wire.records import (
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 """By then every order that was being placed has its answer."""
 PEER_RETURN_NS = 15 * SECOND
-"""A receiver waits so long for a node that has left the network, even past an order's deadline."""
+"""A receiver waits at least this long for a node that has left the network."""
 _REFUSED = RecordedVerdict("failed", Reason.NO_SUCH_LINK, refused=True)
 
 
@@ -40,12 +40,12 @@ class Removal:
     def __init__(self, end: End) -> None:
         self._end = end
         self._removed_ns: int | None = None
-        """For how long it has been removed, while this process ran. Pauses do not count."""
+        """For how long the link has been removed, while this process ran. Pauses do not count."""
         self._peer_gone_ns = 0
-        """And for how long it has been alone since the other node left the network."""
-        self._decided_at: dict[LinkOrder, int] = {}  # by that count
+        """For how long this end has been alone since the other node left the network."""
+        self._decided_at: dict[LinkOrder, int] = {}  # in terms of `_removed_ns`
         self._had: set[int] | None = None
-        """The stamps of its open orders at the removal, if this end was sure to have them all."""
+        """The stamps of the open orders at the removal, if this end was sure to have them all."""
 
     def follow(self, now: int) -> None:
         """Call once the disk has been read, and after each change of the configuration."""
@@ -68,7 +68,7 @@ class Removal:
             end.replica.caught_up = end.replica.has_merged
 
     def caught_up(self, now: int) -> None:
-        """Its cancels reach the lead before any take-over that has been waiting."""
+        """Cancel the orders now, so that the lead hears of that before any waiting take-over."""
         end = self._end
         if end.config.is_removed:
             self._note_removal()
@@ -96,12 +96,12 @@ class Removal:
         self._removed_ns += HOUSEKEEPING_NS
         if not end.replica.is_alone:
             self._peer_gone_ns, self._decided_at = 0, {}
-            if so_far_ns >= retention_ns:  # Any order that it lacks is past its time.
+            if so_far_ns >= retention_ns:  # Any order that this end lacks has expired.
                 self._note_removal(is_whole=True)
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
-        for order in orders:  # Before this round is counted, as the first may have been a moment.
+        for order in orders:  # This round is counted afterwards, as the first may be brief.
             is_overdue = self._peer_gone_ns >= PEER_RETURN_NS and now >= deadlines.passed_at(order)
             is_given_up = is_overdue or self._peer_gone_ns >= retention_ns
             if is_given_up and order.side == RECEIVER and not order.record.verdict:
@@ -135,7 +135,7 @@ class Removal:
             end.changed(order, now)
 
     def _was_never_acknowledged(self, order: LinkOrder) -> bool:
-        """Only the lead had it, when the link was removed."""
+        """Whether only the lead had the order when the link was removed."""
         record = order.record
         is_new = self._had is not None and record.opened not in self._had
         is_unheard = order.side == REQUESTER and not (record.verdict or record.committed)
@@ -191,7 +191,7 @@ class Removal:
             self._end.replica.decide(order, verdict)
 
     def _forget(self, order: LinkOrder, now: int) -> None:
-        """The peer's copy is then dropped too, should that node ever be back.
+        """Drop the order for good. If the other node ever returns, its copy is dropped too.
 
         That node will never say whether its application got the last pairs, so they are in doubt.
         """

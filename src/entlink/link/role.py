@@ -25,7 +25,7 @@ class Role(Protocol):
     def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None: ...
 
     def new_session(self) -> None:
-        """With the peer."""
+        """The channel to the peer has begun a new session."""
 
     def peer_restarted(self) -> None: ...
 
@@ -33,7 +33,7 @@ class Role(Protocol):
         """A new epoch is safe."""
 
     def new_calibration(self, old: Calibration) -> None:
-        """The operator has changed it. The next epoch is the first to use it."""
+        """The operator has changed the calibration. The next epoch is the first to use it."""
 
     def new_condition(self, now: int) -> None:
         """This end's hardware, disk, delays or willingness may have changed."""

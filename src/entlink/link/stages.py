@@ -26,7 +26,7 @@ from entlink.wire.client_messages import State
 from entlink.wire.records import BOTH_SIDES, RECEIVER, REQUESTER, Record, RecordedVerdict
 
 OVERDUE_NS = 5 * SECOND
-"""An order that no fault holds up has its verdict so long after its deadline, holder or not."""
+"""Unless a fault holds it up, an order has a verdict within this time after its deadline."""
 
 
 class Stage(Enum):
@@ -106,7 +106,7 @@ def trust_in(record: Record) -> Trust:
 
 
 def distrusted(record: Record, trust: Trust) -> Record:
-    """The record with no more trust than this. No disk can hide a failure that has its verdict."""
+    """Lower the record's trust to this, unless it has failed and has its verdict."""
     if record.failure and record.verdict:
         return record
     notes = replace(record.notes, restored=BOTH_SIDES) if trust is Trust.RESTORED else record.notes
@@ -114,9 +114,10 @@ def distrusted(record: Record, trust: Trust) -> Record:
 
 
 def knowledge(order: LinkOrder) -> Knowledge:
-    """The table's entry, with what witnesses have shown. `link/old_disks.py` hears them.
+    """The order's entry in `_TABLE`, given any proof that `link/old_disks.py` has collected.
 
-    At the receiver's end only a timetable counts, as its disk may lack a client that had the rest.
+    At the receiver's end, only a standing order's timetable is proof that the order was not
+    fulfilled. That end's disk may have forgotten a client that had the remaining pairs.
     """
     known = _TABLE[stage_of(order.record)][trust_in(order.record)]
     is_shown = order.seen_unfulfilled and (order.side == REQUESTER or order.standing)
@@ -154,7 +155,7 @@ def report(
     """
     if safe_verdict:
         return safe_verdict.state, safe_verdict.reason
-    if record.failure and not is_open:  # It was archived with no verdict, past its deadline.
+    if record.failure and not is_open:  # The order was archived with no verdict.
         return "failed", record.failure
     return "running", None
 
@@ -162,7 +163,7 @@ def report(
 def cannot_tell(order: LinkOrder, known_since: int, now: int) -> bool:
     """Whether a look-up of an order with no safe verdict says `catching_up`, and not `running`.
 
-    It does a while after the order has stopped with an unknown outcome, or after its deadline has
+    It says so a while after the order stopped with an unknown outcome, or after its deadline has
     passed or may have. Without the link's clock, a node knows only that the order was placed
     before `known_since`.
     """
@@ -182,7 +183,7 @@ def is_complete(order: LinkOrder) -> bool:
 
 
 def is_past_knowing(order: LinkOrder) -> bool:
-    """Whether any verdict of a new holder could contradict one that two backups lack."""
+    """Whether a new holder could contradict a verdict that was given after both backups."""
     return trust_in(order.record) is Trust.RESTORED and not is_complete(order)
 
 

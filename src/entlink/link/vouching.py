@@ -27,7 +27,7 @@ class Vouching:
                 self._lapses_at = max(self._lapses_at, clock.local_before(vouched_until))
 
     def tested_at(self, now: int) -> int:
-        """At the earliest, on the link's present clock."""
+        """The earliest that the link can have been last tested, on the link's present clock."""
         self.note()
         end, calibration = self._end, self._end.config.calibration
         if now < self._lapses_at and end.clock.known and calibration == self._calibration:

@@ -66,7 +66,7 @@ class Watch:
     def _probe_peer(self, owed: LinkOrder | None, now: int) -> None:
         since = self._since[owed]
         if owed and (owed.record.verdict or now - since > _LONGEST_WAIT_NS):
-            del self._since[owed]  # keep-alives see to the rest
+            del self._since[owed]  # From now on, keep-alives repair any loss.
             return
         self._peer.probe()
         self._alarms[self._probe_peer, owed] = now + min(now - since, _LONGEST_WAIT_NS)
