@@ -1,11 +1,13 @@
-"""Where a long absence still costs a living client its outcome."""
+"""Where a long absence, or an old network file, still costs a living client its outcome."""
 
 import pytest
 
 from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history import untold
-from tests.support.disks import acknowledged
-from tests.support.virtual import key, recorded
+from tests.support.disks import acknowledged, restart
+from tests.support.raw_client import RawClient
+from tests.support.virtual import key, link, recorded
 from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
 
 
@@ -19,3 +21,23 @@ def test_a_receiver_learns_any_number_of_outcomes_late(monkeypatch):
     cluster.run(2 * FORGOTTEN_S + 10)
     told = recorded(cluster, records.Outcome, "b")
     assert [each.state for each in told] == ["failed"] * len(orders)
+
+
+@pytest.mark.xfail(
+    reason="a link that the file lacks is removed", raises=AssertionError, strict=True
+)
+def test_an_order_that_an_old_file_has_failed_stays_failed_when_that_disk_is_lost():
+    cluster = Cluster([link()], seed=1)
+    order, app = acknowledged(cluster, "a", "b", key(4000)), cluster.app("a")
+    cluster.inject("cut", "a>b", for_s=3)
+    cluster.reload("a", without=["a:b"])
+    cluster.run(2)
+    app.kill()
+    cluster.reload("a")
+    restart(cluster, {"a": None})
+    cluster.run(3)
+    heir = RawClient(cluster, "a", "app")
+    status = heir.answer_to(
+        heir.line("resume", order=order.name, peer="b", through=0, take_over=True)
+    )
+    assert not (order.outcome and status["state"] == "running" and status["holding"])
