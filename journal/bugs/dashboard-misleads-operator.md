@@ -5,7 +5,7 @@ over two loopback hosts.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| "All links serving" after a station was killed. | An idle lead asks its station only every 5 to 10 s, and a device never. A station that came back in that time marked nothing but the events. | `inspect` makes the node probe quiet hardware, and a station's restart marks its links and the heading. A death showed after 2.3 s. |
+| "All links serving" after a station was killed. | An idle lead asks its station only every 5 to 10 s, and a dead device took 6 to 11 s to show. A station that came back in that time marked nothing but the events. | `inspect` makes the node probe quiet hardware, and a station's restart marks its links and the heading. A death showed after 2.3 and 3.3 s in two runs. |
 | `explain` had no record of a listed order. | The list keeps 16 orders of each kind, and look-ups kept 256 of each application. | Look-ups also search the list, and the last 256 refusals that a report showed first. Retries and cancels still use only the old table. |
 | A saturated link ranked third, at 0 or 600 pairs a second. | Links ranked by orders, over one poll. A key order is one order, whose pairs come about every 3 s. | Links rank by pairs over 30 s. That gave 172 to 198 in the first half minute, and about 200 afterwards. A place follows only changes of over 15%. |
 | A dead node's links had no events. | Events waited for fresh readings of both ends, which a dead end never gives. | A link with a silent end is down for sure. Only its return waits for both. |
@@ -22,6 +22,6 @@ that interval add 0.15. Faster keep-alives would cost as much when nobody watche
 
 **What went wrong.** The first banner called every failure outside the test of chances "excused". Under `admit-all` those are violations, so
 it now says only that the test left them out. The screenshots also showed that the map still drew the busiest link dimmest.
+A test with a real dead device passed without the fix too, since the link's own test pairs find it in the end. A test of the rule replaced it.
 
-**Tests.** tests/monitor/test_fresh_answers.py, test_page.py and test_unknown.py, tests/bench/test_one_story.py, and the dead device in
-tests/drivers/test_plug_ins.py.
+**Tests.** tests/monitor/test_fresh_answers.py, test_page.py and test_unknown.py, and tests/bench/test_one_story.py.

@@ -89,20 +89,6 @@ def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_ord
     sense(cluster, 3)
 
 
-def test_asking_an_idle_link_s_state_finds_its_dead_device(cluster):
-    assert use(cluster.layout, "tabletop") == 0
-    cluster.supervisor.reload()
-    cluster.supervisor.wait_ready()
-    with entlink.Client(cluster.credential("b", "operator")) as operator:
-
-        def unreached():
-            return next(link.unreached for link in operator.inspect().links if link.peer == "a")
-
-        eventually(lambda: not unreached())
-        cluster.supervisor.kill(load_network(cluster.layout).links["a:b"].devices["b"])
-        eventually(lambda: "device" in unreached())
-
-
 def test_each_part_has_its_own_address_and_the_station_has_no_secret_of_a_device(layout):
     use(layout, "tabletop", "--option", "poll_ms=2")
     network = load_network(layout)

@@ -1,11 +1,15 @@
 """What an operator is shown is fresh, can be found again, and can be explained."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Cause, Reason
+from entlink.model.time import SECOND
 from entlink.monitor.setbacks import groups_in
+from entlink.node.api.reports import probe_quiet_hardware
 from entlink.wire.client_messages import LookUp, Setback, Setbacks
 from tests.support.monitor import link_report, report
 from tests.support.virtual import ONE_PAIR, link
@@ -23,6 +27,20 @@ def test_the_second_poll_after_an_idle_station_s_death_shows_it(seed):
         cluster.run(1)
         (end,) = cluster.inspect("a").links
     assert end.state == "down" and "station" in end.unreached
+
+
+@pytest.mark.parametrize(
+    ("device_address", "heard_at", "probes"),
+    [("its own", 0, 1), ("its own", SECOND, 0), ("the station's", 0, 0)],
+)
+def test_a_poll_probes_a_follower_s_device_if_it_is_separate_and_quiet(
+    device_address, heard_at, probes
+):
+    end = Mock(leads=False)
+    end.config.station_address, end.config.device_address = "the station's", device_address
+    end.hardware.device.heard_at = heard_at
+    assert probe_quiet_hardware(Mock(end=end), SECOND) == bool(probes)
+    assert end.hardware.device.probe.call_count == probes
 
 
 def flood(cluster, terms, orders=300):

@@ -61,7 +61,7 @@ def neighbour(link: ServedLink, now: int) -> Neighbour:
 def probe_quiet_hardware(link: ServedLink, now: int) -> bool:
     """Make the next report tell of a part that has died on an idle link. Returns whether it asks.
 
-    The station's next keep-alive may be 10 s away, and a device has none.
+    The link's next keep-alive or test pair may be 10 s away.
     """
     end = link.end
     channels = [end.hardware.station] if end.leads else []
