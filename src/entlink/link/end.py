@@ -117,7 +117,7 @@ class End:
         self.herald_delays = Samples(in_spells=True)
         """The times from a binding until this end read its herald, plus the clocks' uncertainty."""
         self.unnoted: Hold | None = None
-        """After `receive`: the node must call `note_herald` before anything else here."""
+        """If `receive` leaves a hold here, the node must next call `note_herald`."""
         self.deaf_until = 0
         """This end ignores its peer until then, as an earlier catch-up would only fail again."""
         self.lead_drains = False

@@ -24,7 +24,7 @@ class Fences:
         self, grants: Grants, station: Channel, alarms: Alarms, tell: Callable[[Fenced, int], None]
     ) -> None:
         self.inherited: dict[str, Grant] = {}
-        """By order, until they are closed."""
+        """The grants from before this process started, by order, until they are closed."""
         self._grants = grants
         self._station = station
         self._alarms = alarms
@@ -85,7 +85,7 @@ class Fences:
             self._alarms[self._give_up_if_over, stamp] = min(now + COUNT_PATIENCE_NS, over_at)
 
     def fence(self, order: LinkOrder) -> Fenced | None:
-        """None if the order has no open grant, or while the station's count is awaited."""
+        """How far this end got. It is None with no open grant, or until the station has counted."""
         self._grants.fence(order)
         grant = order.record.grant
         if grant is None or grant.stamp in self._uncounted:
@@ -93,12 +93,12 @@ class Fences:
         if order.fenced is None or order.fenced.stamp != grant.stamp:
             if trust_in(order.record) is Trust.RESTORED:  # A lost disk of this end may have had it.
                 order.note_fenced(grant.stamp, grant.end, is_final=False, in_doubt=True)
-            else:  # It came in a catch-up, so this end never armed it.
+            else:  # The grant came in a catch-up, so this end never armed it.
                 order.note_fenced(grant.stamp, grant.position, is_final=True)
         return order.fenced
 
     def has_just_closed(self, order: LinkOrder, *, is_open: bool) -> bool:
-        """Whether the order's inherited grant is over. True only once."""
+        """Whether the order's inherited grant is over. This returns True only once."""
         grant = self.inherited.get(order.name)
         if grant is None or (is_open and order.record.grant == grant):
             return False

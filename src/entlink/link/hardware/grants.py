@@ -26,7 +26,7 @@ _TWICE = Pace.TWICE
 _NO_TABLE = StreamTable([], (), [])
 _REMEMBERED_FENCES = 128
 _REMEMBERED_ROUNDS = 2
-"""Of housekeeping. The halves of a herald that is any later have been reset by their timers."""
+"""A fenced grant is kept for so many rounds of housekeeping, by when its halves are reset."""
 
 
 @dataclass(slots=True)
@@ -36,7 +36,7 @@ class _Queued:
     slot: Slot
     armed: bool = False
     period: int = 0
-    """The one after that of a standing order's last set."""
+    """The period after that of a standing order's last set."""
 
 
 @dataclass(slots=True)
@@ -52,12 +52,12 @@ class Withdrawn:
 class Grants:
     def __init__(self, hardware: Hardware, alarms: Alarms) -> None:
         self.queue: dict[int, _Queued] = {}
-        """By stamp."""
+        """The grants that this end serves, by stamp."""
         self.withdrawn = Recent[int, Withdrawn](_REMEMBERED_FENCES)
         self.generation = 0
-        """The hardware's when the device began the epoch; 0 once either is over."""
+        """The hardware's generation when the device began the epoch, or 0 once either is over."""
         self.needs_the_time = False
-        """If so, call `follow_turns` before sending anything."""
+        """If this is true, the end must call `follow_turns` before it sends anything."""
         self._hardware = hardware
         self._alarms = alarms
         self._round = 0
@@ -88,7 +88,7 @@ class Grants:
             self.fence(queued.order)
 
     def enqueue(self, order: LinkOrder, slot: Slot) -> None:
-        """The device can start on it while the disks sync."""
+        """Queue the order's grant. The device can start on it while the disks sync."""
         grant = order.record.grant
         assert grant is not None
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
@@ -111,7 +111,7 @@ class Grants:
         return queued.slot
 
     def heralded(self, herald: Herald) -> tuple[LinkOrder, Grant] | None:
-        """Whose pairs these are. None if this end has fenced the grant; the other may not have."""
+        """The herald's order and grant, or None if this end has fenced that grant."""
         queued = self.queue.get(herald.stamp)
         if queued is None:
             return None
@@ -185,7 +185,7 @@ class Grants:
             self._alarms.pop((self.follow_turns, None), None)
 
     def _rule_for(self, queue: dict[int, _Queued]) -> Rule:
-        """It follows from the queue alone, so both ends come to the same one."""
+        """The rule follows from the queue alone, so both ends come to the same one."""
         table = self._table
         if queue:
             rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in queue.items()])

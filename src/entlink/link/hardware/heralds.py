@@ -1,6 +1,6 @@
 """Heralds on their way to the hand-over, which needs halves that are sure to outlast their hold.
 
-They are once the device has answered `Keep`. Until then they last only to the cut-off, which is a
+That is sure once the device has answered `Keep`. Until then they last only to the cut-off, a
 grace after T. That is enough for a hand-over that ends before T by their *shortfall*: the hold less
 the grace. So pairs with a short hold and time to spare need not wait for the answer.
 """
@@ -87,7 +87,7 @@ class Heralds:
         self._pass_on(None, now)
 
     def _pass_on(self, _: None, now: int) -> None:
-        """Those that need not wait, or can wait no longer."""
+        """Pass on the heralds that need not wait, or can wait no longer."""
         waiting = self._waiting
         while waiting and waiting[0].until <= now:
             first = waiting.popleft()

@@ -24,10 +24,10 @@ from entlink.wire import client_messages as client
 from entlink.wire.clock import RemoteClock
 
 MAX_WAITING = 32
-"""Of one application, for the device; and as many for their instant."""
+"""One application may have this many requests waiting for the device, and as many timed ones."""
 _NO_HALF = -1
 _LONGEST_HELD_NS = int(2 * MAX_HOLD_MS * MS)
-"""Well past any hold, so that an operation which is repeated after this finds no qubits."""
+"""This is well past any hold, so an operation that is repeated later finds no qubits."""
 
 
 class Moving(NamedTuple):
@@ -58,7 +58,7 @@ class _Account:
     repeats: Repeats = field(default_factory=Repeats)
     timed: set[_QubitRequest] = field(default_factory=set)
     started: int = 0
-    """These wait for the device, or for the processor."""
+    """How many operations wait for the device, or for the processor."""
 
 
 class Operations:
@@ -147,11 +147,11 @@ class Operations:
             operation.conclude(done, now)
 
     def fail_all(self, now: int) -> None:
-        """The link is being removed, so the device's answers will not come. Their qubits go."""
+        """The link is being removed, so the device will not answer. Free the qubits in use."""
         failed, self._started = [*self._started.values()], {}
         for operation in failed:
             self._accounts[operation.app].started -= 1
-        for account in self._accounts.values():  # Its results stay, as the link may be back.
+        for account in self._accounts.values():  # Results stay, as the link may be back.
             failed += account.timed
             account.timed.clear()
         for operation in failed:
@@ -192,7 +192,7 @@ class Operations:
         self._processor.execute(app, [*takes, *reads.values()], measured, now)
 
     def _holds_for(self, key: tuple[str, str, int], request: client.Operate, now: int) -> set[Hold]:
-        """Those that it acts on, less any on which it may have been done and forgotten."""
+        """The holds that the request acts on, less any where it may be a forgotten repeat."""
         app, asker, ref = key
         holds = set[Hold]()
         for action in request.actions:

@@ -22,9 +22,9 @@ from entlink.wire.records import Grant
 from entlink.wire.station_messages import Herald
 
 _LAST_REQUEST_NS = 2 * MS
-"""For a request that an application makes at the very end of its hold."""
+"""A hold lasts this much longer, for a request that is made at its very end."""
 _OVERDUE_NS = MS
-"""With that, longer than a hand-over and a release usually add to a hold."""
+"""A hold is overdue this much later still. A hand-over and a release usually take less."""
 _LATE_NS = 3 * MS
 
 
@@ -39,34 +39,34 @@ class Hold:
     end: int
     prefix: str
     halves: dict[str, int]
-    """By pair ID, those that the application has not released or measured."""
+    """By pair ID, the halves that the application has not released or measured."""
     since: int
     limit: int
-    """They may be handed over before this time on this node's clock."""
+    """The pairs may be handed over before this time on this node's clock."""
     hold_ns: int
-    """The order's, with room for drift and for a last request."""
+    """The order's hold, with room for drift and for a last request."""
     sent_to: str = ""
-    """The one client that may hand them over. Until there is one, nobody can act on them."""
+    """The one client that may hand the pairs over. Until there is one, nobody can use them."""
     taken_at: int = NEVER
-    """When the application said that it has them."""
+    """When the application said that it has the pairs."""
     waived_here: bool = False
-    """The application has lost them, and none of its clients can yet hand them over."""
+    """The application has lost the pairs, and none of its clients can yet hand them over."""
     waived_there: bool = False
     corrected: frozenset[int] = frozenset()
     heard_there_at: int = NEVER
-    """When this end first found that the other application has them."""
+    """When this end first found that the other application has the pairs."""
     is_orphaned: bool = False
     """The peer has restarted, which resets the other halves."""
     is_spare: bool = False
-    """Only the other end may hand them over."""
+    """Only the other end may hand the pairs over."""
     overstays: bool = False
-    """It has lasted so long that the lead has been told."""
+    """The hold has lasted so long that the lead has been told."""
     forgotten_refs: dict[str, range] = field(default_factory=dict)
-    """By client, a range with the `ref` of each operation on them that is no longer remembered."""
+    """By client, a range with the `ref` of each forgotten operation on these halves."""
 
     @property
     def recurs(self) -> bool:
-        """Its standing order still runs, so another set may come before this one is gone."""
+        """Whether a standing order still runs, so another set may come before this one is gone."""
         return bool(self.order.standing) and not self.order.record.ended
 
 
@@ -103,7 +103,7 @@ class Qubits:
         return [hold.halves[pair] for pair, hold in self.by_pair.items()]
 
     def hold_of(self, app: str, pair: str) -> Hold | None:
-        """If that application may act on the pair."""
+        """The pair's hold, if that application may act on the pair."""
         hold = self.by_pair.get(pair)
         return hold if hold and hold.sent_to and hold.order.app == app else None
 

@@ -19,11 +19,11 @@ Send = Callable[[client.Event], None]
 @dataclass(slots=True, eq=False)
 class RememberedRequest:
     digest: int
-    """It tells a repeat from another request with the same `ref`."""
+    """The digest tells a repeat from another request with the same `ref`."""
     at: int
     send: Send
     notes: list[ForgottenRefs] = field(default_factory=list)
-    """They belong to the qubits that it acts on."""
+    """These notes belong to the qubits that the request acts on."""
     answer: client.Event | None = None
 
     def finish(self, answer: client.Event) -> None:

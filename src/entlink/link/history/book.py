@@ -45,7 +45,7 @@ _decode = msgpack.Decoder(Record).decode
 
 
 def link_of_filed(ledger: storage.Ledger, name: str) -> str:
-    """Empty if there is none. Of namesakes on several links, it is that of the last submitted."""
+    """The link whose archive has the latest order of this name, or "" if none has one."""
     found = ledger.namesakes(name)
     if len(found) < 2:
         return next(iter(found), "")
@@ -54,7 +54,7 @@ def link_of_filed(ledger: storage.Ledger, name: str) -> str:
 
 
 def submitted(record: Record) -> int:
-    """On its link's clock, which was set from a wall clock."""
+    """When the order was submitted, on its link's clock, which was set from a wall clock."""
     return record.deadline - record.ticket.terms.deadline_ns
 
 
@@ -94,7 +94,7 @@ class Book:
 
     @property
     def is_whole(self) -> bool:
-        """Whether it knows of nothing that its peer has yet to send, or its disk to yield."""
+        """Whether this end knows of nothing still to come from its peer or its own disk."""
         return self.lacks == _NOTHING and self.link not in self.unread_links
 
     @property
@@ -106,39 +106,39 @@ class Book:
 
     @property
     def next_epoch(self) -> int:
-        """Past every stamp that it has. A catch-up brings orders before it brings their epoch."""
+        """An epoch past every stamp here, as a catch-up brings orders before their epoch."""
         return max(self.epoch, self.last_stamp >> STAMP_BITS) + 1
 
     def is_ahead_of(self, other: Marks) -> bool:
-        """If so, it has every order of the other's that ever reached both disks.
+        """Whether this book has every order of the other's that ever reached both disks.
 
         Epochs' numbers alone do not tell, as they repeat once both ends have lost their disks.
         """
         if other.lineage in self._ancestry:
             return other.epoch < self.epoch
-        # It may be one of those that the list has dropped, each of which was an epoch.
+        # The other's lineage may have left the ancestry, whose entries each took an epoch.
         is_same_line = bool(other.origins) and set(other.origins) <= set(self._origins)
         has_dropped = is_same_line and len(self._ancestry) == _MAX_ANCESTRY
         return has_dropped and other.epoch <= self.epoch - _MAX_ANCESTRY
 
     def has(self, name: str) -> bool:
-        """True of a damaged one too."""
+        """Whether this end has an order of this name, even a damaged one."""
         return name in self.open or self.link in self._ledger.namesakes(name)
 
     def find(self, name: str) -> LinkOrder | None:
-        """An open order, or a copy of a filed one."""
+        """The open order of this name, or a copy of the archived one."""
         if order := self.open.get(name):
             return order
         filed = self.filed(name)
         return LinkOrder.at(self._node, filed.record) if filed else None
 
     def filed(self, name: str) -> OrderArchived | None:
-        """None for a damaged one too, which so gives way to the peer's copy."""
+        """The archived order. A damaged one counts as none, so the peer's copy replaces it."""
         entry = self._ledger.namesakes(name).get(self.link)
         return entry and OrderArchived(entry.position, _decode(entry.body))
 
     def is_damaged(self, name: str) -> bool:
-        """If so, no client may be answered as if there were no such order."""
+        """Whether the order cannot be read. No client may then be told that it does not exist."""
         return name not in self.open and self._ledger.namesakes(name).get(self.link, ()) is None
 
     def mended(self, position: int) -> None:

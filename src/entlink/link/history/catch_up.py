@@ -30,9 +30,9 @@ from entlink.wire.records import Forgotten, Marks, OrderArchived, OrderOpened, R
 _ENTRIES_A_MESSAGE = 32
 _PAIRS_A_MESSAGE = 16_384
 _PAIRS_AN_ENTRY = 32
-"""A record with no pairs is as large as this many."""
+"""A record with no pairs takes as much room as this many pairs."""
 _MAX_BYTES_IN_FLIGHT = 64 << 10
-"""Enough to keep the channel full. Reading more at once holds up the node's other links."""
+"""This keeps the channel full. Reading more at once would hold up the node's other links."""
 
 _E = TypeVar("_E", bound=OrderOpened | OrderArchived | Forgotten)
 
@@ -49,14 +49,14 @@ class CatchUp:
         paired: Paired = Paired(),  # noqa: B008 (it is frozen)
         may_serve: bool = True,
     ) -> None:
-        """The last two are as `Succession` has them."""
+        """`paired` and `may_serve` come from this end's `Succession`."""
         self.sent_all = False
-        """From here on, facts go to the peer as they happen."""
+        """Whether the backlog is all sent. From then on, facts go to the peer as they happen."""
         self.cold = restarted
         """Whether both ends have restarted, so that both disks may be old."""
         self.awaits_operator = False
         self.their_revisions: dict[str, int] = {}
-        """Of the orders that the peer had open."""
+        """The revision of each order that the peer had open."""
         self.left = LeftOrders(book, save)
         self._book = book
         self._channel = channel
@@ -131,7 +131,7 @@ class CatchUp:
         if _has_been_left(self._mine, theirs):
             self.left.names = set(book.open)
         elif not self.cold and marks.epoch > book.epoch:
-            # Or their disk could later seem ahead.
+            # Save the peer's epoch now, or its old disk could look newer in a later catch-up.
             self._save(Marks(marks.epoch, 0, 0, noisy=book.noisy))
         self.cold &= theirs.restarted
 
@@ -146,7 +146,7 @@ class CatchUp:
         filed = _part_of(unsent)
         gap_after = min(book.gap_after(self._sent_from), self._left_out_after)
         if gap_after < self._sent_through or self._has_read_all:
-            self._left_out_after = gap_after  # What it has passed stays unsent, even if read later.
+            self._left_out_after = gap_after  # Skipped entries stay unsent, even if read later.
         if unsent or not self._has_read_all:
             self._channel.send(ArchiveBacklog(filed, gap_after=gap_after))
             return
@@ -195,7 +195,7 @@ class CatchUp:
         book = self._book
         for entry in known:
             name, record = entry.name, entry.record
-            if self._they_are_left and book.find(name):  # They take this end's in place of theirs.
+            if self._they_are_left and book.find(name):  # The peer takes this end's copy.
                 continue
             self.their_revisions.setdefault(name, record.revision)
             kept = self.left.give_way(record)
@@ -222,7 +222,7 @@ class CatchUp:
         name, theirs = record.ticket.name, self._theirs
         went_on = self._they_are_left or self._they_are_behind
         may_be_lost_here = _may_have_more(theirs, self._mine)
-        if self._book.is_damaged(name):  # It had finished.
+        if self._book.is_damaged(name):  # The order had been archived here.
             is_over, went_on = self._they_are_left or not record.ended, False
         else:
             was_never_safe = self._they_are_behind and not (record.committed or may_be_lost_here)
@@ -252,7 +252,7 @@ class CatchUp:
         return max(forgotten, removed.through if is_earlier else 0)
 
     def _finish(self, gap_after: int) -> None:
-        """Their archive is all here now, or forgotten. Only a running end's lineage is sure."""
+        """The peer has sent all its archive. Its lineage is trusted only if it kept running."""
         assert self._theirs is not None
         self.left.finish()
         if self.cold and self._mine.is_restored and self._theirs.is_restored:
@@ -263,7 +263,7 @@ class CatchUp:
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
         if self._book.paired != self._paired:
             self._save(self._paired)
-        # If it can now read what it left out, the link stays lacking, and catches up again.
+        # If this end can now read what it left out, the link stays lacking and catches up again.
         if self._book.gap_after(self._sent_from) <= self._left_out_after:
             self._book.mended(self._mine.marks.filed_through)
         unread, link = self._book.unread_links, self._book.link
@@ -272,7 +272,7 @@ class CatchUp:
         self.awaits_sync = True
 
     def _gives_way_to(self, theirs: Record) -> bool:
-        """False if this end has a later order of that name."""
+        """Whether to take the peer's record. This end keeps a later order of the same name."""
         assert self._theirs is not None
         name = theirs.ticket.name
         if (order := self._book.find(name)) is None or order.record.opened == theirs.opened:
@@ -290,7 +290,7 @@ class CatchUp:
 
 
 def _part_of(entries: "deque[_E]") -> list[_E]:
-    """Takes as many as suit one message."""
+    """Remove and return as many entries as fit in one message."""
     part, pairs = list[_E](), 0
     while entries and pairs < _PAIRS_A_MESSAGE:
         part.append(entry := entries.popleft())
@@ -304,12 +304,12 @@ def _adds_nothing(theirs: Record, mine: Record) -> bool:
 
 
 def _has_been_left(end: Summary, other: Summary) -> bool:
-    """A disk from before both ends last restarted may have a past that they have left."""
+    """Whether `end` came back with a disk of another lineage than its running peer's."""
     return end.restarted and not other.restarted and not _is_one_history(end.marks, other.marks)
 
 
 def _may_have_more(end: Summary, other: Summary) -> bool:
-    """Even if the other descends from its history, that may be by way of an older copy."""
+    """Whether `end` may have orders that `other` lost, as that may descend from an older copy."""
     is_old = end.restarted and (end.is_restored or not other.restarted)
     return is_old and not _is_one_history(end.marks, other.marks)
 

@@ -74,7 +74,7 @@ def corrections(orders: Iterable[LinkOrder], clock: RemoteClock) -> dict[str, in
 
 
 def is_outdated(order: LinkOrder, clock: RemoteClock) -> bool:
-    """True too of a stored record that names no clock, which so gets one before any reboot."""
+    """Whether a running order's deadline is on an earlier clock, or names no clock at all."""
     return not order.record.ended and clock.name not in (0, order.record.clock)
 
 
@@ -93,7 +93,7 @@ def passed_at(order: LinkOrder) -> int:
 
 
 def _latest(terms: Terms, now: int) -> int:
-    """The order was submitted before now."""
+    """The latest that the deadline can be, given that the order was submitted before now."""
     return now + terms.deadline_ns + _drift_ns(terms)
 
 

@@ -7,7 +7,7 @@ from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import DiskState
 
 _SYNCS_OF_SILENCE = 8
-"""A checkpoint blocks its node for several syncs, in which that is not taken for dead."""
+"""A checkpoint blocks the peer for several syncs, so that much silence is no sign of death."""
 
 
 class Disks:
@@ -21,7 +21,7 @@ class Disks:
         self.tell()
 
     def tell(self) -> None:
-        """It needs no sync, and so gets through when a catch-up cannot."""
+        """Send the disk's state. That needs no sync, so it gets through when a catch-up cannot."""
         if self._channel.session and self._log.disk != self._told:
             self._told = self._log.disk
             self._channel.send(self._told)
@@ -30,13 +30,13 @@ class Disks:
         self._theirs = disk
 
     def stop_orders(self, now: int) -> bool:
-        """Whether either is failing, or too slow for any order to be answered."""
+        """Whether either disk is failing, or too slow for any order to be answered."""
         if self._log.disk is SOUND_DISK is self._theirs:
             return False
         return any(d.is_failing or d.sync_ns >= ANSWER_PATIENCE_NS for d in self._known(now))
 
     def cause_of_delay(self, now: int) -> Cause | None:
-        """Of an order that has not reached both in time."""
+        """`Cause.DISK` if a disk can explain why an order was not safe in time."""
         is_sound = all(disk == SOUND_DISK for disk in self._known(now))
         return None if is_sound and not self._log.is_stuck(now) else Cause.DISK
 

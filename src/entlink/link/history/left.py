@@ -1,4 +1,4 @@
-"""The open orders of an old disk whose past the link has left, as both ends have since restarted.
+"""The open orders of a disk that is older than the last time that both ends restarted.
 
 The running peer's copy of each is right. If the peer has none, both ends may have lost the order,
 so this disk brings it back as a backup would, unless it has expired there.
@@ -21,9 +21,9 @@ def from_backups(record: Record) -> OrderOpened:
 class LeftOrders:
     def __init__(self, book: Book, save: Callable[[Entry], object]) -> None:
         self.names: set[str] = set()
-        """Those of which the peer has yet to send a copy."""
+        """The orders of which the peer has yet to send a copy."""
         self.forgone: set[str] = set()
-        """Those that, after a loss of both disks, have given up outcomes that this disk had."""
+        """The orders that, after a loss of both disks, gave up results that this disk had."""
         self._book = book
         self._save = save
 
@@ -47,7 +47,7 @@ class LeftOrders:
         return [*outcomes] if merged is theirs else [OrderOpened(merged), *outcomes]
 
     def finish(self) -> None:
-        """The peer has sent all that it has. It will say which of those that stay have expired."""
+        """Keep the orders that the peer lacked. The peer will say which of them have expired."""
         for name, order in list(self._book.open.items()):
             if name in self.names:
                 self._save(from_backups(order.record))

@@ -27,7 +27,7 @@ _QUIET_WITHIN_NS, _LOOK_AGAIN_NS = SECOND, 10 * MS
 _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
 _RETIME_WITHIN_NS = SECOND // 2
-"""However slow it is, as orders that are refused for it bring no sync."""
+"""Even a very slow disk is timed this often, since the orders that it stops bring no sync."""
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
@@ -44,11 +44,11 @@ class SharedLog:
         """`load` gets how long each sync takes."""
         self.ledger = ledger
         self.links: dict[str, None] = {}
-        """Those with records that no sync has taken."""
+        """The links with entries that no sync has taken."""
         self.trouble: str | None = None
         """Why the disk cannot be trusted with new work."""
         self.disk = SOUND_DISK
-        """As its peers are told."""
+        """The disk's state, as the node tells it to its peers."""
         self.is_quick = True
         self.retry_at = 0
         self.syncs = 0
@@ -56,7 +56,7 @@ class SharedLog:
         self._urgent_since = self._waited_ns = self._told_saves_ns = 0
         self._times, self._load = load.syncs, load
         self._told_ns = self._read_again_at = 0
-        self._sync_at = now  # The first is only to be timed.
+        self._sync_at = now  # The first sync only times the disk.
         self._began_at: int | None = None
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
@@ -72,12 +72,12 @@ class SharedLog:
 
     def recover(self) -> Iterator[tuple[str, Entry]]:
         for record in self.ledger.recover():
-            # It may hold outcomes that were due to be erased.
+            # The log may hold measurement results that were due to be erased.
             self._changed_since_checkpoint, self._checkpointed_at = True, -NEVER
             yield _decode(record)
 
     def append(self, link: str, entry: Entry, urgent: bool) -> None:
-        """One that nobody is waiting for goes with the next sync."""
+        """An entry that is not `urgent` waits for the next sync."""
         self.ledger.append(_encode((link, entry)))
         self.links[link] = None
         if urgent:
@@ -125,7 +125,7 @@ class SharedLog:
         return now >= self._checkpoint_at and is_its_turn
 
     def put_off_checkpoint(self, now: int) -> bool:
-        """Returns whether it could be."""
+        """Returns whether the checkpoint could be put off."""
         if self.trouble:
             return False
         self._checkpoint_at = min(now + _LOOK_AGAIN_NS, self._checkpoint_by)
@@ -182,7 +182,7 @@ class SharedLog:
         return True
 
     def _saves_are_news(self) -> bool:
-        """To every link. One that has measured orders hears of smaller changes too."""
+        """Whether every link must hear. A link with measured orders hears smaller changes too."""
         lower, higher = sorted((self._told_saves_ns, self.saves.delay.usual_ns))
         if is_news := higher - lower > max(lower // 4, _SLOW_SYNC_NS // 2):
             self._told_saves_ns = self.saves.delay.usual_ns
@@ -194,8 +194,8 @@ class SharedLog:
         is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
         is_stale |= ledger.has_expired_entries and now - self._expired_at >= CHECKPOINT_NS
         if not is_stale and now - max(self._checkpointed_at, self._checked_at) >= CHECKPOINT_NS:
-            self._checked_at, is_stale = now, not ledger.is_log_intact()  # An idle one can rot.
-        if self.trouble:  # It may free the space that a sync needs.
+            self._checked_at, is_stale = now, not ledger.is_log_intact()  # Idle logs rot too.
+        if self.trouble:  # A checkpoint may free the space that a sync needs.
             self._checkpoint_at = self._checkpoint_by = now
         elif self._checkpoint_at == NEVER and (is_stale or ledger.wants_checkpoint):
             self._checkpoint_at, self._checkpoint_by = now, now + _QUIET_WITHIN_NS
@@ -216,7 +216,7 @@ class SharedLog:
         self.retry_at = now + DISK_RETRY_NS
 
     def _read_again(self, now: int) -> bool:
-        """Sooner than housekeeping, as links wait for it. Returns whether any can catch up."""
+        """Retry unreadable entries, which links wait for. Returns whether a link can catch up."""
         if now >= self._read_again_at:
             self._read_again_at = now + _RETIME_WITHIN_NS
             self.ledger.keep_house(self._running_ns(now))

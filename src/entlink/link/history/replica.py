@@ -53,7 +53,7 @@ class ReplicaState(Enum):
 DOWN, CATCHING_UP, SERVING = ReplicaState
 
 _UNWATCHED = Accepted, OrderArchived, Found, Noted
-"""Nobody needs to know when these are safe."""
+"""Nobody needs to know when facts of these kinds are safe."""
 _Watched = OrderOpened | Epoch | Change | Removed
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
@@ -74,7 +74,7 @@ class _Facts:
         self.awaited = 0
         """The count at the last fact that someone is waiting for."""
         self.unsafe: deque[tuple[int, int, _Watched]] = deque()
-        """Those that something follows from: each with its count, and its stamp or 0."""
+        """The unsafe facts that something waits for, each with its count and its stamp or 0."""
 
 
 class Replica:
@@ -89,7 +89,7 @@ class Replica:
         self.caught_up = False
         """Whether this end can answer for the link."""
         self.has_merged = False
-        """Whether it has caught up with the peer since it started, and not just gone on alone."""
+        """Whether this process has ever caught up with the peer. Going on alone does not count."""
         self.is_alone = False
         self.cold_at = -NEVER
         """When both ends last restarted together. Earlier orders may have left no trace."""
@@ -107,7 +107,7 @@ class Replica:
 
     @property
     def forgone(self) -> set[str]:
-        """As in `LeftOrders`, since this process started."""
+        """Every order that has been in `LeftOrders.forgone` since this process started."""
         return self._forgone | self.catch_up.left.forgone if self.catch_up else self._forgone
 
     @property
@@ -123,7 +123,7 @@ class Replica:
         return stage_of(order.record, self.safe_stamp, is_open=order.name in self.book.open)
 
     def safe_verdict(self, order: LinkOrder) -> RecordedVerdict | None:
-        """The one that applications may be told of. An order is filed only once it is safe."""
+        """The verdict that applications may be told. An archived order's is always safe."""
         if order.name in self.unsafe_verdicts and order.name in self.book.open:
             return self.unsafe_verdicts[order.name]
         return order.record.verdict
@@ -157,7 +157,7 @@ class Replica:
             )
 
     def go_alone(self) -> None:
-        """Until the next session. The removal takes an epoch's place, and makes all before safe."""
+        """Serve alone until the next session. Like an epoch, the removal makes all before safe."""
         book, own = self.book, self._own
         stamps = (order.record.revision for order in book.open.values())
         self.is_alone, own.count, own.there = True, own.count + 1, NEVER
@@ -173,7 +173,7 @@ class Replica:
     def publish(self, fact: Fact, pace: Pace, within: Struct | None = None) -> LinkOrder | None:
         """Save a fact here and send it, unless the backlog of a catch-up is yet to carry it.
 
-        One that someone waits for is followed by `Synced`, and so can be sent at no pace.
+        A fact that someone waits for is followed by `Synced`, and so need not be sent urgently.
         """
         if not ((self.catch_up and self.catch_up.sent_all) or self.is_alone):
             if type(fact) is Decided:
@@ -222,7 +222,7 @@ class Replica:
         self.awaits_peer = own.there < own.awaited or received.there < received.awaited
 
     def newly_safe(self) -> Iterator[tuple[int, _Watched]]:
-        """Each with its stamp, or 0."""
+        """Yield each fact that has just become safe, with its stamp or 0."""
         for facts in (self._own, self._received):
             unsafe = facts.unsafe
             while unsafe and facts.here >= unsafe[0][0] <= facts.there:

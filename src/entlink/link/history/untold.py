@@ -12,9 +12,9 @@ from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 
 MAX_UNTOLD = 1024
-"""Of one application on a link: for its clients that are away, and as many for the others.
+"""An application on a link gets this many for absent clients, and as many for connected ones.
 
-Past this, those of the earliest such client go first.
+Past this limit, the orders of the earliest such client are dropped first.
 """
 
 Client = tuple[str, str]
@@ -48,11 +48,11 @@ class UntoldOrders:
         self._sizes[self._group(client)] += 1
 
     def size(self, client: Client) -> int:
-        """Of all that shares its room with this client's."""
+        """How many orders count towards the same limit as this client's."""
         return self._sizes[self._group(client)]
 
     def note_away(self, client: Client, is_away: bool) -> None:
-        """Outcomes that connected clients have most likely heard must not crowd out its own."""
+        """Count absent clients apart, so that connected ones cannot crowd out their outcomes."""
         if is_away != (client in self._away) and (records := self.by_client.get(client)):
             size = len(records)
             self._sizes[self._group(client)] -= size
@@ -90,7 +90,7 @@ def _has_losses(record: Record) -> bool:
 
 
 def _slim(record: Record) -> Record:
-    """Of its unacknowledged pairs, only those that name the ends of a voided run are needed."""
+    """Keep only those of the record's pairs whose IDs name the ends of a voided run."""
     if not record.commits:
         return record
     ends = {each.through for each in record.cursors} | {
