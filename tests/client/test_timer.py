@@ -11,10 +11,9 @@ import pytest
 from entlink.client import timer
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
-from entlink.client.live_order import READ_ON_NS
 from entlink.client.timer import Timer, sleep_s
 from entlink.model.orders import Reason, Terms
-from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.model.time import MS, NEVER, US
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
@@ -100,13 +99,8 @@ def say(transport, message):
 def test_an_outcome_that_is_due_does_not_wait_for_the_loops_other_connections(is_reason_waiting):
     """The loop stands still past an order's deadline, while lines come for 20 other clients."""
 
-    transports, heard, connections = [], [], []
-
-    def read_slowly(*_):
-        heard.append("line")
-        time.sleep(2 * READ_ON_NS / SECOND)
-
     async def main():
+        transports, heard, connections = [], [], []
         loop = asyncio.get_running_loop()
         async with await loop.create_server(lambda: Node(transports), "127.0.0.1", 0) as node:
             credential = Credential("alice", "a", *node.sockets[0].getsockname(), "secret")
@@ -115,7 +109,7 @@ def test_an_outcome_that_is_due_does_not_wait_for_the_loops_other_connections(is
                 await connections[-1].ready()
             holder, *others = connections
             for other in others:
-                other.session.data_received = read_slowly
+                other.session.data_received = lambda *_: heard.append("line")
             order = holder.session.place("b", "bob", Terms("keep", 1, 0.9, 50), now_ns())
             holder.session.data_received(encoded(wire.Acknowledged(order.name, 0.99)), now_ns())
             holder.flush()
@@ -127,7 +121,7 @@ def test_an_outcome_that_is_due_does_not_wait_for_the_loops_other_connections(is
             time.sleep(0.06)
             while heard.count("line") < len(others) or not order.is_over:
                 await asyncio.sleep(0)
-            assert heard[:3] != ["line"] * 3
+            assert heard[:2] != ["line", "line"]
             assert order.outcome.reason == (
                 Reason.CANCELLED if is_reason_waiting else Reason.DEADLINE
             )

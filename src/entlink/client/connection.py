@@ -246,25 +246,29 @@ class Connection:
                     self._transport.abort()
             self._flush()
 
-    def _read_now(self) -> bool:
-        """Ahead of the loop, as a line that waits may decide an outcome. Returns whether it could.
-
-        Only the loop can read through TLS, or on Windows.
-        """
+    def _has_read_all(self) -> bool:
+        """Whether no bytes wait in the socket. On Windows only the loop can know."""
         if self._transport is None or self._transport.is_closing():
             return True
         if sys.platform == "win32":
             return False
-        fd, poll = self._transport.get_extra_info("socket").fileno(), select.poll()
-        poll.register(fd, select.POLLIN)
-        if not poll.poll(0):
+        poll = select.poll()
+        poll.register(self._transport.get_extra_info("socket"), select.POLLIN)
+        return not poll.poll(0)
+
+    def _read_now(self) -> bool:
+        """Ahead of the loop, as a line that waits may decide an outcome. Returns whether it could.
+
+        Only the loop can read through TLS.
+        """
+        if self._has_read_all() or (transport := self._transport) is None:
             return True
-        if self._transport.get_extra_info("ssl_object"):
+        if sys.platform == "win32" or transport.get_extra_info("ssl_object"):
             return False
         try:
-            data = os.read(fd, len(_read_buffer.view))
+            data = os.read(transport.get_extra_info("socket").fileno(), len(_read_buffer.view))
         except OSError:  # The read has used up the error, so the loop might not see it.
-            self._transport.abort()
+            transport.abort()
         else:
             self._received(data)
         return True
@@ -353,5 +357,5 @@ class Connection:
 
     def _wake(self) -> None:
         with self._lock:
-            self.session.advance(now_ns())
+            self.session.advance(now_ns(), has_read_all=self._has_read_all())
             self._flush()

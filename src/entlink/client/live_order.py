@@ -192,9 +192,9 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             self._time_out(now)
         self._catch_up(now)
 
-    def advance(self, now: int) -> None:
+    def advance(self, now: int, *, has_read_all: bool = False) -> None:
         self._catch_up(now)
-        if now >= self.fail_at:
+        if now >= self.fail_at or (has_read_all and self._overdue_since < self.fail_at < NEVER):
             if self._out.is_behind and 0 <= now - self._overdue_since < MAX_READ_ON_NS:
                 self.fail_at = now + READ_ON_NS
             else:

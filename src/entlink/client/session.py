@@ -121,10 +121,11 @@ class Session:
         if self.closed:
             self._finish_closing(now)
 
-    def advance(self, now: int) -> None:
+    def advance(self, now: int, *, has_read_all: bool = False) -> None:
+        """A host that knows that no line is waiting says so, and spares an overdue order a wait."""
         self._out.advance(now)
         for order in self._orders.due(now):
-            order.advance(now)
+            order.advance(now, has_read_all=has_read_all)
             self._orders.review(order)
         self._out.is_behind = False
         if self.closed:
