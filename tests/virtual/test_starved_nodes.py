@@ -9,6 +9,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.cpus import Cpus
 from entlink.model.orders import Terms
 from entlink.model.time import MS
+from entlink.wire import client_messages as wire
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
@@ -148,3 +149,16 @@ def test_waits_too_short_to_thin_its_orders_are_still_named(node):
     offer(cluster, SENSING, per_s=8, for_s=3)
     causes = {cause for _, cause in refusals(offer(cluster, SENSING, per_s=8, for_s=8))}
     assert "cpu" in causes and "delay" not in causes
+
+
+@pytest.mark.parametrize("peer", "ab")
+def test_a_peer_that_is_too_late_for_one_hasty_order_is_not_down(peer):
+    cluster, node = Cluster([link()], seed=1), "ab".replace(peer, "")
+    cluster.run(1)
+    cluster.inject("pause", peer, for_s=0.09)
+    order = cluster.app(node).order(peer, Terms("keep", 1, 0.9, 100))
+    run_to_end(cluster, order)
+    assert order.declined.reason == "overloaded"
+    cluster.run(1)
+    assert cluster.app(node).ask(wire.LookUp, order=order.name).reason in ("overloaded", None)
+    audited(cluster)

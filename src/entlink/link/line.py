@@ -101,7 +101,7 @@ class Line:
     def charge(self, flow: str, began_cpu_ns: int, now: int) -> None:
         """A flow rests after slow steps, unless it has the node to itself."""
         if (took_ns := self.cpu_ns() - began_cpu_ns) > _SLOW_NS:
-            self._load.note_long_step(now + took_ns)
+            self._load.note_long_step(took_ns, now)
             owing, allowance = self._allowances.items(), self._allowances.get(flow, Allowance())
             self._allowances = {name: a for name, a in owing if a.ready_at > now - CREDIT_NS}
             self._allowances[flow] = allowance

@@ -16,8 +16,10 @@ from entlink.wire.peer_messages import Strain
 
 CALM = Strain()
 _LATE, _PRESSURE, _ROSE_AT, _SPARED_UNTIL = range(SHARED_CELLS)
-_NODE_LATE_NS, _MACHINE_LATE_NS, _LINE_NS = MS, 250 * US, 30 * MS
-"""What to aim for: the mean lateness of a node's timers and of a machine's, and a line's wait."""
+_NODE_LATE_NS, _LINE_NS = MS, 30 * MS
+"""What a node aims for: the mean lateness of its timers, and the wait in its line."""
+_SHARED_LATE_NS, _CROWDED_LATE_NS = 650 * US, 250 * US
+"""And for all the timers of a machine with more nodes than cores, or over twice as many."""
 _SMOOTHING_NS, _MOST_COUNTED_NS = 30 * MS, 5 * MS
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
@@ -94,13 +96,17 @@ class Load:
         self._timed_at, self._is_excused, self._announced = 0, False, CALM
 
     def share(self, machine: Machine) -> None:
-        """One node's timers say little of a crowded machine, so its nodes keep a gauge together."""
-        if machine.is_crowded:
-            self._gauges[1:] = [_Gauge(machine, _MACHINE_LATE_NS)]
+        """One node's timers say little of a machine, so nodes that share cores share a gauge."""
+        if machine.cores < 1:
+            aim_ns = _CROWDED_LATE_NS if machine.is_crowded else _SHARED_LATE_NS
+            self._gauges[1:] = [_Gauge(machine, aim_ns)]
 
-    def note_long_step(self, until: int) -> None:
-        """One step, such as a checkpoint, has held the node up. That is no lack of CPU."""
-        self._is_excused, self._listening_since = True, until
+    def note_long_step(self, cpu_ns: int, now: int) -> None:
+        """One step, such as a checkpoint, holds the node up. Fewer orders would not shorten it."""
+        self._is_excused, self._listening_since = True, now + cpu_ns
+        if cpu_ns >= _LONG_WAIT_NS:
+            self._lately_ns = _MOST_COUNTED_NS
+            self._restate(self.strain.waits, now)
 
     def is_silent(self, channel: Channel, now: int, their_trip_ns: int = 0) -> bool:
         """Whether an answer is overdue, even allowing for the time that this node has lost."""

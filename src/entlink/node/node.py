@@ -184,7 +184,7 @@ class Node:
         self._timers_set_at = now
 
     def checkpoint(self, now: int) -> None:
-        self.load.note_long_step(now)
+        self.load.note_long_step(0, now)
         try:
             self._log.checkpoint(self._links.snapshot(), now)
         except DiskError as error:

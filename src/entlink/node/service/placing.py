@@ -13,7 +13,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
-from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.refusals import kept_waiting, refusal
 from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
@@ -34,7 +34,6 @@ class _Asked:
     """The client's reference, for a quote."""
     deadline: int
     """On the client's clock."""
-    at: int
     refusal: Quote = _LINK_DOWN
     """What the client was told for want of an answer."""
     is_in_line: bool = False
@@ -66,8 +65,7 @@ class Placing:
         deadline: int,
         now: int,
     ) -> None:
-        end, ticket = self._end, request.ticket
-        asked = _Asked(request, connection, ref, deadline, now)
+        end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
@@ -157,7 +155,7 @@ class Placing:
 
     def _give_up(self, name: str, now: int) -> None:
         asked = self.asked[name]
-        asked.refusal = self._why_unanswered(asked, now)
+        asked.refusal = self._why_unanswered(asked.request.ticket.terms, now)
         self._tell(asked, asked.refusal, now, final=False)
         asked.connection = None
         if asked.ref is not None:
@@ -167,14 +165,15 @@ class Placing:
             self._readers.detach(order, now)
         self._given_up(name, now)
 
-    def _why_unanswered(self, asked: _Asked, now: int) -> Quote:
-        """A link is not down for being slow, if an end has said why or the peer has been heard."""
+    def _why_unanswered(self, terms: Terms, now: int) -> Quote:
+        """A peer that is late for one order has not yet fallen silent, so its link is not down."""
         end = self._end
-        cause = end.disks.cause_of_delay(now) or (Cause.CPU if end.ration.strain != CALM else None)
-        is_up = end.trouble(now) in (None, Reason.DISK_TROUBLE, Reason.DRAINING)
-        if not (is_up and (cause or end.peer.heard_at > asked.at)):
-            return replace(_LINK_DOWN, cause=cause if cause is Cause.DISK else None)
-        return replace(kept_waiting(asked.request.ticket.terms), cause=cause)
+        cause = end.disks.cause_of_delay(now)
+        if end.trouble(now) not in (None, Reason.DISK_TROUBLE, Reason.DRAINING):
+            return replace(_LINK_DOWN, cause=cause)
+        if not cause and end.ration.strain != CALM:
+            cause = Cause.CPU
+        return replace(kept_waiting(terms), cause=cause)
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
