@@ -8,10 +8,10 @@ Alarm = tuple[Callable[[Any, int], object], Any]
 
 
 class Alarms(dict[Alarm, int]):
-    """When each rings, once. A link has few, so a plain dictionary is quickest."""
+    """When each alarm rings, once. A link has few, so a plain dictionary is quickest."""
 
     def ring(self, now: int) -> None:
-        """In the order of their times, however late it is."""
+        """Ring the alarms that are due, in the order of their times, however late they are."""
         for alarm in sorted([a for a, at in self.items() if at <= now], key=self.__getitem__):
             if self.get(alarm, now + 1) <= now:
                 del self[alarm]

@@ -35,7 +35,7 @@ _WAITS_PER_TRIP, _BUSY_TRIP_NS = 4, 250 * MS
 
 
 class _Gauge:
-    """Its pressure is the logarithm of the gap that each flow must leave between its orders.
+    """A gauge's pressure is the logarithm of the gap that each flow must leave between its orders.
 
     Each order that comes while work is late raises the pressure by a step, and time lowers it.
     """
@@ -84,9 +84,9 @@ class Load:
     def __init__(self) -> None:
         self.strain = CALM
         self.began_at = 0
-        """When its gap last rose from 0."""
+        """When the node's gap last rose from 0."""
         self.announce: Callable[[], None] = lambda: None
-        """Is called when it has changed enough for every peer to hear of it."""
+        """This is called when the strain has changed enough for every peer to hear of it."""
         self.probe_at = NEVER
         """A strained node sets its own timers, as it may refuse all that would set others."""
         self.syncs = Samples(in_spells=True)
@@ -133,11 +133,11 @@ class Load:
             self._restate(self._waits(), now)
 
     def order_came(self, line_ns: int, now: int) -> None:
-        """The orders in front of it have waited for `line_ns`."""
+        """The orders in front of the new one have waited for `line_ns`."""
         for gauge in self._gauges:
             if gauge.order_came(line_ns, now):
                 self._restate(self.strain.waits, now)
-            line_ns = 0  # It is this node's own.
+            line_ns = 0  # The line counts only for this node's own gauge.
 
     def _waits(self) -> Delay:
         """One or two late probes may have been pauses. A wobble changes nothing."""

@@ -44,13 +44,13 @@ class Clients:
         self.config = config
         self.connections: dict[int, ClientConnection] = {}
         self.strangers: dict[ClientConnection, int] = {}
-        """Those that have yet to say `hello`, and by when they must."""
+        """The connections that have yet to say `hello`, and by when they must."""
         self.outbox: dict[ClientConnection, list[Event]] = {}
         self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
         self._wildcards: Counter[str] = Counter()  # by application
         self.lags = Lags(self._by_app, load)
         self.waits = WaitHistogram()
-        """On all links, also those that have been removed."""
+        """How long fulfilled stored orders took on all links, including removed ones."""
 
     @property
     def wake_at(self) -> int:
@@ -91,7 +91,7 @@ class Clients:
         return None
 
     def _has_seat(self, hello: Hello) -> bool:
-        """No application takes more seats than it leaves free."""
+        """No application takes more connections than it leaves free."""
         own = self._by_app.get(hello.app, {})
         free = self.config.max_clients - (len(self.connections) - len(self.strangers))
         return hello.client in own or len(own) < max(free, ALWAYS_SEATED)
@@ -137,7 +137,7 @@ class Clients:
         return len(self._by_app.get(app, ()))
 
     def accept(self, connection: ClientConnection, acceptance: Accept) -> bool:
-        """If not, the client is told, and goes on accepting what it did."""
+        """Returns whether that is allowed. If not, the client is told, and its last one stands."""
         app = connection.app
         wildcards = self._wildcards[app] - connection.wildcards + wildcards_in(acceptance)
         if wildcards > MAX_WILDCARDS:

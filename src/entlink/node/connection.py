@@ -34,35 +34,35 @@ class ClientConnection:
     ) -> None:
         self.number = number
         self.app = ""
-        """Empty until the client has proved who it is."""
+        """The application's name, which is empty until the client has proved who it is."""
         self.flow = ""
-        """Its application, as `node/application`."""
+        """The client's application, as `node/application`."""
         self.client = ""
         self.token_digest = b""
         self.is_of_first_release = False
         self.greeted_at = 0
-        """On the client's clock."""
+        """When the client said `hello`, on its own clock."""
         self.clock = ClientClock()
         self.heard_at = now
         self.pinged = False
-        """Since it was last heard from."""
+        """Whether the client has been pinged since it was last heard from."""
         self.owes_pong = False
         self.pings = self.pongs = 0
         self.lifeline = ""
         self.backlog_sent = 0
-        """Since its last `pong`: measured pairs that were made before it began to read them."""
+        """How many old measured pairs the client has been sent since its last `pong`."""
         self.closed = False
         self.rejected = False
-        """Whether it was this node that closed it."""
+        """Whether this node closed the connection."""
         self.awaited_links: set[str] = set()
-        """The peers that it has named for its orders, and to which this node knows of no link."""
+        """The peers that the client has named, and to which this node knows of no link."""
         self.acceptance: Accept | None = None
         self.reading: dict[str, str] = {}
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
-        """The orders that it receives, and that have not ended or been read in full."""
+        """The orders that the client receives, and that have not ended or been read in full."""
         self.wildcards = 0
-        """In its `acceptance`."""
+        """How many `*` the client's `acceptance` has."""
         self._named: dict[str, list[str]] = {}
         self._patterns: list[tuple[str, str]] = []
         self._accepts: dict[str, tuple[str, ...]] = {}
@@ -111,7 +111,7 @@ class ClientConnection:
             self.send(Ping())
 
     def probe(self, now: int) -> int:
-        """Returns the count of `pongs` which shows that it has read all that was sent so far."""
+        """Returns the count of `pongs` that will show that the client has read all so far."""
         self.pinged = False
         self.ping(now)
         return self.pings

@@ -49,7 +49,7 @@ class Lags:
         """`connections` are by application, then by client."""
         self.by_app: dict[str, Lag] = {}
         self.announce: Callable[[str], None] = lambda _: None
-        """Is told of each application whose change the leads should hear of soon."""
+        """This is called with each application whose new lag the leads should hear of soon."""
         self.wake_at = NEVER
         self._connections = connections
         self._load = load
@@ -82,7 +82,7 @@ class Lags:
                 self.announce(app)
 
     def freed(self, app: str, late_ns: int, now: int) -> None:
-        """`late_ns` is from the herald and the hold that was ordered."""
+        """`late_ns` is how far the release came after the herald plus the ordered hold."""
         if (state := self._apps.get(app)) and state.overstay.add(max(late_ns, _LEAST_NS), now):
             self._publish(app, state)
 

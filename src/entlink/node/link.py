@@ -34,7 +34,7 @@ from entlink.wire.records import REQUESTER
 
 
 class ServedLink:
-    """To its end, this is `Applications`."""
+    """This class implements `Applications` for its end."""
 
     def __init__(self, host: Host, config: LinkEnd, clients: Clients, parking: Parking) -> None:
         self.end = end = End(host, config)
@@ -134,7 +134,7 @@ class ServedLink:
             self.end.role.new_condition(now)
 
     def keep_house(self, retention_ns: int, now: int) -> bool:
-        """Returns whether it may have something to send."""
+        """Returns whether the link may have something to send."""
         end = self.end
         self.tally.forget_before(now - retention_ns)
         end.operations.keep_house(retention_ns, now)

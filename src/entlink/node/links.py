@@ -17,7 +17,7 @@ from entlink.wire.client_messages import Error
 class NodeLinks:
     def __init__(self, host: Host, clients: Clients) -> None:
         self.stirred: dict[ServedLink, None] = {}
-        """Those that may have something to send."""
+        """The links that may have something to send."""
         self.wake_at: dict[ServedLink, int] = {}
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
         self.parking = Parking(clients.is_operator)
@@ -29,7 +29,7 @@ class NodeLinks:
         self.get = self._by_name.get
 
     def __iter__(self) -> Iterator[ServedLink]:
-        """Removed ones too, which answer for their orders like any other."""
+        """This includes removed links, which answer for their orders like any other."""
         return iter(self._by_name.values())
 
     @property
@@ -47,7 +47,7 @@ class NodeLinks:
         return link
 
     def to(self, peer: str) -> ServedLink | None:
-        """As `use`, for the link to this neighbour."""
+        """The link to this neighbour, which will transmit before the node next sleeps."""
         if link := self.by_peer.get(peer):
             self.stirred[link] = None
         return link

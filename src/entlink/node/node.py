@@ -37,7 +37,7 @@ _encode_lines = msgspec.json.Encoder().encode_lines
 
 class Output(msgspec.Struct):
     commands: list[Datagram]
-    """For devices. A qubit must be kept before its pair is handed over."""
+    """These go to devices first, since a qubit must be kept before its pair is handed over."""
     writes: list[tuple[int, bytes]]
     datagrams: list[Datagram]
     closes: list[int]
@@ -76,7 +76,7 @@ class Node:
 
     @property
     def is_handing_over(self) -> bool:
-        """Whether a herald or a release may come at any moment, so that it should not block."""
+        """Whether a herald or a release may come at any moment, so the node should not block."""
         for link in self._links.wake_at:
             if link.end.qubits.by_pair or (link.end.grants.queue and link.end.grants.is_armed):
                 return True
@@ -123,7 +123,7 @@ class Node:
             self._hang_up(closed, now)
 
     def application_of(self, connection: int) -> str:
-        """Empty for a stranger."""
+        """The connection's application, or "" if it has yet to say `hello`."""
         known = self._clients.connections.get(connection)
         return known.app if known else ""
 
@@ -207,21 +207,21 @@ class Node:
         self._host.is_alive = is_alive
 
     def use_kept_drains(self, end_kept_drain: Callable[[], str | None]) -> None:
-        """Only the node's own host knows of one, wherever the request to end it comes from."""
+        """Only the node's own host can end a drain that was saved for the next start."""
         self._host.end_kept_drain = end_kept_drain
 
     def use_stopwatch(self, cpu_ns: Callable[[], int]) -> None:
-        """With it, each flow pays for the time that its orders take to judge."""
+        """With a stopwatch, each flow pays for the time that its orders take to judge."""
         self._host.line.cpu_ns = cpu_ns
 
     def note_restored(self, noted: Callable[[], None]) -> None:
-        """It has started from a backup. `noted` is called once its disk says so of each link."""
+        """The node has started from a backup. `noted` is called once its disk records that."""
         for link in self._links:
             link.note_old_disk()
         self._log.once_synced(noted)
 
     def stop(self) -> None:
-        """Before a planned exit: the next output asks for a last sync."""
+        """Call before a planned exit. The next output then asks for a last sync."""
         self._log.hurry()
 
     @property
@@ -295,7 +295,7 @@ class Node:
         link.end.deaf_until = self._log.retry_at
 
     def _keep_house(self, now: int) -> None:
-        if now - self._housekeeping_at > HOUSEKEEPING_NS // 4:  # it was paused
+        if now - self._housekeeping_at > HOUSEKEEPING_NS // 4:  # The node was paused.
             self._note_deafness(now)
         missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS

@@ -59,7 +59,7 @@ class Hardware:
         self._at_odds: list[str] = []  # the channels to parts with another calibration
         self._unanswered_bytes = 0
         self.generation = 0
-        """Grows whenever either channel starts afresh.
+        """This number grows whenever either channel starts afresh.
 
         It is 0 while one is not ready, or leads to a part with another calibration.
         """

@@ -34,7 +34,7 @@ class Commands:
         self._send_more()
 
     def follow_session(self) -> None:
-        """The device may have missed the end of its last one, and must get that first."""
+        """In a new session, first repeat the operations that the device has not answered."""
         if self._session != self._device.session:
             self._session = self._device.session
             for command in self._unanswered.values():

@@ -42,7 +42,7 @@ class Readout:
             self._awaited[commit.attempts[0]] = (order, commit)
 
     def read(self, batch: device.Outcomes) -> LinkOrder | None:
-        """Returns the order that was waiting for them."""
+        """Returns the order that was waiting for these results, if there is one."""
         if awaited := self._awaited.pop(batch.first_at, None):
             self._save(*awaited, batch)
             return awaited[0]

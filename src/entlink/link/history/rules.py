@@ -83,7 +83,7 @@ def apply(record: Record, change: Change) -> None:
 
 
 def merge(one: Record, other: Record) -> Record:
-    """The same answer whichever copy comes first.
+    """Merge two copies of a record. The result is the same whichever comes first.
 
     A decision that only the lower revision has was never on both disks, so nobody was told of it.
     """
@@ -164,7 +164,7 @@ def missing(record: Record) -> int:
 
 
 def has_had_every_period(record: Record) -> bool:
-    """Whether both applications of a standing order have."""
+    """Whether both applications of a standing order have had every period."""
     return min(cursor.period for cursor in record.cursors) >= (record.ticket.terms.periods or 0)
 
 

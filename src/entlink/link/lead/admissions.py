@@ -74,7 +74,7 @@ class Admissions:
             line.charge(flow, began_ns, now)
 
     def _last_call(self, request: Request, now: int) -> int:
-        """Its time in the follower's line and on the way counts too."""
+        """The request's time in the follower's line and on the way counts as waiting too."""
         clock, terms = self._end.clock, request.ticket.terms
         if request.clock != clock.name:
             return last_call(request, now)
@@ -132,7 +132,7 @@ class Admissions:
             self._judge(request, job, now)
 
     def failed(self, order: LinkOrder, now: int) -> None:
-        """It counts against the stated chances if its link has served throughout."""
+        """A failure counts against the stated chances if the link has served throughout."""
         end, record, epoch = self._end, order.record, self._epochs.current
         reason = record.failure or (record.verdict and record.verdict.reason)
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
@@ -211,7 +211,7 @@ class Admissions:
             self._end.alarms[self._judge_again, True] = now
 
     def _judge_again(self, has_room: bool, now: int) -> None:
-        """Those whose time is up, or all if a job has ended. An epoch's end leaves none waiting."""
+        """Judge the waiting orders whose time is up, or all if a job or the epoch has ended."""
         end = self._end
         link_now, trouble = end.clock.at_least(now), end.trouble(now)
         for job in dict.fromkeys([*self.policy.waiting, *self._waiting]):
@@ -265,7 +265,7 @@ class Admissions:
         end.opened(order, slot, now)
 
     def _pass_on(self, request: Request, job: Job, quote: Quote, now: int) -> None:
-        """The policy's answer. Whatever is blamed, a slow application may have had a part in it."""
+        """Give the policy's answer. A slow application may have had a part in any refusal."""
         ticket = request.ticket
         if quote.cause and (quote.cause in FOR_DELAYS or job.delays.overstay.slow_ns > _SLOW_NS):
             self.timings.retime(ticket, now)

@@ -52,7 +52,7 @@ class Backlogs:
         return None
 
     def _backlog(self, app: str, side: int) -> list[tuple[LinkOrder, int]]:
-        """The orders of which it has unsaved pairs, each with their number."""
+        """The orders of which the application has unsaved pairs, each with their number."""
         charged, is_open = self._charged.get((app, side), []), self._book.open.get
         charged[:] = [order for order in charged if is_open(order.name) is order]
         return [
@@ -71,7 +71,7 @@ class Backlogs:
                 self.admitted(order)
 
     def _applications(self, ticket: Ticket) -> tuple[str, str]:
-        """By side, each with its node."""
+        """The requester and the receiver, each as `node/application`."""
         flow = flow_of(ticket.name)
         one, other = self._book.link.split(":")
         return flow, f"{other if flow.startswith(f'{one}/') else one}/{ticket.receiver}"

@@ -14,7 +14,7 @@ from entlink.wire.records import Ticket
 
 _QUICK = Lag()
 _SPELL_NS = 20 * MS
-"""A lost message does not explain a later answer."""
+"""An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _WAITS_PER_SYNC = 8
 FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 SLOW_ROUND_TRIP_NS = 4 * MS
@@ -118,7 +118,7 @@ class Timings:
         return Delay(usual_ns, usual_ns + int(more_ns)), is_followers
 
     def _apps(self, ticket: Ticket) -> tuple[str, str]:
-        """At this end and at the follower. A quote names no receiver."""
+        """The order's applications at this end and at the follower. A quote names no receiver."""
         requester = app_of(flow_of(ticket.name))
         receiver = ticket.receiver or requester
         is_own = origin_of(ticket.name) == self._end.host.node

@@ -35,7 +35,7 @@ def handle(
         if not (asked and asked.connection is None and (is_own or is_operator)):
             links.parking.park(name, link.end, connection, request, arrived or now)
         elif connection.is_first_with(name, asked.request.submitted):
-            connection.send(Ok(ref))  # It was refused, and is cancelled if it was admitted.
+            connection.send(Ok(ref))  # The order was refused, or is cancelled later.
         else:
             connection.send(unasked([link.end.config.peer], ref))
         return

@@ -62,7 +62,7 @@ class Ordering:
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.to(request.peer)
-        if link is None or link.end.is_removed:  # Unlike an order, it is never a repeat.
+        if link is None or link.end.is_removed:  # Unlike an order, a quote is no repeat.
             connection.send(client.Quoted(request.ref, refusal(Reason.NO_SUCH_LINK)))
             return
         self._quotes += 1
@@ -98,7 +98,7 @@ def _objection(link: ServedLink, ticket: Ticket, now: int) -> Quote | None:
 def _may_have_been_forgotten(
     link: ServedLink, connection: ClientConnection, submitted: int
 ) -> bool:
-    """Whether it may have had a first life, on two lost disks, that any answer could contradict."""
+    """Whether two lost disks may have had this order, so any answer could contradict them."""
     is_retry = submitted < connection.greeted_at
     return is_retry and connection.clock.expected_at(submitted) < link.end.replica.cold_at
 
@@ -118,7 +118,7 @@ def _place_again(
     elif not statements.is_placing(order.record, connection.client, submitted):
         connection.send(link.holders.status(order, now))
     else:
-        link.end.old_disks.note_short(order)  # it has yet to hear the answer
+        link.end.old_disks.note_short(order)  # The client has yet to hear the answer.
         link.restate(order, deadline, connection.clock, now)
         link.placing.reconnect(order, connection, now)
 

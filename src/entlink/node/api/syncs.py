@@ -16,7 +16,7 @@ class Syncs:
         self._is_waiting = False
 
     def note_dropped(self, connection: ClientConnection, peers: Iterable[str]) -> None:
-        """An `ack` that was dropped may have been for the links to these, as `sync` must say."""
+        """A dropped `ack` may have been for a link to these peers, so `sync` must name them."""
         if connection not in self._dropped:
             self._dropped[connection] = set(peers)
 

@@ -1,6 +1,6 @@
 """Keeps the measured pairs of ended orders, which nobody may read, from locking an application out.
 
-Only its node sees all of its clients. Only a client knows whether its application is still reading.
+Only the node sees all of an application's clients. Only a client knows whether it is still reading.
 """
 
 from collections import Counter
@@ -11,7 +11,7 @@ from entlink.node.service.readers import Readers
 
 
 def ask_for_room(book: Book, readers: Readers) -> None:
-    """Tell the readers of all but each application's newest such orders."""
+    """Ask the readers of an application's oldest ended orders to give up their pairs."""
     orders, pairs = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
     for order in reversed(book.open.values()):
         if order.stored or not order.record.ended:

@@ -18,7 +18,7 @@ _SLOWEST = 1 - 2 * MAX_DRIFT
 
 
 def stored_pairs(end: End, hold: Hold, connection: ClientConnection, now: int) -> StoredPairs:
-    """With T on the client's clock, and every conversion erring on the early side."""
+    """The line for a hold's pairs, with T on the client's clock. Each time errs early."""
     grant, halves, calibration = hold.grant, hold.herald.halves, end.calibration
     clock, first = connection.clock, hold.position - grant.position
     oldest = end.clock.local_before(halves[0])
@@ -54,7 +54,7 @@ def stored_pairs(end: End, hold: Hold, connection: ClientConnection, now: int) -
 
 
 def period(end: End, order: LinkOrder, now: int) -> Period | None:
-    """The present one of a standing order, or its first. None if this end cannot tell yet."""
+    """A standing order's present period, or its first. It is None if this end cannot tell yet."""
     record, terms = order.record, order.record.ticket.terms
     if not end.clock.known or record.clock != end.clock.name:
         return None

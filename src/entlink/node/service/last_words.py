@@ -17,7 +17,7 @@ from entlink.wire import client_messages as client
 from entlink.wire.records import RECEIVER, Notes, Record
 
 ASK_AFTER_ORDERS, ASK_AFTER_ROUNDS = 64, 16
-"""A client is asked to show that it has read its outcomes after so many of either."""
+"""A client is asked to show that it has read its outcomes after so many orders or rounds."""
 
 
 class OwedReports:
@@ -96,7 +96,7 @@ class OwedReports:
             self._asked[who] = Check(connection, connection.probe(now)), list(records)
 
     def _drop_if_dead(self, who: Client, records: dict[int, Record]) -> None:
-        """A successor is still owed the pairs that it had not acknowledged."""
+        """A later client is still owed the pairs that the dead one had not acknowledged."""
         end, last = self._end, next(reversed(records.values()))
         side = LinkOrder.at(end.host.node, last).side
         if end.host.is_alive(last.seat(side).lifeline) is False:

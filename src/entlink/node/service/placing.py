@@ -29,19 +29,19 @@ _LINK_DOWN = refusal(Reason.LINK_DOWN)
 class _Asked:
     request: Request
     connection: ClientConnection | None
-    """None once the client has been refused for want of an answer."""
+    """This is None once the client has been refused for want of an answer."""
     ref: int | None
     """The client's reference, for a quote."""
     deadline: int
-    """On the client's clock."""
+    """The deadline is on the client's clock."""
     refusal: Quote = _LINK_DOWN
     """What the client was told for want of an answer."""
     is_in_line: bool = False
-    """Whether a follower has yet to send it."""
+    """Whether a follower has yet to send the request."""
 
 
 def is_same_order(one: Ticket, other: Ticket) -> bool:
-    """An application's weight may have changed between them."""
+    """The application's weight is ignored, as it may have changed between the two requests."""
     return replace(one, weight=other.weight) == other
 
 

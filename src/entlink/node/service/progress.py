@@ -83,7 +83,7 @@ class Progress:
             is_awaited = through >= record.granted or cursor.period >= terms.periods
             return Pace.URGENT if is_awaited and not self._end.leads else Pace.LATER
         pairs = terms.pairs
-        if order.stored:  # It completes the order, or lets the lead grant more.
+        if order.stored:  # The ack completes the order, or lets the lead grant more.
             is_awaited = order.side == RECEIVER if through >= pairs else not self._end.leads
             return Pace.TWICE if is_awaited and through >= record.granted else Pace.LATER
         completes = not self._end.leads and through >= pairs
@@ -93,7 +93,7 @@ class Progress:
 
 def _cursor(order: LinkOrder, through: int, lost: tuple[Lost, ...], ack: Ack | Resume) -> AckCursor:
     period = ack.period if order.standing else 0
-    if isinstance(ack, Resume):  # It says nothing of voids.
+    if isinstance(ack, Resume):  # A `resume` says nothing of voids.
         return AckCursor(through, lost, 0, through, period)
     if ack.void_saved is None:
         return AckCursor(through, lost, period=period)

@@ -23,11 +23,11 @@ class Pulses:
         self._next: dict[Hashable, tuple[Check, int]] = {}
 
     def begin_round(self) -> None:
-        """A subject that was not asked about in the last one starts afresh."""
+        """A subject that was not asked about in the last round starts afresh."""
         self._last, self._next = self._next, {}
 
     def take(self, subject: Hashable, connection: ClientConnection, now: int) -> int | None:
-        """How many pings it has answered since it was first asked. None while it owes one."""
+        """How many pings the client has answered about this subject, or None while it owes one."""
         check, answers = self._last.get(subject, (None, 0))
         if check is None or check.connection is not connection:
             answers = 0

@@ -307,7 +307,7 @@ class Readers:
             reader.connection.send(period)
 
     def _send_stored(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
-        """Returns whether all that are known of have now been sent. A qubit is handed over once."""
+        """Returns whether every known pair has now been sent. A qubit is handed over once."""
         end, connection = self._end, reader.connection
         while reader.unsent:
             hold = reader.unsent[0]
@@ -346,7 +346,7 @@ class Readers:
         reader.sent = stop
 
     def _send_measured(self, order: LinkOrder, reader: _Reader, now: int) -> bool:
-        """Returns whether all that are safe have now been sent."""
+        """Returns whether every safe pair has now been sent."""
         reader.sent = max(reader.sent, order.cursor.through)
         for commit in order.record.commits:
             if commit.stamp > self._end.replica.safe_stamp:

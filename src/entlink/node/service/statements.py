@@ -52,7 +52,7 @@ def is_placing(record: Record, client_id: str, submitted: int) -> bool:
 
 
 def own_losses(link: str, order: LinkOrder, lost: Runs) -> Runs:
-    """With the measured pairs that have expired here. Their void has been told, and must stand."""
+    """Add the measured pairs that expired here, as their void has been told and must stand."""
     start = order.cursor.through
     if order.stored or (count := order.record.notes.voided_through[order.side] - start) <= 0:
         return lost
@@ -140,7 +140,7 @@ def is_short(who: str, request: client.Resume, order: LinkOrder, now: int) -> bo
 
 
 def _clipped(runs: Runs, start: int, end: int) -> Iterator[Lost]:
-    """Without their IDs. Pairs that were acknowledged as received cannot be lost afterwards."""
+    """The runs within this range, without IDs. A pair acknowledged as received stays so."""
     for run in runs:
         first, last = max(run.position, start), min(run.end, end)
         if first < last:
@@ -191,7 +191,7 @@ def _can_have_failed(order: LinkOrder, reason: Reason, holders_now: int, now: in
 
 
 def _is_at_deadline(order: LinkOrder, holders_now: int, now: int) -> bool:
-    """By the holder's own clock if the node knows its deadline on that, and else by the node's."""
+    """Whether the deadline is near, by the holder's clock if possible, and else by the node's."""
     record, terms = order.record, order.record.ticket.terms
     early_ns = 2 * (terms.unanswered_margin_ns + int(MAX_DRIFT * terms.deadline_ns))
     deadline = order.stated_deadline

@@ -14,9 +14,9 @@ from entlink.wire.client_messages import Refused
 from entlink.wire.records import Record, RecordedVerdict, Ticket
 
 _REMEMBERED_REFUSALS = 256
-"""Of each application."""
+"""This many refusals are remembered for each application."""
 _REMEMBERED_AS_LISTED = 256
-"""Of the refusals that reports have shown, as an operator may ask about them much later."""
+"""So many refusals that reports have shown are kept too, as an operator may ask much later."""
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
 
@@ -29,9 +29,9 @@ class Refusal(NamedTuple):
     answer: Refused
     client: str
     at: int
-    """On that client's clock: after it sent the order, and before it could hear the answer."""
+    """A time on the client's clock, after it sent the order and before it could hear back."""
     submitted: int | None
-    """That of the refused request. It is None if the request may have been admitted."""
+    """The refused request's `submitted`, or None if the request may have been admitted."""
 
 
 class NotedSetback(NamedTuple):
@@ -39,7 +39,7 @@ class NotedSetback(NamedTuple):
     chance: float
     at: int
     refusal: Refusal | None
-    """It is None if the order was admitted."""
+    """The refusal is None if the order was admitted."""
 
 
 class SetbackSeries:

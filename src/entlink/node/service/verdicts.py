@@ -29,7 +29,7 @@ from entlink.wire.channel import Pace
 from entlink.wire.records import RECEIVER, REQUESTER, Decided
 
 MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
-"""Its pings take the rest of that time."""
+"""A holder that answers pings is waited for so long. The pings take up the remaining time."""
 
 
 class Verdicts:
@@ -53,14 +53,14 @@ class Verdicts:
         if request.client:  # Another client hands it in, and has another clock.
             request = replace(request, now=request.said_at)
         has_failed = request.outcome == "failed"
-        if order.side == RECEIVER:  # It recalls a failure that old disks may have lost.
+        if order.side == RECEIVER:  # The receiver recalls a failure that old disks may have lost.
             if has_failed and record.both_ends_restarted and not record.ended:
                 end.cancel(order, request.reason or Reason.HISTORY_LOST, now)
         elif request.submitted is None or statements.is_placing(record, who, request.submitted):
             if who == record.holder.client:
                 self._record(order, connection, request, now)
                 return
-            if has_failed and not record.verdict:  # It gave up before it heard of its successor.
+            if has_failed and not record.verdict:  # A replaced holder has given up.
                 end.cancel(order, Reason.CANCELLED, now)
         connection.send(client.Recorded(order.name))
 
@@ -75,7 +75,7 @@ class Verdicts:
             self._undecided.add(order)
 
     def confirm(self, order: LinkOrder) -> None:
-        """Say `recorded` once it is safe. A closing client first hears of its last stored pairs."""
+        """Say `recorded` once the verdict is safe, and the client has had its last stored pairs."""
         end, record = self._end, order.record
         if order.name not in self.unrecorded or end.replica.safe_verdict(order) != record.verdict:
             return
@@ -126,7 +126,7 @@ class Verdicts:
         elif end.replica.is_safe(order) and order.name in end.book.open:
             told_at = (order.quiet_since or now) if order in self._readers else order.left_at
             if not order.acknowledged and self._holder_lives(order) is not False:
-                # It may have given up while this node was down, and has yet to find it and say why.
+                # The holder may have given up while this node was down, and has yet to say why.
                 deadline = max(deadline, self.listening_since + VERDICT_GRACE_NS)
             due = min(self._failure_told_at(order, told_at), deadline)
         else:
@@ -196,7 +196,7 @@ class Verdicts:
         return (self._pulses.take(order, holder, now) or 0) >= 2
 
     def _holder_lives(self, order: LinkOrder) -> bool | None:
-        """None if there is no telling, as of one on another machine that is not connected."""
+        """Whether the holder runs. It is None for one on another machine that is not connected."""
         if order.is_released or order.app not in self._clients.config.applications:
             return False
         return self._readers.has_holder(order) or self._end.host.is_alive(
@@ -204,7 +204,7 @@ class Verdicts:
         )
 
     def _holder_lost_at(self, order: LinkOrder, silent_since: int) -> int:
-        """One that may only be cut off gets longer than one that was seen to go."""
+        """A holder that may only be cut off gets longer than one that was seen to go."""
         if lives := self._holder_lives(order):
             return NEVER
         if lives is False or order.holder_left:
