@@ -28,7 +28,7 @@ Four of the 68 drills broke (seed 9506). All had passed at 77529f1, and none was
 | 5.10 | Of a flood's 10,000 orders, 284 were refused as `link_down`, and 454 had no answer. | Probably the new bug; not shown. |
 | 5.21 | Behind 96 bookings, 7 of a newcomer's 20 were refused as `overloaded`. | The drill records no cause. A separate trial, on busy cores, had only `cpu`. |
 
-[checks/record](../checks/record) passed 10 of the ten seeds 9601 to 9610, with 9,249 orders and 433 faults. `plant.py` caught all 47 planted faults.
+`checks/record` passed 10 of the ten seeds 9601 to 9610, with 9,249 orders and 433 faults. `plant.py` caught all 47 planted faults.
 `doctor` was stopped after 7 minutes at idle priority, and gave no result.
 
 ## The release candidate, at 77529f1
