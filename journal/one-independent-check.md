@@ -27,7 +27,9 @@ One was planted in an heir's order, to which its check does not apply, and now p
 that run already broke on its busy machine, so `doctor` could see no change.
 
 **What differs.** Check 3.23 is undecided for the known issue of a holder that is cut off, where C18 failed. Checks 5.3 and 5.7 judge the
-other applications' orders and not the heirs'. Check 3.2 allows a holder no lateness, where C17 allowed 5 ms.
+other applications' orders and not the heirs'. Check 3.2 allows a holder no lateness, where C17 allowed 5 ms. A run ends 25 s after its load, which is too soon
+to demand an outcome for an order whose holder was killed, as B4 did. The seed search's `order_leaked` still demands it. A void that is in doubt may be false,
+which C14 did not allow. Two clauses were lost at first, and a review brought them back: C18's repeat that is told of a failure is in 3.4, and C20's late refusal is in 3.2.
 
 **What the first runs found.** The JSON client of the independent check did not read its credential again after a rotation. A standing
 order whose nodes had both restarted, with their disks, ended as `history_lost`, which was a known wrong answer.

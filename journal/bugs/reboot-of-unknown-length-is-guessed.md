@@ -16,7 +16,7 @@ second. That is 8 s at 10 pairs a second, and two hours at 0.012. In the search,
 that either node outlives costs nothing.
 
 The audit no longer excuses poor pairs after such a reboot. It excuses a slow link's standstill instead, for the time of 600 pairs, and
-only if the lead restarted too. The search asks such a link again after that time. Without that, 5 of 429 seeds with a reboot failed.
+only if both ends restarted too. The search asks such a link again after that time. Without that, 5 of 429 seeds with a reboot failed.
 
 **Test.** `test_a_long_stop_is_noticed_though_the_wall_clock_comes_back_as_far_behind` and
 `test_a_slow_link_is_tested_after_a_reboot_whatever_its_wall_clock_says` in tests/virtual/test_vouching.py.

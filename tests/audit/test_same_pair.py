@@ -185,6 +185,19 @@ def test_only_a_void_in_doubt_may_be_untrue_and_only_after_a_fault(run, in_doubt
     assert run.found() == (set() if in_doubt and is_killed else {"false_void"})
 
 
+@pytest.mark.parametrize("faults", [[("disconnect", "b")], [("kill", "a"), ("kill", "b")]])
+@pytest.mark.parametrize(("away_s", "found"), [(0.1, {"false_void"}), (3, set())])
+def test_a_running_application_must_be_away_for_its_pairs_to_be_in_doubt(
+    run, faults, away_s, found
+):
+    name, pair = run.sensing_order(), pair_id(PREFIX, 2)
+    for action, target in faults:
+        run.fault(action, target, 2, 2.1)
+    run.history.append(r.Frozen(2 * SECOND, "b", "x", int((2 + away_s) * SECOND)))
+    run.history.append(r.Void(6 * SECOND, "a", "x", name, pair, pair, True))
+    assert run.found() == found
+
+
 def test_a_measured_order_makes_up_what_a_disk_lost(run):
     name = run.submit(SECOND, KEY)
     run.measure(2 * SECOND, name, 30)

@@ -179,7 +179,7 @@ def test_two_unreadable_archives_are_merged_whenever_they_can_be_read(nodes, lat
     assert answers(cluster, 1) == {"fulfilled"}
 
 
-@pytest.mark.xfail(reason="it takes its peer's gap for its own", raises=AssertionError)
+@pytest.mark.xfail(reason="it takes its peer's gap for its own", raises=AssertionError, strict=True)
 def test_one_of_two_unreadable_archives_is_enough_once_it_can_be_read(monkeypatch):
     cluster = Cluster([link()])
     with monkeypatch.context() as passing:

@@ -69,8 +69,8 @@ def test_it_refuses_the_heaviest_users_first():
     audited(cluster, unverified=["owed_orders_refused_for_cpu"])
 
 
-def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=40):
-    """Returns a modest application's orders, on one slow CPU."""
+def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=40, is_thinned=True):
+    """Returns a modest application's orders, on one slow CPU that may refuse some of the flood."""
     cluster, random = Cluster([hardware], ("modest", "flood")), Random(0)
     cluster.confine(1, turn_ns)
     orders = {"modest": [], "flood": []}
@@ -82,8 +82,8 @@ def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=4
         for at_s in arrivals(random, for_s, rate):
             cluster.at(at_s, place, app)
     cluster.run(for_s + 1)
-    is_thinned = any(order.declined and order.declined.cause == "cpu" for order in orders["flood"])
-    assert is_thinned or per_s <= 50
+    causes = {order.declined.cause for order in orders["flood"] if order.declined}
+    assert ("cpu" in causes) == is_thinned
     return orders["modest"]
 
 
@@ -91,8 +91,10 @@ def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=4
     ("ends", "turn_us", "per_s"),
     [("ab", 600, 50), ("ba", 600, 50), ("ab", 900, 50), ("ab", 900, 150), ("ba", 900, 150)],
 )
-def test_a_flood_that_a_crowded_machine_has_thinned_still_leaves_room(ends, turn_us, per_s):
-    modest = beside_a_flood(link(), per_s, ends, turn_us * US)
+def test_a_flood_on_a_crowded_machine_leaves_room_whether_or_not_it_is_thinned(
+    ends, turn_us, per_s
+):
+    modest = beside_a_flood(link(), per_s, ends, turn_us * US, is_thinned=per_s > 50)
     assert share_fulfilled(modest) > 0.95
     assert not any(order.declined and order.declined.cause == "cpu" for order in modest)
 

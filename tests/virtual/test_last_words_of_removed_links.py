@@ -98,7 +98,8 @@ def test_pairs_that_were_saved_alone_are_at_most_in_doubt_if_that_disk_is_lost(
     restart(cluster, {loser: None if is_emptied else old})
     cluster.run(200)
     assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
-    assert voided(cluster, other(loser), order, surely=is_emptied) == {False}
+    assert voided(cluster, other(loser), order, surely=True) == {False}
+    assert voided(cluster, other(loser), order) == {is_emptied}
 
 
 @ENDS
@@ -125,6 +126,7 @@ def test_pairs_that_were_saved_alone_are_at_most_in_doubt_though_a_lost_disk_kno
     cluster.run(200)
     assert delivered(cluster, loser, order) == delivered(cluster, other(loser), order)
     assert voided(cluster, other(loser), order, surely=True) == {False}
+    assert voided(cluster, other(loser), order) == {True}
 
 
 def test_no_round_of_housekeeping_cuts_the_wait_for_a_node_short():

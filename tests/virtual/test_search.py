@@ -45,8 +45,8 @@ def test_chances_hold_for_bursts_and_slow_applications(seed):
 def test_a_standing_order_keeps_its_share_when_a_restart_finds_longer_delays():
     """Its first samples of delays decide whether it is admitted, so the case has several lives."""
     case = draw_standing_case(7100553)
-    results = [run_case(replace(case, seed=case.seed + life)) for life in range(6)]
-    assert any(result.tally.get("periods served") for result in results)
+    results = [run_case(replace(case, seed=case.seed + life)) for life in range(12)]
+    assert sum(bool(result.tally.get("periods served")) for result in results) >= 2
     assert not any(result.failures for result in results)
 
 

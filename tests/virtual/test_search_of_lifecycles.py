@@ -47,6 +47,7 @@ def test_no_overdue_order_breaks_a_promise(share):
         ("removal", 86),
         ("removal", 13),
         ("lifecycle", 172),
+        ("lifecycle", 15014337),
         ("forgetful", 68),
         ("forgetful", 51),
         ("closing", 3082),

@@ -144,6 +144,25 @@ def a_repeat_that_makes_a_second_order(f: Forger):
     f.edit(_reply(f, "repeat", lambda o, r: r["asked"] > o.placing["t"])[1], result="acknowledged")
 
 
+@forgery("3.4")
+def a_repeat_that_is_told_of_a_failure(f: Forger):
+    def is_fulfilled(order: Order, reply: dict) -> bool:
+        return reply["t"] > order.since and any(e["state"] == "fulfilled" for e in order.reports)
+
+    f.edit(_reply(f, "repeat", is_fulfilled)[1], result="Unanswered")
+
+
+@forgery("3.2")
+def a_refusal_after_the_deadline(f: Forger):
+    order = next(
+        o
+        for o in f.history.orders
+        if o.is_passed_on and o.answer == "refused"
+        if not o.client.stalled_for(o.submit["t"], o.deadline + 20 * MS)
+    )
+    f.edit(order.placing, t=order.deadline + 20 * MS)
+
+
 @forgery("3.9")
 def the_same_terms_called_in_use(f: Forger):
     f.edit(_reply(f, "repeat")[1], result="Refused", reason="id_in_use")

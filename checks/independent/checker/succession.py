@@ -15,6 +15,8 @@ def check(history: History, findings: Findings) -> None:
             _successors_get_an_outcome(order, history, findings)
             _unconfirmed_needs_a_lost_holder(order, findings)
             _repeats_are_answered(order, findings)
+            _no_repeat_fails_a_fulfilled_order(order, findings)
+            _refused_in_time(order, findings)
             for reply in order.requester["reply"]:
                 _repeat_gets_the_same_order(order, reply, findings)
 
@@ -84,6 +86,24 @@ def _repeats_are_answered(order: Order, findings: Findings) -> None:
         ended = replies.get((client, call["asked"]), min(client.left_at, client.last_seen))
         frozen = client.stalled_for(ended - SECOND // 2, ended) > 0
         findings.expect("3.26 a repeat is answered", ended < call["t"] + limit, order.id, frozen)
+
+
+def _no_repeat_fails_a_fulfilled_order(order: Order, findings: Findings) -> None:
+    """`Unanswered` says that the order has failed, which a repeat with no answer cannot know."""
+    is_fulfilled = any(entry["state"] == "fulfilled" for entry in order.reports)
+    for reply in order.requester["reply"]:
+        if reply["how"] == "repeat" and reply["t"] >= order.since:
+            contradicts = is_fulfilled and reply["result"] == "Unanswered"
+            findings.expect("3.4 no contradiction", not contradicts, (order.id, "a repeat failed"))
+
+
+def _refused_in_time(order: Order, findings: Findings) -> None:
+    """The call may take a moment to return after the library has the refusal."""
+    if order.answer == "refused":
+        late = order.placing["t"] - order.deadline
+        frozen = order.client.stalled_for(order.submit["t"], order.placing["t"]) > 0
+        evidence = order.id, f"refused {late / MS:.2f} ms late"
+        findings.expect("3.2 by the deadline", late < 10 * MS, evidence, frozen)
 
 
 def _repeat_gets_the_same_order(order: Order, reply: dict, findings: Findings) -> None:

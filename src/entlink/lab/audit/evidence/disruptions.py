@@ -152,11 +152,11 @@ class Disruptions:
         """When the link was sound, but may still have been served as noisy."""
         physics = self._truth.links[link].physics
         blind = self._on_link(link, faults.hides_hardware)
-        lead_down = Spells(self._spells_of(min(link.split(":")), STOPS_NODE))
+        stops = [Spells(self._spells_of(node, STOPS_NODE)) for node in link.split(":")]
         spells = []
         for fault, (start, end) in self._faults_on(link):
             ns = faults.lingers_ns(fault, physics)
-            if not ns and lead_down.touch(start, end + RECOVERY_NS):
+            if not ns and all(each.touch(start, end + RECOVERY_NS) for each in stops):
                 ns = faults.retesting_ns(fault, physics.pairs_per_s)
             if ns:
                 spells.append((end, after_seeing(end, ns, blind)))
@@ -343,11 +343,17 @@ class Disruptions:
         return self._cut_off(applications(story)[0], story)
 
     def unheard(self, who: Application, story: Story) -> bool:
-        """Whether the nodes may lack an acknowledgement of this application for good."""
+        """Whether the nodes may lack an acknowledgement of this application for good.
+
+        One that keeps running comes back and repeats it, so a lost connection is not enough.
+        """
         since = self.clocks.earliest(story.submitted)
         removals = self._on_link(story.link, faults.removes_peer).within(since, FOREVER)
-        is_gone = self.killed(who, story.submitted) or self._cut_off(who, story) or any(removals)
-        return is_gone or self.both_restarted(story) or self.history_lost(story)
+        if self.killed(who, story.submitted) or any(removals) or self.history_lost(story):
+            return True
+        idle = (spell for spells in self.idleness(story) for spell in spells.within(since, FOREVER))
+        was_away = any(end - start >= RECOVERY_NS for start, end in idle)
+        return was_away and (self._cut_off(who, story) or self.both_restarted(story))
 
     def _cut_off(self, who: Application, story: Story) -> bool:
         """Whether, since the order, its node may have seen the application's connection break."""

@@ -118,7 +118,7 @@ def makes_new(fault: Fault) -> bool:
 
 
 def retesting_ns(fault: Fault, pairs_per_s: float) -> int:
-    """How long a slow link may wait for test pairs after this, if its lead has restarted too."""
+    """How long a slow link may wait for test pairs after this, if both ends have restarted too."""
     has_new_clock = fault.action in ("power_cut_station", "move_station")
     if not has_new_clock or pairs_per_s >= YARDSTICK_PAIRS_PER_S:
         return 0

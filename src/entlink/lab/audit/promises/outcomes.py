@@ -129,8 +129,7 @@ def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
     """A client need not wait once its order is unknown, or if it came too late to take it over."""
     is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < 0
     has_heir = story.requester.resumed_at is not None and disruptions.disks_may_be_old(story)
-    is_unknown = told.reason == "forgotten" or disruptions.history_lost(story)
-    return is_early and not (has_heir or is_unknown)
+    return is_early and not (has_heir or told.reason in ("history_lost", "forgotten"))
 
 
 def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:

@@ -223,7 +223,9 @@ def _retesting_s(cluster: Cluster, way: tuple[str, str], probe: ClientOrder) -> 
         return 0
     link = cluster.links[link_name(*way)]
     pairs_per_s = link.emitters * link.calibration.emitter_rate
-    faults = (r for r in cluster.history if isinstance(r, records.Fault))
+    faults = [r for r in cluster.history if isinstance(r, records.Fault)]
+    if not {*way} <= {fault.target for fault in faults if fault.action in NODE_KILLS}:
+        return 0
     on_link = (fault for fault in faults if fault.target in (link.name, "*"))
     return max((retesting_ns(fault, pairs_per_s) for fault in on_link), default=0) / SECOND
 
