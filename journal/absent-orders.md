@@ -37,7 +37,8 @@ more pairs than that copy has. That answer now waits too.
 ## What stays
 
 A cancel that names no peer cannot ask a neighbour that the node has never heard of. A node with the old file and a node of a network that never
-had the link are the same in every respect, and the second must be able to answer `ok`.
+had the link are the same in every respect, and programs of 0.3.0 expect `ok` from the second. An answer such as "no such order here" would be true of
+both, so this is a known issue and no limit.
 
 An order that a client placed before its present connection may have reached another node, so the verdict on its refusal does wait for the peer. A client
 that reconnected with 5,000 such orders for a dead link was hung up on once, and then went on. Holding those orders back in the client would avoid that,

@@ -18,6 +18,9 @@ Each row gives two runs that the party which must act cannot tell apart, and in 
 | A new client is told that a fulfilled order's stored pairs are lost, and in doubt | The holder takes them and says `fulfilled`. It and both nodes crash before any disk has that. | They crash a moment sooner, and the pairs must be reported lost. |
 | After both nodes restart, a dead application's unsaved pairs are not voided | It dies before it has saved them. | It saves them and exits, and two old disks lose its acknowledgement. A void would be false. |
 | An ID is used on a second link | A node comes back with an old or empty disk while one neighbour is down. The ID was used with that neighbour. | It was not, and a fault must stay on its own links. |
+| A station that is silent past the deadline puts pairs in doubt (tests/link/test_grants.py) | A node restarts, and the station is dead for good. The receiver must hear of all the order's pairs, and then of its outcome. | The station is only silent, for longer than the nodes waited in the first run. "In doubt" is true in both. |
+| A void that is not in doubt later turns false | A client gives up measured pairs, and their void is told. That client exits, and both disks go back to before the loss. | Both nodes lose power at the moment of those copies, and a successor must get the pairs. |
+| Former nodes serve again with an old `network.json` | Both ends have moved. Their former hosts start with the earlier file, and reach only each other. They must not serve. | Nothing has moved, and the two are cut off from the rest. Their link must serve. |
 | An order runs for its whole deadline again | Every clock reboots, and the outage outlasts the deadline. | It is short, and a wall clock jumps ahead. |
 
 A disk at the station would narrow the first two, but the station may lose that too.
@@ -34,7 +37,6 @@ an old disk. The two orders stay apart, each with its own outcome, and a true re
 | Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. It could keep only its failures, and take the rest for fulfilled. That is still a bound, and a slip would turn `unconfirmed` into a false `fulfilled`. It was not built. |
 | A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
 | With 150 unsettled runs, good pairs are reported lost | A request is bounded. We built the other way: hand the good pairs over, and hold the `ack` at the 150th run until there is room. Orders then [stood still](outcomes.md#any-number-of-lost-runs) until they failed, in 3 of 300 seeds of the draw `attrition` that otherwise pass (7200065, 7200099, 7200287). Pairs that are given up are void at the other end, and are made up. |
-| A station that is silent past the deadline puts pairs in doubt (tests/link/test_grants.py) | It looks like a dead one, and a receiver is promised all of an order's pairs before its outcome. To wait for the count would hold that outcome back for as long as a station is dead. Any shorter wait only moves the limit. |
 
 ## These turned out not to be bugs
 

@@ -17,7 +17,8 @@ exactly like clones. Their repeats raise `HeldElsewhere`, and they must call `re
 with no ID.
 
 **What stays.** A clone that keeps both its machine ID and its host name is the same in all that a process can read as the original
-after the holder's death. The guarantees list that as a limit. A marker file for each lifeline would tell the two apart, but it is
+after the holder's death. That is a known issue and no limit, since `HeldElsewhere` is true in both runs. It is not the answer given, because no program could then
+repeat its order after a crash. A marker file for each lifeline would tell the two apart, but it is
 one more kind of proof, and needs cleaning up.
 
 **Test.** `test_a_clone_of_a_running_machine_proves_no_client_dead` in tests/client/test_sure_outcomes.py.

@@ -12,11 +12,11 @@ were refused as `link_down` with a retry time, and `open_orders` raised `NodeBus
 **Fix.** A quote is never a repeat, so it now says `no_such_link` at once. So does an order that is sent for the first time with
 an ID made from its client's own, as the library's are by default. The manual says which ends wait.
 
-**Still open.** Other orders and `open_orders` wait as before, until the other node is back or is removed too. Ending the wait gives a
+**A limit.** Other orders and `open_orders` wait as before, until the other node is back or is removed too. Ending the wait gives a
 false answer: an order is fulfilled, b is paused, a restarts with an empty or old disk, and the link is removed. To a, that looks
 like the case above. Alone, it would call the order unknown and refuse its repeat for good, until b woke and showed it fulfilled.
 
 **Cost.** During the wait a quote and an order give different reasons.
 
 **Test.** The two tests of `an_end_that_waits_for_its_peer` in tests/virtual/test_links_added_again.py.
-What is still open has two expected failures in tests/virtual/test_open_removals.py.
+`test_an_end_whose_disk_may_be_old_says_to_ask_again_while_its_neighbour_may_return` in tests/virtual/test_settling_removed_links.py shows the limit.

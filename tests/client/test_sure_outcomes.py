@@ -237,7 +237,16 @@ def test_a_lifeline_from_elsewhere_proves_nothing_but_one_from_before_a_reboot_d
 
 @pytest.mark.parametrize(
     ("first", "clone"),
-    [(("1", "x"), ("2", "x")), (("1", "x"), ("1", "y")), (("", "x"), ("", "y"))],
+    [
+        (("1", "x"), ("2", "x")),
+        (("1", "x"), ("1", "y")),
+        (("", "x"), ("", "y")),
+        pytest.param(
+            ("1", "x"),
+            ("1", "x"),
+            marks=pytest.mark.xfail(reason="they look alike", raises=AssertionError, strict=True),
+        ),
+    ],
 )
 def test_a_clone_of_a_running_machine_proves_no_client_dead(monkeypatch, first, clone):
     """Each is a machine ID and a host name. Both have one boot ID, and this process runs on."""

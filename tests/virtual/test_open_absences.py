@@ -5,9 +5,10 @@ import pytest
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history import untold
+from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, restart
 from tests.support.raw_client import RawClient
-from tests.support.virtual import key, link, recorded
+from tests.support.virtual import key, link, recorded, run_to_end
 from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
 
 
@@ -41,3 +42,15 @@ def test_an_order_that_an_old_file_has_failed_stays_failed_when_that_disk_is_los
         heir.line("resume", order=order.name, peer="b", through=0, take_over=True)
     )
     assert not (order.outcome and status["state"] == "running" and status["holding"])
+
+
+@pytest.mark.xfail(reason="it has no neighbour to ask", raises=AssertionError, strict=True)
+def test_a_cancel_that_names_no_peer_holds_though_the_node_s_file_lacks_the_link():
+    cluster = Cluster([link(), link("a", "c")], seed=1)
+    order = acknowledged(cluster, "a", "b", key(4000))
+    restart(cluster, {"a": None})
+    cluster.reload("a", without=["a:b"])
+    cluster.run(5)
+    answer = cluster.app("a").ask(wire.Cancel, order=order.name)
+    cluster.reload("a")
+    assert (type(answer), run_to_end(cluster, order)) != (wire.Ok, ["fulfilled"])

@@ -1,4 +1,4 @@
-"""Where an order's outcome still falls short of the promises. docs/guarantees.md says why."""
+"""Where an order's outcome still falls short of the promises. Each is a limit or a known issue."""
 
 import pytest
 
