@@ -232,6 +232,15 @@ def test_a_long_program_holds_up_only_those_that_share_its_state():
     assert [reply.passed for reply in own.replies() + other.replies()] == [None, "entangled"]
 
 
+def test_a_check_waits_for_no_program_since_its_halves_holds_are_running_out():
+    world = World([])
+    own = world.processors[0]
+    own.obey(Execute(1, "app", ghz_of(tuple(range(100, 112)))), 1)
+    own.obey(Execute(2, "app", [Take((1,), pair="a:b/1"), *ghz_of((2, 3))], only_checks=True), 1)
+    own.poll(1)
+    assert [(reply.number, reply.passed) for reply in own.replies()] == [(2, None)]
+
+
 def test_a_half_that_comes_after_its_partner_was_dropped_is_gone():
     world = World([])
     world.store(0)

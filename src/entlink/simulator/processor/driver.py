@@ -63,9 +63,12 @@ class SimulatedProcessor:
             self._register.begin(command.run)
             self._replies.append(Ready(command.run, MAX_ENTANGLED, shows_states=True))
             return
-        steps = [] if command.only_checks else command.steps
-        taken = [self._take(step, now) for step in steps if isinstance(step, Take)]
-        places = {(self._run, slot) for step in steps for slot in step.slots}
+        if command.only_checks:  # It goes first, as the halves wait in their links meanwhile.
+            passed = self._limit_passed(command)
+            self._replies.append(Executed(self._run, command.number, [], passed))
+            return
+        taken = [self._take(step, now) for step in command.steps if isinstance(step, Take)]
+        places = {(self._run, slot) for step in command.steps for slot in step.slots}
         self._queues.setdefault(command.app, deque()).append(_Job(command, taken, places))
 
     def poll(self, now: int) -> int:
@@ -101,7 +104,7 @@ class SimulatedProcessor:
         beside, in_use = self._states.beside, self._register.in_use
         while queue:
             job, passed = queue[0], None
-            steps = [] if job.program.only_checks else job.program.steps
+            steps = job.program.steps
             if not job.has_begun:
                 # No other program may enlarge a state between this check and the last step.
                 if not all(in_use.isdisjoint(beside(place)) for place in job.places):
