@@ -151,8 +151,9 @@ class Application(ABC):
 
     async def watch_for_stalls(self) -> None:
         """Notes when this process did not run, which no library could make up for."""
+        last = now()  # One reading ends each span and begins the next, so that no pause is missed.
         while True:
-            due = now() + TICK_NS
             await asyncio.sleep(TICK_NS / SECOND)
-            if now() > due + TICK_NS:
-                self.record.write("stall", since=due - TICK_NS)
+            since, last = last, now()
+            if last > since + 2 * TICK_NS:
+                self.record.write("stall", since=since)
