@@ -36,16 +36,19 @@ def handed_over(client):
     return {line["position"] + index for line in lines for index in range(len(line["seqs"]))}
 
 
-def returns_and_reports(cluster, order, node, through=0, **how):
+def returns_and_reports(cluster, order, node, *, take_over=False, accepts=False):
     """The first client connects again, and reports all that it is told is lost."""
     first = connect(cluster, node, "first")
-    first.send("resume", order=order.name, peer=order.name[0], through=through, claim=1, **how)
+    if accepts:
+        first.send("accept", ref=1, senders=["*/*"], max_periods=1000)
+    else:
+        place = {"order": order.name, "peer": order.name[0], "through": 0}
+        first.send("resume", **place, claim=1, take_over=take_over)
     cluster.run(3)
     ids, lines = pair_ids(first), first.of_type("lost_pairs")
-    assert lines[0]["position"] == through
+    assert lines[0]["position"] == 0
     end = lines[-1]["position"] + len(lines[-1]["seqs"])
-    run = {"position": through, "count": end - through}
-    run |= {"first_pair": ids[through], "last_pair": ids[end - 1]}
+    run = {"position": 0, "count": end, "first_pair": ids[0], "last_pair": ids[end - 1]}
     first.send("ack", order=order.name, through=end, lost=[run])
     cluster.run(1)
 
@@ -113,3 +116,18 @@ def test_a_cursor_s_voids_are_sure_only_if_it_says_so(cluster, says_so):
     cursor = Cursor(**saved, void_in_doubt=()) if says_so else Cursor(**saved)
     resumed = Session(app.credential, "heir").resume(cursor, 0)
     assert resumed.cursor.void_in_doubt == (() if says_so else cursor.void)
+
+
+@ENDS
+@pytest.mark.parametrize("comes_by", ["resume", "accept"])
+def test_the_only_client_may_have_had_sets_before_it_let_go(cluster, requester, receiver, comes_by):
+    first, order = first_reader(cluster, requester, receiver, Terms.standing(2, 0.8, 100, 100))
+    cluster.run_until(lambda: handed_over(first))
+    cluster.inject("cut", f"{receiver}>{requester}", for_s=0.5)
+    first.send("ack", order=order.name, through=2)
+    first.send("let_go", order=order.name, peer=requester)
+    cluster.run(0.01)
+    restart(cluster, {receiver: None})
+    cluster.run(2)
+    returns_and_reports(cluster, order, receiver, take_over=True, accepts=comes_by == "accept")
+    assert not surely_void(cluster, order) & handed_over(first)

@@ -212,7 +212,8 @@ class Claims:
             order.note_stated_deadline(request.deadline or 0)
         claim.answer(answer)
         if holding or answer.reading:
-            self._readers.attach(order, connection, now, request.send_from)
+            start = request.send_from
+            self._readers.attach(order, connection, now, start, is_afresh=request.take_over)
 
     def _start_over(self, name: str, now: int) -> None:
         self._take_up([self.pending.pop(name), *self._in_line.pop(name, {}).values()], now)

@@ -106,8 +106,14 @@ class Readers:
         connection: ClientConnection,
         now: int,
         resume_from: int | None = None,
+        *,
+        is_afresh: bool = False,
     ) -> None:
-        """Send an order that is under way to this connection, in place of any other."""
+        """Send an order that is under way to this connection, in place of any other.
+
+        A client that comes `is_afresh` does not say what it has had. If it has read a standing
+        order before and let go, it therefore counts as its own successor.
+        """
         if (last := self._readers.get(order.name)) and last.connection is not connection:
             is_another, held = last.connection.client != connection.client, last.holds
             if is_another and held:
@@ -116,6 +122,9 @@ class Readers:
             if is_another and last.announced and not held:
                 self.watch(order, last.connection, now)
         self._unlink(order.name)
+        is_own = order.side == RECEIVER and order.seat.client == connection.client
+        if is_afresh and is_own and order.standing:
+            self._note_seat(order, connection)
         self.open(order, connection, resume_from)
         if order.stored and order.side == RECEIVER and order.seat.generation:
             self._readers[order.name].came_at = now

@@ -103,7 +103,7 @@ class Receiving:
                 # Old disks may have lost some of its pairs. Only a client that resumes could tell.
                 end.cancel(order, Reason.HANDOVER_MISSED, now)
             else:
-                self._readers.attach(order, heir, now)
+                self._readers.attach(order, heir, now, is_afresh=True)
 
     def _heir(
         self, order: LinkOrder, newcomer: ClientConnection | None, now: int
