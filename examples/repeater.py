@@ -172,6 +172,8 @@ def main(credentials: list[str], rounds: int) -> None:
         for future in as_completed(futures):
             if error := future.exception():
                 barrier.abort()
+                for queue in queues:  # A party that waits for trails then reaches the barrier.
+                    queue.put({})
                 raise SystemExit(f"{names[futures.index(future)][0]} has failed: {error!r}")
         report(futures[0].result(), futures[-1].result(), names)
 

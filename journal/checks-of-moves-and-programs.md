@@ -42,7 +42,7 @@ qubit at a time whose summed angle they then read.
 | 49 kills and 38 pauses of nodes, stations and `processor.0`. Pauses lasted 0.2 to 3.2 s, mostly near 1 s and 2 s. 33 connections were cut with answers in flight. | About 7,500 rounds were exact, and the others were gone or refused. |
 | 9 moves, 10 links removed and added again, and 14 changes of settings. | About 10,000 rounds were exact. |
 | Links of fidelity 0.9: swaps in three bases, teleportation and GHZ states, with 536 to 1,648 trials each. Gate errors and decay. | All were within 1.6 standard deviations of the exact values. |
-| Another application's names and handles, a full processor, and 30 kinds of bad JSON. | Each was refused by name, or gone. A plain `measure` worked beside a full processor. |
+| Another application's names and handles, a full processor, and 30 bad or extreme JSON requests. | The bad ones were refused by name, or found their qubits gone. A plain `measure` worked beside a full processor. |
 | An earlier copy of `nature/` put back under held pairs. | Bits disagree, with or without programs. That file [is no disk](../docs/physics.md#when-the-simulator-stops). |
 
 These faults were mended:
@@ -57,7 +57,7 @@ These faults were mended:
 | What was tried | Result |
 |---|---|
 | The tester's own applications: 300 teleportations under kills and pauses, loops over pairs, and measured pairs. | Results were right, or a role failed with its qubits gone. |
-| 19 bad folders, programs and options. | Each named its cause. A role that waits on a classical socket for one that has ended waits for ever. |
+| About 20 bad folders, programs and options. | Each failure named its cause. A role that waits on a classical socket for one that has ended waits for ever. |
 | Ctrl-C, SIGTERM, SIGHUP and SIGKILL. | No process was left. SIGTERM and SIGHUP left the folder with its secrets, which is mended. |
 | A role that returns NaN. | The output was no JSON, which is mended. |
 | 45,000 qlink pairs in random bases and rotations, and 8,500 remotely prepared states, partly under kills. NumPy gave the expected values. | No certain bit was wrong. Two runs' correlations were −2.2 and +0.6 standard deviations off. |
@@ -69,6 +69,6 @@ These faults were mended:
 A hub of four links got 1,500 orders a second for 28 s, as lead and as follower. It had a sixth of a core beside busy loops, or was stopped for 16 ms in 20, or for 80 ms in
 100. Two neighbours were killed during each flood, and a modest application placed 15 orders a second.
 
-In the six runs, the hub fulfilled 45 to 150 orders a second, and four admitted orders failed in all. The rest were refused, nearly all
-as `cpu`. `link_down` came only at the kill of that link's neighbour. The modest application lost about 1% of its orders at worst, and
+In the six runs, the hub fulfilled 55 to 300 orders a second, and four admitted orders failed in all. The rest were refused, nearly all
+as `cpu`. `link_down` came only at the kill of that link's neighbour. The modest application lost under 2% of its orders, and
 the last refusals came within 4 s of the flood's end.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import subprocess
 import sys
 from contextlib import ExitStack
 
@@ -260,3 +261,11 @@ def test_the_repeater_chain_gives_distant_nodes_pairs_of_the_textbook_fidelity(m
     assert re.match("a and d, 3 links apart", output)
     assert deviation < 0.03
     assert fidelity == pytest.approx(0.73822, abs=5 * deviation)
+
+
+@pytest.mark.parametrize("example", ["repeater.py", "bbm92.py"])
+def test_an_example_between_nodes_that_are_no_neighbours_says_so(perfect, example):
+    words = sys.executable, EXAMPLES / example, *(perfect.credential(n, "alice") for n in "ac")
+    done = subprocess.run(words, capture_output=True, text=True, timeout=120)
+    assert done.returncode == 1
+    assert "no_such_link" in done.stderr and "Traceback" not in done.stderr
