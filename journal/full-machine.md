@@ -1,5 +1,7 @@
 # A full machine, and a burst
 
+*The limits described here have been replaced by [one gap](overload.md). Commit 8817f4e has that code.*
+
 ## The problem
 
 A node that runs late hands pairs over late, so orders that it has admitted fail. It has to refuse some first, the heaviest

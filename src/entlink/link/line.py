@@ -83,8 +83,7 @@ class Line:
 
     def is_jammed(self, now: int) -> bool:
         """Whether an order that a peer has admitted must not get in ahead of those in line."""
-        unarmed_ns = now - min(self.unarmed.values(), default=now)
-        return unarmed_ns > _LONGEST_UNARMED_NS / 2 or now - self._head_since > _JAMMED_NS
+        return self.wait_ns(now) > _JAMMED_NS
 
     def arming_ns(self, now: int) -> int:
         """How long an admitted order may wait to be armed."""

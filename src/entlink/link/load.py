@@ -32,6 +32,8 @@ _LONG_WAIT_NS, _PROBES, _LATE_PROBES = 10 * MS, 12, 3
 _PROBE_EVERY_NS, _EASE_EVERY_NS = 50 * MS, 250 * MS
 _WAITS_PER_TRIP, _BUSY_TRIP_NS = 4, 250 * MS
 """An answer may wait in two processes, and either may be less lucky than usual."""
+_HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_TRIP_NS = 20 * MS, 5 * SECOND, 500 * MS
+"""After one step or wait so long, others are likely, so its peers allow it longer silences."""
 
 
 class _Gauge:
@@ -92,7 +94,7 @@ class Load:
         self.syncs = Samples(in_spells=True)
         self._gauges = [_Gauge(Machine(1, 1, [0.0] * SHARED_CELLS), _NODE_LATE_NS)]
         self._probes = deque[int](maxlen=_PROBES)
-        self._lately_ns, self._listening_since = 0.0, -NEVER
+        self._lately_ns, self._listening_since, self._heavy_until = 0.0, -NEVER, -NEVER
         self._timed_at, self._is_excused, self._announced = 0, False, CALM
 
     def share(self, machine: Machine) -> None:
@@ -104,8 +106,8 @@ class Load:
     def note_long_step(self, cpu_ns: int, now: int) -> None:
         """One step, such as a checkpoint, holds the node up. Fewer orders would not shorten it."""
         self._is_excused, self._listening_since = True, now + cpu_ns
-        if cpu_ns >= _LONG_WAIT_NS:
-            self._lately_ns = _MOST_COUNTED_NS
+        if cpu_ns >= _HEAVY_STEP_NS:
+            self._lately_ns, self._heavy_until = _MOST_COUNTED_NS, now + _HEAVY_FOR_NS
             self._restate(self.strain.waits, now)
 
     def is_silent(self, channel: Channel, now: int, their_trip_ns: int = 0) -> bool:
@@ -125,6 +127,8 @@ class Load:
         self._lately_ns += (counted_ns - self._lately_ns) * weight / _LATELY
         if (self._lately_ns > _NODE_LATE_NS / 2) != self.strain.was_late:
             self._restate(self.strain.waits, now)
+        if _HEAVY_STEP_NS <= late_ns < _HEAVY_TRIP_NS:
+            self._heavy_until = now + _HEAVY_FOR_NS
         if now >= self.probe_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
             self._probes.append(late_ns)
             if max(self._probes) < _LONG_WAIT_NS:
@@ -152,13 +156,13 @@ class Load:
 
     def _restate(self, waits: Delay, now: int) -> None:
         old, gap_ns = self.strain, max([gauge.gap_ns(now) for gauge in self._gauges])
-        if gap_ns:
+        busy_ns = _HEAVY_TRIP_NS if now < self._heavy_until else _BUSY_TRIP_NS if gap_ns else 0
+        if busy_ns:
             self.probe_at = min(self.probe_at, now + _EASE_EVERY_NS)
-            self.began_at = self.began_at if old.gap_ns else now
-        was_late = self._lately_ns > _NODE_LATE_NS / 2
-        if (gap_ns, waits, was_late) != (old.gap_ns, old.waits, old.was_late):
-            trip_ns = max(_WAITS_PER_TRIP * waits.slow_ns, _BUSY_TRIP_NS if gap_ns else 0)
-            self.strain = Strain(gap_ns, waits, trip_ns, was_late)
-            if self.strain.is_far_from(self._announced, 2):
-                self._announced = self.strain
-                self.announce()
+        if not old.gap_ns:
+            self.began_at = now
+        trip_ns = max(_WAITS_PER_TRIP * waits.slow_ns, busy_ns)
+        self.strain = Strain(gap_ns, waits, trip_ns, self._lately_ns > _NODE_LATE_NS / 2)
+        if self.strain.is_far_from(self._announced, 2):
+            self._announced = self.strain
+            self.announce()

@@ -90,7 +90,7 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
 
     def is_far_from(self, other: "Strain", factor: int) -> bool:
         low, high = sorted((self.gap_ns, other.gap_ns))
-        return high > factor * low or self.waits != other.waits
+        return high > factor * low or (self.waits, self.trip_ns) != (other.waits, other.trip_ns)
 
 
 # To the lead

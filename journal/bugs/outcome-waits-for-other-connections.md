@@ -1,0 +1,32 @@
+# `failed` came a few milliseconds after the deadline, on a busy machine
+
+**How it showed.** The audit reported `late_outcome` for one or two orders in some runs of `bright` and of an overloaded metro.
+
+**Cause.** We kept four such runs, and read all that the late order's process had recorded around its deadline. We had suspected the
+collector of garbage, and found none of it.
+
+In three, the process had waited for a CPU across the deadline, which the audit excuses. It then ran for 3 to 7 ms, and served up to 50
+lines of its other clients, before it told the outcome. An event loop runs its timers after all that is ready, and an outcome needed up to three
+passes: the loop's own timer, the precise one, and a millisecond in which a holder that wakes late reads what is waiting.
+
+In the fourth, all three of the generator's processes stood still in the same 65 ms, while a killed hub restarted. The kernel counted that
+as their own CPU time. The audit doubts such stops only up to 20 ms, and two lasted 22 and 34 ms. That looks like the virtual machine's host.
+No client can mend it, and we left the audit as it is.
+
+**Fix.** After each connection's turn, the library rings every timer of that loop that is due. It first reads that timer's own socket,
+so that a waiting line still decides the outcome. If nothing is waiting, an overdue order fails at once.
+
+**What is left.** With TLS a waiting line can be read only in its turn. The generator does not see waits for a CPU of under
+a millisecond or two, so on a starved machine the audit can still blame the client for them. The bug was too rare here for a rate before and after.
+
+**Test.** tests/client/test_timer.py.
+
+## A modest application at the start of `uneven`
+
+The audit once reported `share_denied` in a run's first 3 s. In the one such run that we caught, a link whose pairs last 30 ms refused
+most orders for `delay` while other work kept its cores busy. Busy loops on its cores for the first 0.9 s show the same.
+Measured delays swell, and stay so for up to 2 s after the loops end. Those refusals are right, but their cause is the CPU.
+
+Each end now tells the other whether its timers have lately run late, and the lead then names `cpu`. With the busy loops, refusals for `delay` fell from 239
+to 1 and 27 in two runs, where 0.3.0 had 30. An application's measured lag can outlast that by a second.
+tests/virtual/test_starved_nodes.py has the test.
