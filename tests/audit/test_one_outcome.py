@@ -196,6 +196,23 @@ def test_but_not_before_the_deadline(run):
     assert run.found() == {"needless_unconfirmed"}
 
 
+@pytest.mark.parametrize(
+    ("node", "early_ms", "found"),
+    [
+        ("a", 40, set()),
+        ("a", 60, {"needless_unconfirmed"}),
+        ("b", 40, {"needless_unconfirmed", "no_outcome"}),
+    ],
+)
+def test_only_an_heir_may_say_it_a_margin_early(run, node, early_ms, found):
+    name, at = run.sensing_order(), DEADLINE - early_ms * MS
+    run.swap(run.find(r.Outcome, "a"), r.Killed(SECOND + 51 * MS, "a", "x"))
+    run.change(r.Outcome, "b", t=3 * SECOND, state="unconfirmed")
+    run.history.append(r.Resumed(SECOND + 100 * MS, "a", "x", name, 8))
+    run.history.append(r.LookedUp(at, node, "x", name, at, "unconfirmed"))
+    assert run.found() == found
+
+
 def test_fulfilled_with_too_few_pairs(run):
     name = run.submit(SECOND, KEY)
     run.measure(2 * SECOND, name, 39)

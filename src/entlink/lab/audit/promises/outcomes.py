@@ -23,6 +23,8 @@ PEER_RETURN_NS = 14 * SECOND
 """How long a receiver's node waits at least for a requester's node that has left the network."""
 OVERDUE_NS = 7 * SECOND
 """A node that knows an order's deadline does not say `running` so long after it."""
+WIDEST_MARGIN_NS = 50 * MS
+"""A client that has heard nothing gives up at most this long before the deadline."""
 RECORDING_LAG_NS = 2 * SECOND
 """A killed application may take this much of its latest records with it."""
 
@@ -127,8 +129,11 @@ def _check_single(
 
 def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
     """A client need not wait once its order is unknown, or if it came too late to take it over."""
-    is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < 0
-    has_heir = story.requester.resumed_at is not None and disruptions.disks_may_be_old(story)
+    is_resumed = story.requester.resumed_at is not None
+    is_own = any(a.answer is told and a.node == story.requester.node for a in story.lookups)
+    margin_ns = WIDEST_MARGIN_NS if is_resumed and is_own else 0
+    is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < -margin_ns
+    has_heir = is_resumed and disruptions.disks_may_be_old(story)
     return is_early and not (has_heir or told.reason in ("history_lost", "forgotten"))
 
 
