@@ -56,6 +56,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [A stricter audit](stricter-audit.md)
 - [The independent check](independent-check.md)
 - [Folding the record's checker into the independent check](one-independent-check.md)
+- [A review of the tests that changed after 0.3.0](changed-tests.md)
 - [Replaying across machines](replay-across-machines.md)
 - [The checks of 0.3.0](last-checks.md)
 - [Checks of moves, programs and overload](checks-of-moves-and-programs.md)
