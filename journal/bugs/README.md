@@ -125,6 +125,7 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [A detached order was still served](detached-order-still-served.md)
 - [An earlier client took its successor's place after a restart](earlier-client-displaces-successor.md)
 - [Standing orders that had run out filled their receiver](ended-standing-orders-fill-receiver.md)
+- [An order that was refused as `overloaded` ended `unconfirmed`](overloaded-refusal-gets-no-verdict.md)
 - [The same terms were refused as `id_in_use`](false-id-in-use.md)
 - [A finished key could not be resumed](finished-key-cannot-be-resumed.md)
 - [A lead that lacked an order admitted its repeat](gap-repeats-order.md)

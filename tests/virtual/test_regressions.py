@@ -302,3 +302,22 @@ def test_a_receiver_repeats_a_failure_that_both_disks_have_lost(requester, recei
     run_to_end(cluster, order)
     cluster.run(5)
     assert {told.state for told in recorded(cluster, records.Outcome)} == {"failed"}
+
+
+@pytest.mark.parametrize("requester", "ab")
+def test_an_admitted_order_that_is_refused_as_overloaded_gets_its_holders_verdict(requester):
+    """Seed 880042: with no verdict, it was `unconfirmed` once every part had restarted."""
+    cluster, receiver = Cluster([link()]), "ab".replace(requester, "")
+    cluster.run(0.5)
+    cluster.inject("disk_slow", receiver, for_s=1, value=1500)
+    order = cluster.app(requester).order(receiver, key(50))
+    run_to_end(cluster, order)
+    assert order.declined.reason == "overloaded"
+    cluster.run(1)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(130)
+    for node in "ab":
+        found = cluster.operator(node).ask(wire.LookUp, order=order.name)
+        assert (found.state, found.reason) == ("failed", "overloaded")
+    audited(cluster)

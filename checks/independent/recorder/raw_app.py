@@ -230,7 +230,7 @@ class RawApplication(Application):
                 reason = quote["reason"]
                 advice = {"retry_ms": retry_ms, "offers": offers, "cause": quote.get("cause")}
                 self._answer(order, "refused", reason=reason, **advice)
-                if reason == "link_down":
+                if reason == "link_down" or event.get("needs_verdict"):
                     self._give_verdict(order, "failed", reason)
             case {"type": "refused"}:
                 self._decide(order, event["quote"]["reason"])

@@ -194,7 +194,8 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         return wire.Ack(self.name, *place, void_saved, said.period, self.opened, now=now)
 
     def verdict(self, now: int) -> wire.Verdict:
-        outcome = self.outcome or Outcome("failed", Reason.LINK_DOWN, now)
+        refused_as = self.declined.reason if self.declined else None
+        outcome = self.outcome or Outcome("failed", refused_as or Reason.LINK_DOWN, now)
         assert outcome.state != "unconfirmed"
         state, reason = outcome.state, outcome.reason
         submitted = self._request.submitted if self._request else None

@@ -242,7 +242,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             self.end("failed", message.quote.reason, now)
             return
         self._decline(message.quote)
-        if message.quote.reason is Reason.LINK_DOWN and not message.final:  # It may be admitted.
+        is_cut_off = message.quote.reason is Reason.LINK_DOWN and not message.final
+        if is_cut_off or message.needs_verdict:  # The order may have been admitted.
             self.awaits = Awaits.RECORD
             self.send_verdict(now)
         self._out.events.append(events.OrderRefused(now, self, message.quote))

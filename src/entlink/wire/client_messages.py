@@ -319,6 +319,8 @@ class Refused(_Event):
     quote: Quote
     final: bool = False
     """With `link_down`: neither end has admitted it, so it needs no verdict."""
+    needs_verdict: bool = False
+    """With another reason: the node gave up waiting, and the order may have been admitted."""
 
 
 class Quoted(_Event):

@@ -185,8 +185,11 @@ class Placing:
         if asked.connection is None:
             return
         if asked.ref is None:
-            submitted = asked.request.submitted if final else None
-            self._tally.refuse(asked.connection, asked.request.ticket, quote, now, submitted)
+            ticket, submitted = asked.request.ticket, asked.request.submitted if final else None
+            is_given_up = not (final or asked.is_in_line)
+            self._tally.refuse(
+                asked.connection, ticket, quote, now, submitted, is_given_up=is_given_up
+            )
         else:
             asked.connection.send(Quoted(asked.ref, quote))
 

@@ -16,6 +16,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.limits import DEADLINE_SLACK_NS, MAX_RECORDED_LOST_RUNS
 from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import Lost, Reason
+from entlink.model.refusals import GIVEN_UP
 from entlink.model.runs import Runs, uncovered, union
 from entlink.model.time import MAX_DRIFT
 from entlink.wire import client_messages as client
@@ -186,8 +187,8 @@ def _can_have_failed(order: LinkOrder, reason: Reason, holders_now: int, now: in
     if reason is Reason.HANDOVER_MISSED:
         may_have_missed = order.cursor.through < record.granted or any(record.notes.voided_through)
         return (may_have_missed and not terms.is_resumable) or order.is_spoilt
-    # `link_down` is the verdict on a refusal, which comes before any pair.
-    return reason is Reason.LINK_DOWN and not (order.acknowledged or record.committed)
+    # What is left is the verdict on a refusal, which comes before any pair.
+    return reason in GIVEN_UP and not (order.acknowledged or record.committed)
 
 
 def _is_at_deadline(order: LinkOrder, holders_now: int, now: int) -> bool:

@@ -74,11 +74,18 @@ class Tally:
         quote: Quote,
         now: int,
         submitted: int | None = None,
+        *,
+        is_given_up: bool = False,
     ) -> None:
-        """Give the request's `submitted` only if it has surely not been admitted."""
+        """Give the request's `submitted` only if it has surely not been admitted.
+
+        One that `is_given_up` for want of an answer may have been, and then has no verdict yet.
+        """
         answer = Refused(ticket.name, quote)
         if quote.reason is Reason.LINK_DOWN:
             answer.final = connection.is_first_with(ticket.name, submitted)
+        else:
+            answer.needs_verdict = is_given_up
         connection.send(answer)
         self.answered(quote, now)
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
