@@ -30,7 +30,7 @@ seeds, to see whether the product needs it. Figures that looked worse were measu
 | `unconfirmed` is allowed once the holder's node has been removed for 14 s. | [No wait is right](overdue-orders.md) both for a node that returns and for one that does not. A node that stays in the network is waited for. |
 | An heir may say `unconfirmed` early: at any time if the disks may be old, and otherwise by its margin of up to 50 ms. | Another client may have decided, and the heir's outcome is due by the deadline. This review added the margin, after `overdue` 880267. |
 | A node's move excuses reset qubits, and pairs in doubt. The search waits longer after a station's move. | A move is a lost disk, and a moved station has a new clock. Three of 400 seeds of `moves` need the first two excuses. |
-| The drill of a silent holder allows 55 s in place of 60, and the drill of a cancel restarts the station too. | Both now test what the manual says. |
+| The drill of a silent holder allows 50 s in place of 60, and the drill of a cancel restarts the station too. | The nodes' wait is that of 0.3.0, whose manual had rounded it up. A station that kept running would settle the cancelled order. |
 | Check 1.4 is undecided after a restart and a recalibration. Check 3.2 is undecided for a successor that first asks after the deadline. | A recalibration starts the station's count afresh, and nobody can meet a deadline that has passed. |
 | The present disk format needs no kept ledger. | It can change until its release, and the next step of the format demands one. |
 | test_short_measured_orders.py averages six seeds, with the same bound. | Over 150 seeds the chance is overstated by 0.22, as in 0.3.0, and one seed varies by 0.08. The bound is 0.25, so about one change in five to the messages can still fail it by luck. The known issues now give the true size. |

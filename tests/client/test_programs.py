@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -40,7 +41,13 @@ def share(requester, receiver):
     receiver.accept("*")
     terms = {"pairs": 1, "min_fidelity": 0.9, "deadline_ms": 30_000, "hold_ms": 30_000}
     while True:
-        order = requester.create_keep(receiver.credential.node, "alice", **terms)
+        try:
+            order = requester.create_keep(receiver.credential.node, "alice", **terms)
+        except entlink.Refused as refusal:
+            if refusal.quote.cause != "cpu":
+                raise
+            time.sleep(0.1)  # The machine is busy, which these tests are not about.
+            continue
         halves = [next(iter(next(each))) for each in (order, receiver.receive_keep())]
         if not any(half.lost for half in halves):
             return halves
