@@ -84,8 +84,10 @@ def _the_holder_speaks_first(order: Order, findings: Findings) -> None:
         e for e in order.reports if e["state"] == "failed" and e["client"] is not order.client
     )
     if first := next(others, None):
-        spoke = any(
-            e["t"] <= first["t"] and e["client"] is order.client for e in order.lines_of("verdict")
+        spoke = any(  # A later client that hands the verdict in names the holder.
+            e["t"] <= first["t"]
+            and e["line"].get("client", e["client"].session) == order.client.session
+            for e in order.lines_of("verdict")
         )
         silent_since = first["t"] - SEEMS_LOST
         seems_lost = silent_since > order.submit["t"] and not order.client.was_connected(

@@ -117,6 +117,10 @@ def _waits_for_its_holder(order: Order, history: History, findings: Findings) ->
     for entry in (e for _, end, _ in order.ends for e in end["outcome"] + end["lookup"]):
         # A client that is replaced, or that has every pair of a forgotten order, hears at once.
         passed = order.is_passed_on and order.requester["took_over"]
+        # So does an heir that came too late to take the order over, by its deadline.
+        is_heir = any(e["client"] is entry["client"] for e in order.requester["took_over"])
+        if entry["kind"] == "outcome" and is_heir and entry["t"] >= order.earliest_deadline - TIMER:
+            continue
         if entry["state"] == "unconfirmed" and not (
             passed and (entry["kind"] == "outcome" or entry["reason"] == "history_lost")
         ):

@@ -108,7 +108,7 @@ class LibraryApplication(Application):
             self.record.write("retry", order=name, placed=False)
             status = error.status
             self.record.write("lookup", order=name, state=status.state, reason=status.reason)
-        except (entlink.Refused, entlink.Unanswered):
+        except (entlink.Refused, entlink.Unanswered, entlink.NodeUnreachable, entlink.NodeBusy):
             self.record.write("retry", order=name, placed=False)
         else:
             self.record.write("retry", order=name, placed=not again.resumed)
@@ -134,6 +134,10 @@ class LibraryApplication(Application):
 
     async def _read(self, order) -> None:
         self.known.append(order.name)
+        if not _has_terms(order):
+            outcome = await order.outcome()
+            holds = (outcome.state, outcome.reason) == ("unconfirmed", "history_lost")
+            return self.record.observe("0.3 only documented errors", holds, (order.name, outcome))
         self._open.add(order.name)
         if self.whims and self.app not in load.CONTESTANTS and self.rng.random() < CANCELLED:
             delay_s = self.rng.random() * min(order.terms.deadline_ms / 4000, 1)
@@ -263,6 +267,13 @@ class LibraryApplication(Application):
                 self.record.write(
                     "outcome", order=name, state="failed", reason=reason, unanswered=True
                 )
+
+
+def _has_terms(order) -> bool:
+    """One that was resumed after both disks had lost it has only an outcome."""
+    with contextlib.suppress(entlink.InvalidRequest):
+        return bool(order.terms)
+    return False
 
 
 def _describe(block) -> list[dict]:

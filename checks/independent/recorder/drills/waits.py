@@ -8,7 +8,7 @@ from ..record import now
 from .stage import MS, SECOND, Holder, Stage
 
 BROKEN, SILENT = 3 * SECOND, 60 * SECOND  # the waits before `unconfirmed`
-MUTE = 55 * SECOND  # the least for a holder that answers pings
+MUTE = 50 * SECOND  # the least for a holder that answers pings
 EARLY, LATE = 100 * MS, 3 * SECOND  # for clock bounds; for a lazy sync at each end
 TRIP = 20 * MS
 MARGIN, DRIFT = 50 * MS, 0.005  # by which `remaining_ms` may be early after a reboot
