@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.line import last_call
-from entlink.link.load import CALM
 from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
@@ -171,7 +170,8 @@ class Placing:
         cause = end.disks.cause_of_delay(now)
         if end.trouble(now) not in (None, Reason.DISK_TROUBLE, Reason.DRAINING):
             return replace(_LINK_DOWN, cause=cause)
-        if not cause and end.ration.strain != CALM:
+        strain = end.ration.strain
+        if not cause and (strain.gap_ns or strain.waits.slow_ns or strain.was_late):
             cause = Cause.CPU
         return replace(kept_waiting(terms), cause=cause)
 
