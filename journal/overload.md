@@ -85,5 +85,8 @@ The metro keeps less than it did. Most of its failures come in the first second,
   The gap then overshoots, and the next second serves half as many.
 - A burst on a machine with too few cores still fails a tenth of what it admits, as the hub does not see its stations wait.
 - An order for 1,000 pairs takes 35 ms to judge, and tens of milliseconds more at its heralds. No rule of shedding mends that.
+- An application that keeps four orders of 5,000 pairs open is still mostly refused for `cpu`: 0 to 13 were fulfilled in 20 s, where 0.3.0 gave 0 or 1.
+  Each judgement takes 0.1 to 0.4 s, and swells the lags that the lead measures meanwhile. With no rest at all such a flow filled the core and got nothing.
+  So a lone flow pauses 10 ms after such a step, and the node reads its clock again before it sends. That halved its CPU. Judging must become quicker.
 - Channels' own retries have no budget.
 - The code has 480 lines, where what it replaced had 300. Telling peers and the rounds are new.

@@ -23,7 +23,7 @@ _JAMMED_NS = 60 * MS
 _WAITS_PART = 0.7
 MAX_IN_LINE = MAX_OPEN_PER_LINK
 """One flow may have this many orders in line, counting those that nobody awaits any more."""
-_SLOW_NS = 2 * MS
+_SLOW_NS, _STALE_NS = 2 * MS, 10 * MS
 
 Judge = Callable[[Request, bool, int], None]
 """A judge answers an order. Its second argument says that the order has waited too long."""
@@ -56,6 +56,8 @@ class Line:
         """The new orders of each flow. Flows take turns, so a flood keeps only itself waiting."""
         self.is_taken = False
         """Whether this turn has judged an order. The node clears it."""
+        self.has_run_long = False
+        """Whether the last step was so slow that the node must read its clock before it sends."""
         self.cpu_ns: Callable[[], int] = lambda: 0
         self._load = load
         self._open_orders = open_orders
@@ -101,14 +103,20 @@ class Line:
         """A flow rests after slow steps, unless it has the node to itself."""
         if (took_ns := self.cpu_ns() - began_cpu_ns) > _SLOW_NS:
             self._load.note_long_step(took_ns, now)
+            self.has_run_long = took_ns > _STALE_NS
             owing, allowance = self._allowances.items(), self._allowances.get(flow, Allowance())
             self._allowances = {name: a for name, a in owing if a.ready_at > now - CREDIT_NS}
             self._allowances[flow] = allowance
             if self._shared_until > now or {*map(flow_of, self._open_orders)} - {flow}:
                 allowance.charge(took_ns, now + took_ns)
+            elif self.has_run_long:  # The node still needs a moment to hear its answers on time.
+                allowance.ready_at = now + took_ns + _STALE_NS
 
     def step(self, links_with_news: int, now: int) -> list[str]:
         """Returns the links that it has worked on."""
+        if self.has_run_long:
+            self.has_run_long = False
+            return []
         links = self._refuse_expired(now) if now >= self._expires_at else []
         is_calm = links_with_news <= CALM_LINKS
         if self.unarmed:

@@ -136,9 +136,11 @@ class Node:
         if now >= self._timers_at:
             self._run_timers(now)
         line = self._host.line
-        if line.unarmed or line.flows:
+        if line.unarmed or line.flows or line.has_run_long:
             for name in line.step(len(links.stirred), now):
                 links.use(name)
+            if line.has_run_long:  # Stamped with `now`, its probes would show the step as a delay.
+                return Output([], [], [], [], more=True)
         line.is_taken = False
         output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
         while stirred or clients.outbox:
