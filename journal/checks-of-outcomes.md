@@ -37,6 +37,7 @@ Random runs found only the last two of these. The others came from asking, of ea
 | Five runs with `--heirs --seconds 90 --fault-gap 0.7`, of 115 to 170 faults each | No false pair, void or outcome. In four of them, 2 to 7 outcomes came up to 18 ms late, with some 40 processes on three cores. Promise 5 could not be judged. |
 | Six runs of two links that also had links or applications removed and added again, restores in turn, recalibrations, holds of 3 s, or a retention time of 20 s | The same, as far as the checks apply: they take any removal or expiry for a fault of the system, so those findings were sampled by hand. |
 | Three upgrades from 0.3.0 under load and faults, with old, new and mixed clients. Each node was killed twice as it first wrote to its folder. | No order was lost, and no answer was false. |
+| 107 scripts of earlier bugs on outcomes, clients and disks, and their controls | All hold but two. `two-links-one-name` is a stated limit. The one on a wheel from Python 3.13 could not be set up. |
 | Handing in after the node was killed, wiped or killed again, with its peer down or restarted, or its link removed | No saved pair was voided. Past the retention time the void was in doubt. |
 | Handing in a verdict late, also after `unconfirmed`, a wipe, both restarts or a removal | Both ends then gave that verdict. |
 | 48 resumes from 60 ms before the deadline to 20 ms after, by name and by cursor | Everybody agreed. A call made 8 ms or more ahead had its outcome in time, and a later one at most 4 ms late. |
