@@ -38,7 +38,10 @@ more pairs than that copy has. That answer now waits too.
 
 A cancel that names no peer cannot ask a neighbour that the node has never heard of. A node with the old file and a node of a network that never
 had the link are the same in every respect, and programs of 0.3.0 expect `ok` from the second. An answer such as "no such order here" would be true of
-both, so this is a known issue and no limit.
+both, so this is a known issue and no limit. The same holds of a disk and a file that both say that the link is removed, when it has since been added again, unless the cancel
+has the order's `opened`. It also holds once a node has [outwaited a missing link](bugs/old-file-makes-link-seem-removed.md), for an order that its disk lacks.
+
+Mending it needs a new answer to a cancel of an unknown ID, which Python's `cancel` would return or raise. A new field in `ok` would keep the programs of 0.3.0 working, but would not protect them.
 
 An order that a client placed before its present connection may have reached another node, so the verdict on its refusal does wait for the peer. A client
 that reconnected with 5,000 such orders for a dead link was hung up on once, and then went on. Holding those orders back in the client would avoid that,

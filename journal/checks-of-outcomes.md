@@ -25,7 +25,7 @@ Random runs found only the last two of these. The others came from asking, of ea
 |---|---|
 | A void was sure although the other application had the pairs, in five ways. | [mended](bugs/sure-void-of-pairs-that-were-had.md) |
 | A node with an old disk and an old file told a holder `history_lost`, and an heir fulfilled the order. | [mended](bugs/old-file-makes-link-seem-removed.md) |
-| A node with an old file failed an order and then lost its disk, and an heir fulfilled the order. | [open](bugs/old-file-makes-link-seem-removed.md) |
+| A node with an old file failed an order and then lost its disk, and an heir fulfilled the order. | [mended](bugs/old-file-makes-link-seem-removed.md) |
 | `hand_in` and `close` returned nothing at a node whose file lacked the link, though it had dropped the lines. | `sync` names that peer as `behind`. An `ack` can name its peer for that. |
 | Of two connections that said one verdict, only the later heard `recorded`. | Each hears it. |
 | A `resume` that was waiting when its client closed returned an order with no terms. | It raises `ClientClosed`. |

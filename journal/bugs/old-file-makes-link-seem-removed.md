@@ -1,4 +1,4 @@
-# Partly mended: an old network file makes a link seem removed
+# An old network file makes a link seem removed
 
 **How it showed.** A node came back with a backup that had a link, and with a network file that lacked it. It told the holder of a later order
 `history_lost`. With the right file, an heir fulfilled that order.
@@ -10,8 +10,19 @@ time when the link really was removed do the same, once the link has been added 
 Where the peer is gone for good, the holder now fails at its deadline, and not at once. Receivers and heirs are answered as before, since they
 only say `unconfirmed`.
 
-**Still open.** With its present disk, such a node fails the open orders by itself. If it loses that disk before it has met its peer, an heir can fulfil
-one. The node could leave the orders of a link alone until their deadlines, if its file counts no removal. But the files of 0.2.0 count none, and
-neither does one from which a link was deleted by hand, so those removals would stop failing their orders. A client that sends no `opened` is not protected either.
+**A second way.** With its present disk, such a node failed the open orders by itself. If it lost that disk before it had met its peer, an heir could fulfil
+one. With an old disk it also answered `ok` to a cancel.
 
-**Tests.** tests/virtual/test_absent_orders.py, and an expected failure in tests/virtual/test_open_absences.py.
+**Its fix.** Only a removal that the file counts, and that is news to the disk, ends orders. Every order on that disk is then older than the removal. The disk notes
+whether the link has been back since (`Removed.is_in_force`), which also exposes a file from the time of an earlier removal. Any other absent link is *missing*, and acts as one that is down.
+
+| Option | Verdict |
+|---|---|
+| `reload` and `up` count a removal for a link that has left the file. | Rejected. They cannot tell a deletion from an old file either, and no manual has allowed deleting a link by hand. |
+| A version number in the file, which each disk records. | Not built. The count of removals already is such a number for each link, and a link that was never removed needs no new entry on disk. |
+| A missing link waits for ever. | Rejected. The files of 0.2.0 count no removals, so such a node would never again call an ID unknown. The wait ends after the retention time and the longest open order, when no heir can fulfil an order that the disk has. |
+
+**Still open.** A cancel by name gets `ok` if [neither the file nor the disk](../absent-orders.md#what-stays) shows that the link may exist. A `resume` with no `opened` is not protected there either.
+
+**Tests.** tests/virtual/test_absent_orders.py and test_missing_links.py, and an expected failure in test_open_absences.py. `Cluster.reload` used to drop a link without
+counting a removal, which no command does. It now counts one.

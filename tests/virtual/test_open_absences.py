@@ -7,9 +7,9 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history import untold
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, restart
-from tests.support.raw_client import RawClient
 from tests.support.virtual import key, link, recorded, run_to_end
 from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
+from tests.virtual.test_missing_links import give_old_file
 
 
 @pytest.mark.xfail(reason="what is kept must be bounded", raises=AssertionError, strict=True)
@@ -24,32 +24,12 @@ def test_a_receiver_learns_any_number_of_outcomes_late(monkeypatch):
     assert [each.state for each in told] == ["failed"] * len(orders)
 
 
-@pytest.mark.xfail(
-    reason="a link that the file lacks is removed", raises=AssertionError, strict=True
-)
-def test_an_order_that_an_old_file_has_failed_stays_failed_when_that_disk_is_lost():
-    cluster = Cluster([link()], seed=1)
-    order, app = acknowledged(cluster, "a", "b", key(4000)), cluster.app("a")
-    cluster.inject("cut", "a>b", for_s=3)
-    cluster.reload("a", without=["a:b"])
-    cluster.run(2)
-    app.kill()
-    cluster.reload("a")
-    restart(cluster, {"a": None})
-    cluster.run(3)
-    heir = RawClient(cluster, "a", "app")
-    status = heir.answer_to(
-        heir.line("resume", order=order.name, peer="b", through=0, take_over=True)
-    )
-    assert not (order.outcome and status["state"] == "running" and status["holding"])
-
-
 @pytest.mark.xfail(reason="it has no neighbour to ask", raises=AssertionError, strict=True)
 def test_a_cancel_that_names_no_peer_holds_though_the_node_s_file_lacks_the_link():
     cluster = Cluster([link(), link("a", "c")], seed=1)
     order = acknowledged(cluster, "a", "b", key(4000))
     restart(cluster, {"a": None})
-    cluster.reload("a", without=["a:b"])
+    give_old_file(cluster, "a", "b")
     cluster.run(5)
     answer = cluster.app("a").ask(wire.Cancel, order=order.name)
     cluster.reload("a")

@@ -270,7 +270,7 @@ class End:
         an order that was `opened` after all that this disk has shows that the disk is old. The
         network file may then be old too, and the link serving.
         """
-        if self.is_removed:
+        if self.book.removed.is_in_force:
             is_unseen = opened > self.book.last_stamp and not self.peer_word.is_since(since)
             return is_unseen or not self.replica.caught_up
         return not (self.peer_word.is_since(since) and self.book.is_whole)

@@ -1,6 +1,10 @@
 """What an end does when its link is removed. The end keeps its orders, but has no hardware.
 
     serving -> removed <-> alone
+    serving <-> missing -> removed
+
+A link is only *missing* if the network file lacks it, and counts no removal that is news to the
+disk. That file may be older than the link, so the end decides nothing, as if the link were down.
 
 A removed link admits nothing, and each end cancels its open orders. While both nodes are in the
 network they keep their channel, so those orders end as any cancelled one does.
@@ -8,6 +12,8 @@ network they keep their channel, so those orders end as any cancelled one does.
 An end that cannot reach the other goes on *alone*. Its own disk then makes a fact safe. It stamps
 nothing, and only *abandons* the orders that cannot have been fulfilled, which any merge keeps.
 """
+
+import logging
 
 from msgspec.structs import replace
 
@@ -29,6 +35,7 @@ from entlink.wire.records import (
     RecordedVerdict,
 )
 
+_log = logging.getLogger("entlink.link")
 _PEER_PATIENCE_NS = ANSWER_PATIENCE_NS + 100 * MS
 """By then every order that was being placed has its answer."""
 PEER_RETURN_NS = 15 * SECOND
@@ -41,6 +48,8 @@ class Removal:
         self._end = end
         self._removed_ns: int | None = None
         """For how long the link has been removed, while this process ran. Pauses do not count."""
+        self._missing_ns: int | None = None
+        """For how long the link has been missing, in the same terms."""
         self._peer_gone_ns = 0
         """For how long this end has been alone since the other node left the network."""
         self._decided_at: dict[LinkOrder, int] = {}  # in terms of `_removed_ns`
@@ -49,13 +58,26 @@ class Removal:
 
     def follow(self, now: int) -> None:
         """Call once the disk has been read, and after each change of the configuration."""
-        end, book, config = self._end, self._end.book, self._end.config
-        is_news = config.removals > book.removed.count  # even if the link is back
+        end, config, known = self._end, self._end.config, self._end.book.removed
+        is_news = config.removals > known.count  # even if the link is back
+        if is_news or known.is_in_force or not config.is_removed:
+            self._take_on(now, is_news=is_news)
+        elif self._missing_ns is None:
+            self._missing_ns = 0
+            _log.warning("%s waits, as the network file lacks it and may be too old", end.link)
+            self._hang_up(now)
+            self._give_up_qubits(now)
+
+    def _take_on(self, now: int, *, is_news: bool) -> None:
+        end, config, known = self._end, self._end.config, self._end.book.removed
+        self._missing_ns = None
         is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
             self._end_orders(now)
-        elif config.removals < book.removed.count:  # An earlier file has been put back.
+        elif config.removals < known.count:  # An earlier file has been put back.
             self._note_removal()
+        elif known.is_in_force and not config.is_removed:
+            end.replica.save(replace(known, is_in_force=False), urgent=True)
         if is_just_removed:
             self._removed_ns = 0
         if config.is_removed:
@@ -70,7 +92,7 @@ class Removal:
     def caught_up(self, now: int) -> None:
         """Cancel the orders now, so that the lead hears of that before any waiting take-over."""
         end = self._end
-        if end.config.is_removed:
+        if end.book.removed.is_in_force:
             self._note_removal()
         for order in [order for order in end.book.open.values() if order.record.notes.removed]:
             if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
@@ -81,7 +103,7 @@ class Removal:
         end, record = self._end, order.record
         if record.notes.removed and not record.ended:
             end.cancel(order, Reason.NO_SUCH_LINK, now)
-        if end.config.is_removed and record.ended:
+        if end.book.removed.is_in_force and record.ended:
             deadlines.note_removed(order, end.clock, now)
         is_cut_off = end.replica.is_alone and order.side == RECEIVER and order.name in end.book.open
         if is_cut_off and stages.knowledge(order) is stages.FAILURE:
@@ -90,6 +112,8 @@ class Removal:
     def keep_house(self, retention_ns: int, now: int) -> None:
         """With no lead to file them, orders stay for the retention time after their verdicts."""
         end = self._end
+        if self._missing_ns is not None:
+            self._outwait_orders(self._missing_ns, retention_ns, now)
         if self._removed_ns is None:
             return
         so_far_ns = self._removed_ns
@@ -118,6 +142,18 @@ class Removal:
             elif so_far_ns - since >= retention_ns and not (is_held or notes.expired):
                 end.replica.note(order, Notes(expired=True))
 
+    def _outwait_orders(self, so_far_ns: int, retention_ns: int, now: int) -> None:
+        """Some removals were never counted. A link that stays missing is dropped in the end."""
+        self._missing_ns = so_far_ns + HOUSEKEEPING_NS
+        records = (order.record for order in self._end.book.open.values())
+        longest_ns = max((r.ticket.terms.deadline_ns for r in records if not r.verdict), default=0)
+        if so_far_ns >= longest_ns + retention_ns:  # No heir can fulfil any of them now.
+            self._take_on(now, is_news=False)
+
+    def _give_up_qubits(self, now: int) -> None:
+        self._end.operations.fail_all(now)
+        self._end.qubits.stop_handing_over(now)
+
     def _end_orders(self, now: int) -> None:
         end, orders = self._end, list(self._end.book.open.values())
         self._hang_up(now)
@@ -129,8 +165,7 @@ class Removal:
             end.replica.save(Noted(order.name, Notes(removed=True)), urgent=True)
         self._note_removal()
         self._had = {o.record.opened for o in orders} if end.book.removed.is_whole else None
-        end.operations.fail_all(now)
-        end.qubits.stop_handing_over(now)
+        self._give_up_qubits(now)
         for order in orders:
             end.changed(order, now)
 
@@ -144,14 +179,15 @@ class Removal:
     def _note_removal(self, *, is_whole: bool = False) -> None:
         end, was, count = self._end, self._end.book.removed, self._end.config.removals
         is_whole |= end.replica.has_merged or (was.is_whole and was.count == count)
-        if (count, is_whole) != (was.count, was.is_whole):
-            end.replica.save(replace(was, count=count, is_whole=is_whole), urgent=True)
+        noted = replace(was, count=count, is_whole=is_whole, is_in_force=end.config.is_removed)
+        if noted != was:
+            end.replica.save(noted, urgent=True)
 
     def _look_for_peer(self, _: None, now: int) -> None:
         """An end that may lack orders waits for a peer that can still bring them."""
         end, replica = self._end, self._end.replica
         is_needed = end.book.open or not replica.caught_up or self._is_placing()
-        if replica.is_alone or not (end.config.is_removed and is_needed):
+        if replica.is_alone or not (end.book.removed.is_in_force and is_needed):
             return
         may_answer = end.book.removed.is_whole or end.config.is_peer_gone
         if may_answer and end.peer.is_silent(now):

@@ -72,6 +72,7 @@ def _entry(entry: old.Entry) -> Entry:
                 through=entry.through,
                 lineage=entry.lineage,
                 count=entry.count,
+                is_in_force=True,  # The node clears this if its file has the link.
                 is_whole=entry.is_whole,
             )
     assert_never(entry)

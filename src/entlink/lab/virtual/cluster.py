@@ -25,6 +25,7 @@ from entlink.lab.virtual.process import Step
 from entlink.lab.virtual.processor import ProcessorProcess
 from entlink.lab.virtual.station import StationProcess
 from entlink.lab.virtual.timing import Timing
+from entlink.model.config import LinkEnd
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import link_name
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
@@ -132,13 +133,24 @@ class Cluster:
         self.run(0)
 
     def reload(self, node: str, without: Collection[str] = ()) -> None:
-        """Give a node its first configuration, less the links and applications of these names."""
-        config = self._configs[node]
-        links = tuple(end for end in config.links if link_name(node, end.peer) not in without)
+        """Give a node its first configuration, less the links and applications of these names.
+
+        Each such link is removed with its other node, and the configuration counts that.
+        """
+        config, last = self._configs[node], self.nodes[node].config
+        had = {end.peer: end for end in (*last.links, *last.removed_links)}
+        links, removed = [], []
+        for end in config.links:
+            was = had.get(end.peer, end)
+            if link_name(node, end.peer) in without:
+                removed.append(LinkEnd.removed(end.peer, was.removals + (not was.is_removed)))
+            else:
+                links.append(replace(end, removals=was.removals))
+        config = replace(config, links=tuple(links), removed_links=tuple(removed))
         applications = {
             name: app for name, app in config.applications.items() if name not in without
         }
-        self.nodes[node].reload(replace(config, links=links, applications=applications))
+        self.nodes[node].reload(replace(config, applications=applications))
         self.run(0)
 
     def recalibrate(self, link: Link, parts: Collection[str] | None = None) -> None:

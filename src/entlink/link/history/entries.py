@@ -54,6 +54,8 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     """How often the link has been removed."""
     is_whole: bool = False
     """Whether this disk has every order from before that."""
+    is_in_force: bool = False
+    """Whether the link has stayed removed since."""
 
 
 class Untold(Struct, frozen=True, array_like=True, tag=30):

@@ -57,7 +57,8 @@ def answer_cancel(
         connection.send(unasked([request.peer], ref))
         connection.await_link(request.peer)
         return
-    unsure = [link for link in ([named] if named else links) if link.end.lacks_word(arrived)]
+    possible, opened = ([named], request.opened) if named else ([*links], 0)
+    unsure = [link for link in possible if link.end.lacks_word(arrived, opened)]
     awaited = [link for link in unsure if link.end.peer_word.can_come(now)]
     for link in awaited:
         links.stirred[link] = None

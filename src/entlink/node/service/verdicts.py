@@ -181,7 +181,7 @@ class Verdicts:
 
     def _is_given_up(self, order: LinkOrder, ended_by: int, now: int) -> bool:
         """On a removed link no client is waited for until a deadline, which may be a guess."""
-        is_old = self._end.config.is_removed and (order.quiet_since or NEVER) <= ended_by
+        is_old = self._end.book.removed.is_in_force and (order.quiet_since or NEVER) <= ended_by
         is_lost = is_old and self._holder_lost_at(order, ended_by) <= now
         return is_lost or self._is_holder_mute(order, now)
 
