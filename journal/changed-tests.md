@@ -1,7 +1,7 @@
 # A review of the tests that changed after 0.3.0
 
 **Problem.** A test that was wrong may be replaced only by one that is as strict. The fixes for 0.4.0 changed about 60 test files, the audit, the seed
-search's checks and the independent check. This review was model-run, by a reviewer who wrote none of those changes.
+search's checks and the independent check. This review was model-run, by a reviewer who wrote none of those changes. It covers them up to dd7b5f21.
 
 **Method.** Every removed or changed assertion was read against the promises. Each new excuse of the audit was switched off in turn over 3,200 fresh
 seeds, to see whether the product needs it. Figures that looked worse were measured on 0.3.0 too. The cost budgets and the floors on goodput did not change.
@@ -28,7 +28,7 @@ seeds, to see whether the product needs it. Figures that looked worse were measu
 | A void in doubt may cover saved pairs, where some tests demanded no void. | A missing acknowledgement [cannot be told from a loss](voids-in-doubt.md#why-no-node-can-choose). A void that is not in doubt must now be true even after a kill. |
 | A slow link may stand still for 600 pairs' time after all its parts restart. | It [cannot know its tests' age](bugs/reboot-of-unknown-length-is-guessed.md), and poor pairs are no longer excused there. The outage is a known issue. |
 | `unconfirmed` is allowed once the holder's node has been removed for 14 s. | [No wait is right](overdue-orders.md) both for a node that returns and for one that does not. A node that stays in the network is waited for. |
-| An heir may say `unconfirmed` early: at any time if the disks may be old, and otherwise by its margin of up to 50 ms. | Another client may have decided, and the heir's outcome is due by the deadline. This review added the margin, after `overdue` 880267. |
+| An heir may say `unconfirmed` early: at any time if the disks may be old, and otherwise by its margin of up to 50 ms. | Another client may have decided, and the heir's outcome is due by the deadline. This review added the margin, after `overdue` 880267. Check 3.12 allows an heir the same at its deadline. |
 | A node's move excuses reset qubits, and pairs in doubt. The search waits longer after a station's move. | A move is a lost disk, and a moved station has a new clock. Three of 400 seeds of `moves` need the first two excuses. |
 | The drill of a silent holder allows 50 s in place of 60, and the drill of a cancel restarts the station too. | The nodes' wait is that of 0.3.0, whose manual had rounded it up. A station that kept running would settle the cancelled order. |
 | Check 1.4 is undecided after a restart and a recalibration. Check 3.2 is undecided for a successor that first asks after the deadline. | A recalibration starts the station's count afresh, and nobody can meet a deadline that has passed. |
@@ -44,7 +44,13 @@ seeds, to see whether the product needs it. Figures that looked worse were measu
 | A denied holder says `unconfirmed`. A cancel of an ID that another client may have used is `busy` while the lead is silent. | The old tests pinned bugs. |
 | test_busy_lead.py and test_starved_nodes.py | Stricter: both roles, more seeds, an audit, and no expected failure. The audit's excuses for `cpu` did not change. |
 | test_unconfirmed.py waits for a step and not for a time. test_retry_or_repeat.py and test_settling.py run 1 ms more. | As strict. Each waits for a message that the test is not about. |
+| The expected failure on an old file and a lost disk went. Check 10.5 counts a verdict that was handed in. | test_missing_links.py asserts more of the first. The second is still the holder's verdict. |
 | A full disk is `overloaded` with the cause `disk`, and a defect in planning is `hopeless`. | As strict, and `link_down` was false. `hopeless` does not name a defect either, but the node's log does. |
+
+## Tests on a busy machine
+
+The new tests on real processes ran twice, six at a time on two cores. One failed once, as a helper of test_programs.py took a refusal for `cpu` for an
+error. It now waits. Other such tests also place orders with no retry, as they did in 0.3.0.
 
 ## Expected failures that pass
 
