@@ -45,7 +45,14 @@ seeds, to see whether the product needs it. Figures that looked worse were measu
 | test_busy_lead.py and test_starved_nodes.py | Stricter: both roles, more seeds, an audit, and no expected failure. The audit's excuses for `cpu` did not change. |
 | test_unconfirmed.py waits for a step and not for a time. test_retry_or_repeat.py and test_settling.py run 1 ms more. | As strict. Each waits for a message that the test is not about. |
 | The expected failure on an old file and a lost disk went. Check 10.5 counts a verdict that was handed in. | test_missing_links.py asserts more of the first. The second is still the holder's verdict. |
+| `Cluster.reload` counts a link that it leaves out as removed. | As strict. Its callers mean a removal, and test_missing_links.py covers an old file. |
 | A full disk is `overloaded` with the cause `disk`, and a defect in planning is `hopeless`. | As strict, and `link_down` was false. `hopeless` does not name a defect either, but the node's log does. |
+
+## A false alarm that stays
+
+`closing` 780525 no longer fails, but the same case does with its seed raised by 42. A closed client's order is cancelled, and one node forgets it after its retention
+time of 0.6 s. The audit takes the order for open until somebody has heard its outcome, and the other node gives that 49 µs after the first says `unknown`. The audit
+does not know the retention time, so any excuse would also cover an order that is really lost.
 
 ## Tests on a busy machine
 
