@@ -49,8 +49,15 @@ On 32 quiet cores, three seeds gave 230 to 255 a second and 99.9%, where 0.3.0 g
 | `tidewater --scale 0.25 --load 10`, four runs | 256 to 343, 95.8 to 97.1% | 176 to 274, 97.2 to 98.7% |
 | `bright --scale 0.25` | 91 and 95% of orders, 99.4% | 85 and 89%, 99.4% |
 
-The metro keeps less than it did. Most of its failures come in the first second, when 55 to 60 orders fail against about 30.
-0.3.0's steep curve shut it sooner, and then held it at a lower rate.
+The metro kept less than 0.3.0 did, as twice as many orders failed in its first second. The old steep curve had shut it sooner. So a gauge of
+40 nodes or more now follows their timers more quickly, and closes the gap at once when they run four times too late. These ran in turn on 23 cores, for 3 to 4 s.
+
+| `tidewater --scale 0.7` | With that | Without | 0.3.0, run apart |
+|---|---|---|---|
+| `--load 10` | 935 a second, 98.3% kept | 632, 92.9% | 1,002, 97.1% |
+| `--load 20` | 636 and 607; 95.7 and 96.2% | 138 and 612; 64 and 90% | 345, 84% |
+
+`pulse` then kept 97.9% against 90.7%. The same rule for every gauge refused modest applications on small machines, whose few timers are late by chance.
 
 ## Why the rule looks as it does
 
@@ -58,7 +65,7 @@ The metro keeps less than it did. Most of its failures come in the first second,
 |---|---|
 | Orders raise the pressure, and time lowers it | The gain then scales with the flood. 2,000 orders a second close the gap in 0.2 s, and 300 move it gently. |
 | The pressure is a logarithm | One flood needs a gap of 3 ms, and `exchange`'s 1,500 flows need 4 s. |
-| It rises by at most one in 20 ms | `pulse`'s hundred orders in a millisecond must not shut out the next second's. |
+| It rises by at most one in 20 ms, unless a large machine is swamped | `pulse`'s hundred orders in a millisecond must not shut out the next second's. |
 | A flow earns credit only between its orders, and starts with a random part of one | A bucket that starts full lets 1,500 flows through at once. |
 | A flow is an application on one link | That is the share that the contract promises, and a peer's gap concerns only its own link. |
 | Timers still measure the wait | Every input waits as long as they do, and a distant station does not look like a lack of CPU. |
@@ -80,8 +87,9 @@ The metro keeps less than it did. Most of its failures come in the first second,
 ## What is left
 
 - The hub spends about 2.5 ms on an order, and 0.1 to 0.2 ms on refusing one of its own clients'. So at `--load 3` it levels off at
-  two thirds of its best, and at far less on a slow machine. A quarter of its time is in the kernel's sends.
-- When six times a node's capacity arrives at once, up to 50 orders of the first 0.2 s fail. At twenty times that is every run.
+  half to two thirds of its best, and at far less on a slow machine. A quarter of its time is in the kernel's sends.
+- When six times a node's capacity arrives at once, up to 50 orders of the first 0.2 s fail. At twenty times up to 90 do, in every run, and one audit
+  reported `chances_overstated`.
   The gap then overshoots, and the next second serves half as many.
 - A burst on a machine with too few cores still fails a tenth of what it admits, as the hub does not see its stations wait.
 - An order for 1,000 pairs takes 35 ms to judge, and tens of milliseconds more at its heralds. No rule of shedding mends that.
@@ -89,4 +97,4 @@ The metro keeps less than it did. Most of its failures come in the first second,
   Each judgement takes 0.1 to 0.4 s, and swells the lags that the lead measures meanwhile. With no rest at all such a flow filled the core and got nothing.
   So a lone flow pauses 10 ms after such a step, and the node reads its clock again before it sends. That halved its CPU. Judging must become quicker.
 - Channels' own retries have no budget.
-- The code has 480 lines, where what it replaced had 300. Telling peers and the rounds are new.
+- The code has 500 lines, where what it replaced had 300. Telling peers and the rounds are new.

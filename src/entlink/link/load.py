@@ -26,6 +26,7 @@ _LATELY = 12
 _SPARED_PER_CORE, _SPARED_AT_ONCE = 30, 24
 """So many orders a second cannot be what fills a machine, and refusing them would not help."""
 _STEP, _MOST_STEPS, _FASTEST_RISE_NS = 0.007, 4, 20 * MS
+_MANY_NODES, _SWAMPED, _MOST_STEPS_SWAMPED = 40, 4, 60
 _EASING_NS, _RELEASE_NS = 2 * SECOND, 800 * MS
 _LEAST_GAP_NS, _MOST_PRESSURE = 2 * MS, 9
 _LONG_WAIT_NS, _PROBES, _LATE_PROBES = 10 * MS, 12, 3
@@ -46,7 +47,9 @@ class _Gauge:
         self._cells = machine.cells
         self._aim_ns = aim_ns
         cores = machine.cores * machine.nodes
-        self._weight, self._step = min(4 / machine.nodes, 1), _STEP * min(4 / cores, 1)
+        self._has_many_nodes = machine.nodes >= _MANY_NODES
+        self._weight = min(4 / min(machine.nodes, _MANY_NODES), 1)
+        self._step = _STEP * min(4 / cores, 1)
         # A machine's gauge counts an order at both of its ends.
         self._spared_ns = SECOND / (_SPARED_PER_CORE * cores * min(machine.nodes, 2))
 
@@ -60,9 +63,12 @@ class _Gauge:
             if cells[_SPARED_UNTIL] < now + _SPARED_AT_ONCE * self._spared_ns:
                 cells[_SPARED_UNTIL] = max(cells[_SPARED_UNTIL], now) + self._spared_ns
             else:
-                steps = min(max(cells[_LATE] / self._aim_ns, line_ns / _LINE_NS) - 1, _MOST_STEPS)
+                excess, fastest_ns = cells[_LATE] / self._aim_ns - 1, _FASTEST_RISE_NS
+                steps = min(max(excess, line_ns / _LINE_NS - 1), _MOST_STEPS)
+                if self._is_swamped():
+                    steps, fastest_ns = min(excess**2 / 2, _MOST_STEPS_SWAMPED), fastest_ns // 3
                 # Orders that come in one burst count for little, as the line can absorb those.
-                rise = min(self._step * steps, abs(now - cells[_ROSE_AT]) / _FASTEST_RISE_NS)
+                rise = min(self._step * steps, abs(now - cells[_ROSE_AT]) / fastest_ns)
                 cells[_PRESSURE] = min(self._eased(now) + rise, _MOST_PRESSURE)
                 cells[_ROSE_AT] = now
         return cells[_PRESSURE] > 0
@@ -72,9 +78,16 @@ class _Gauge:
         if not (pressure := self._eased(now)):
             self._cells[_PRESSURE] = 0
             return 0
-        nudge = 1.5 * math.log(max(self._cells[_LATE] / self._aim_ns, 1))
-        pressure = min(pressure + min(nudge, 2 * pressure), _MOST_PRESSURE)
+        ratio = max(self._cells[_LATE] / self._aim_ns, 1)
+        nudge = min(1.5 * math.log(ratio), 2 * pressure)
+        if self._is_swamped():
+            nudge = min(ratio - 2, 8 * pressure)
+        pressure = min(pressure + nudge, _MOST_PRESSURE)
         return int(_LEAST_GAP_NS * math.exp(pressure)) if pressure > 1 else 0
+
+    def _is_swamped(self) -> bool:
+        """Many nodes' timers are not all very late by chance, so their gap may close at once."""
+        return self._has_many_nodes and self._cells[_LATE] > _SWAMPED * self._aim_ns
 
     def _eased(self, now: int) -> float:
         """The pressure falls ever faster, so it is gone within two seconds of the overload."""
