@@ -17,6 +17,15 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [How messages cross the network](channel.md)
 - [The client library](client.md)
 - [How a node makes records durable](storage.md)
+- [One table for outcomes](stages.md)
+- [One seat at each end](seats.md)
+- [Named states for the client's order](client-stages.md)
+- [Voids in doubt, and handing in](voids-in-doubt.md)
+- [When a node may say that an order does not exist](absent-orders.md)
+- [What a node says of an order that is overdue](overdue-orders.md)
+- [Renewing a channel's keys by volume](key-renewal.md)
+- [Earlier disk formats live in one package](disk-formats.md)
+- [Taking lines out without changing behaviour](simplifying.md)
 
 ## Admission and physics
 
@@ -24,8 +33,9 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [How long a set takes to gather](gathering-times.md)
 - [Test pairs](test-pairs.md)
 - [Rules for tunable links](tunable-links.md)
-- [A full machine, and a burst](full-machine.md)
 - [Planning from the virtual cluster](planning.md)
+- [Stored reservations](reservations.md)
+- [Admitting only what a node has the time for](overload.md)
 
 ## Processes and speed
 
@@ -40,9 +50,13 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [What the fixes of 0.3.0 cost together](cost-of-the-fixes.md)
 - [Watching 400 nodes without slowing them](monitoring.md)
 - [Hardware drivers as plug-ins](hardware-drivers.md)
+- [Placing nodes on hosts](placement.md)
+- [Moving a node without serving a link twice](moves.md)
+- [The scenarios' figures for 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)
 
 ## Programs on stored pairs
 
+- [A processor at each node](processors.md)
 - [Running NetQASM applications](netqasm.md)
 
 ## Testing
@@ -56,12 +70,13 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [A stricter audit](stricter-audit.md)
 - [The independent check](independent-check.md)
 - [Folding the record's checker into the independent check](one-independent-check.md)
-- [A review of the tests that changed after 0.3.0](changed-tests.md)
 - [Replaying across machines](replay-across-machines.md)
 - [The checks of 0.3.0](last-checks.md)
-- [Checks of moves, programs and overload](checks-of-moves-and-programs.md)
 - [Leads that are not settled](leads.md)
 - [Five leads about removed links](leads-of-removed-links.md)
+- [Trying to break the outcomes and voids of 0.4.0](checks-of-outcomes.md)
+- [Checks of moves, programs and overload](checks-of-moves-and-programs.md)
+- [A review of the tests that changed after 0.3.0](changed-tests.md)
 
 ## Designs that have been replaced
 
@@ -77,8 +92,9 @@ Each of these names a commit that has its code.
 | [Making a cold turn cheaper](cold-turns.md) | [Why the channel is in C](native.md) |
 | [Shortening the hand-over](hand-over.md) | [Grant or direct](grant-or-direct.md) |
 | [Counting wake-ups](wake-ups.md) | [Grant or direct](grant-or-direct.md) |
-| [A hub's burst](hubs.md) | [A full machine, and a burst](full-machine.md) |
-| [When the node is the bottleneck](strain.md) | [A full machine, and a burst](full-machine.md) |
-| [The other paths that users wait for, and what one client can cost its node](other-paths.md) | [A full machine, and a burst](full-machine.md) |
+| [A hub's burst](hubs.md) | [Admitting only what a node has the time for](overload.md) |
+| [When the node is the bottleneck](strain.md) | [Admitting only what a node has the time for](overload.md) |
+| [The other paths that users wait for, and what one client can cost its node](other-paths.md) | [Admitting only what a node has the time for](overload.md) |
 | [The metro on separate machines](separate-machines.md) | [Grant or direct](grant-or-direct.md) |
 | [Thirty minutes at full load](soak.md) | [Grant or direct](grant-or-direct.md) |
+| [A full machine, and a burst](full-machine.md) | [Admitting only what a node has the time for](overload.md) |

@@ -15,6 +15,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [Bookings took the time that a running application was using](bookings-take-what-others-use.md)
 - [Cancelled orders starved a key order](cancelled-toll-starves-key-order.md)
 - [Chances left out the attempts that test pairs take](chances-leave-out-test-pairs.md)
+- [A clone of a running machine took a living holder's order](clone-takes-live-holders-order.md)
 - [A dim link blamed the application](dim-link-blames-application.md)
 - [One application's easy orders excused a flood's harm to another](easy-orders-excuse-a-flood.md)
 - [After a new epoch, an order that had lost its place took another's qubits](epoch-forgets-lapsed-order.md)
@@ -120,16 +121,17 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [Open: late pairs of clients that have closed lock their application out](closed-clients-late-pairs-lock-out.md)
 - [A closed client said `failed`, and the order was fulfilled](closed-then-fulfilled.md)
 - [A holder that was only cut off was given up](cut-off-holder-unconfirmed.md)
-- [Open: after two restores, a holder that has detached is not asked for its verdict](detached-holder-is-not-asked.md)
+- [A holder that was denied never had an outcome](denied-holder-has-no-outcome.md)
+- [After two restores, a holder that had detached was not asked for its verdict](detached-holder-is-not-asked.md)
 - [Two receivers were offered a detached order in turn](detached-order-is-offered-again.md)
 - [A detached order was still served](detached-order-still-served.md)
 - [An earlier client took its successor's place after a restart](earlier-client-displaces-successor.md)
 - [Standing orders that had run out filled their receiver](ended-standing-orders-fill-receiver.md)
-- [An order that was refused as `overloaded` ended `unconfirmed`](overloaded-refusal-gets-no-verdict.md)
 - [The same terms were refused as `id_in_use`](false-id-in-use.md)
 - [A finished key could not be resumed](finished-key-cannot-be-resumed.md)
 - [A lead that lacked an order admitted its repeat](gap-repeats-order.md)
 - [A second repeat got no pairs](ghost-holder.md)
+- [A client that resumed just before the deadline had its outcome 2 s after it](heir-hears-after-the-deadline.md)
 - [A `resume` that was cancelled as its answer came kept the order](late-cancelled-resume-strands-order.md)
 - [The library erased pairs that the application never saw](late-pairs-erased.md)
 - [Pairs that came after a loop had ended locked their requester out](late-pairs-lock-requester-out.md)
@@ -153,8 +155,9 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [`resume` raised "already has" just after an outcome](resume-races-its-verdict.md)
 - [A resumption skipped lost positions in silence](resume-skips-lost-block.md)
 - [`resume` took the answer to an abandoned repeat for its own](resume-takes-answer-to-abandoned-repeat.md)
+- [A resumed client reported a pair ID below those that its predecessor had lost](resumed-client-goes-back-past-lost-pairs.md)
 - [Fetching a failed order's pairs hung after a reconnection](resumed-failed-order-hangs.md)
-- [Open: a holder that resumes during a reboot is given a guess as its deadline](resumed-holder-gets-guessed-deadline.md)
+- [A holder that resumed during a reboot was given a guess as its deadline](resumed-holder-gets-guessed-deadline.md)
 - [A resumed key had no bases](resumed-order-has-no-bases.md)
 - [A holder that had let go and read on was not waited for](returning-holder-is-not-waited-for.md)
 - [An order was fulfilled, and its receiver got nothing](reused-id-fulfilled-unreceived.md)
@@ -195,6 +198,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [Pair IDs went back after three old disks](grant-in-doubt-beside-a-later-disk.md)
 - [A killed backup left its node paused](killed-backup-freezes-node.md)
 - [The later of two backups lost its outcomes](later-backup-loses-outcomes.md)
+- [A node that was out of date failed an order that was then fulfilled](node-out-of-date-fails-running-order.md)
 - [Old disks told a receiver `failed` of a fulfilled order](old-disks-fail-fulfilled-order.md)
 - [A connected holder forgot its verdict](old-disks-lose-verdict.md)
 - [Two old disks revived a cancelled order, which was fulfilled](old-disks-revive-failed-order.md)
@@ -203,7 +207,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [A cancelled order was fulfilled after `restore`](restore-after-empty-run-revives-order.md)
 - [A backup from before both ends restarted lost its outcomes](restore-after-restart-erases-outcomes.md)
 - [`restore` deleted the only copy of unsaved outcomes](restore-deletes-unsaved-outcomes.md)
-- [Open: restoring two running ends in turn forgets a standing order](restore-in-turn-forgets-standing-order.md)
+- [Restoring two running ends in turn forgot a standing order](restore-in-turn-forgets-standing-order.md)
 - [Restoring two running ends dropped the backups' outcomes](restore-of-running-ends-drops-outcomes.md)
 - [A backup turned a failed order into its fulfilled namesake](restore-revives-namesake.md)
 - [`restore` took another network's backup](restore-takes-foreign-backup.md)
@@ -227,6 +231,7 @@ A link or a node is removed while it has orders, and may be added again.
 - [A new client fulfilled an order that a removal had failed](heir-fulfils-order-of-removed-link.md)
 - [A huge count of removals ended both nodes](huge-removal-count-ends-nodes.md)
 - [One lost disk let a removed link's failed order be fulfilled](lost-disk-fulfils-order-of-removed-link.md)
+- [Partly mended: an old network file makes a link seem removed](old-file-makes-link-seem-removed.md)
 - [One old disk undid a removal](one-old-disk-undoes-removal.md)
 - [A pause expired the outcomes of a link whose peer had left](pause-expires-outcomes-of-removed-peer.md)
 - [A link that was added again lost orders at a restore](readded-link-loses-orders.md)
@@ -244,7 +249,7 @@ A link or a node is removed while it has orders, and may be added again.
 - [An order that failed with its link came back fulfilled](removed-order-comes-back.md)
 - [A removed link's order went from `running` to `unknown`](removed-peer-drops-running-order.md)
 - [An order that a removed lead never answered kept its ID](removed-peer-keeps-id-in-use.md)
-- [An order says `running` past its deadline after its requester's node is removed (open)](removed-peer-leaves-order-running.md)
+- [An order says `running` past its deadline after its requester's node is removed](removed-peer-leaves-order-running.md)
 - [After a removal and one restart, a dead application's pairs were never voided](restart-after-removal-voids-nothing.md)
 - [Saved pairs were voided after an end of a removed link was restored](restore-after-removal-voids-saved-pairs.md)
 - [`restore` deleted the only copy of a removed link's orders](restore-deletes-removed-links-orders.md)
@@ -261,9 +266,10 @@ What nodes record and report about how an order ended.
 - [A confirmed cancel was forgotten](cancel-forgotten.md)
 - [A cancel ended as `deadline`](cancel-with-peer-down.md)
 - [A cancelled stored order with no holder ran to its deadline](cancelled-stored-order-runs-on.md)
+- [Pairs that both applications had saved were called void](closed-client-voids-saved-pairs.md)
 - [Sets that a requester had used were voided](crash-voids-sets-that-were-used.md)
 - [A deadline destroyed a backlog that was still coming](deadline-discards-backlog.md)
-- [A deadline is lost when every clock restarts (open)](deadline-lost-with-every-clock.md)
+- [A deadline is lost when every clock restarts](deadline-lost-with-every-clock.md)
 - [A denied client said `failed`, and the order was fulfilled](denied-then-fulfilled.md)
 - [A new driver gave an order its whole deadline again](driver-change-extends-deadline.md)
 - [An expired key order crashed its node at every start](expired-key-order-crash-loop.md)
@@ -277,6 +283,7 @@ What nodes record and report about how an order ended.
 - [A kill a second after a client closed voided the pairs that it had saved](kill-forgets-last-ack.md)
 - [One late set delayed every later report of a miss](late-set-delays-missed-periods.md)
 - [A client heard late voids only for its last 256 failures](late-voids-forgotten.md)
+- [Outcomes that were reported lost came back after a restart](lost-outcomes-come-back.md)
 - [One backlog evicted every unheard outcome](one-backlog-evicts-unheard-outcome.md)
 - [The receiver's cancel ended as `handover_missed`](others-cancel-ends-as-missed-hand-over.md)
 - [A holder's `client.cancel` ended as `handover_missed`](own-cancel.md)
@@ -288,6 +295,7 @@ What nodes record and report about how an order ended.
 - [A second restart in a peer's outage lost a closed client's cancel and acknowledgement](second-restart-drops-last-words.md)
 - [A standing order ran past the stated window](standing-past-window.md)
 - [No period was reported while the station was down](standing-silent-without-station.md)
+- [Mended: a void was sure, though the other application had the pairs](sure-void-of-pairs-that-were-had.md)
 - [One failure had two reasons](two-reasons.md)
 - [The retention time left pairs at one end only](unsaved-pairs-never-voided.md)
 - [`fulfilled` was told, and then forgotten](verdict-forgotten.md)
@@ -357,6 +365,7 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [Waiting orders made `entlink receive` miss stored pairs](open-orders-slow-receive-command.md)
 - [`entlink order --id` could not take over without proof](order-command-cannot-resume-after-upgrade.md)
 - [`entlink order` left an order running for nobody](order-command-strands-order.md)
+- [The other end's handle gave wrong bits](other-ends-handle-gives-wrong-bits.md)
 - [The first of two overlapping `accept` calls timed out](overlapping-accepts-unreachable.md)
 - [An error in a qlink caller's loop left its request running](qlink-error-strands-request.md)
 - [The adapter expired pairs before it gave them](qlink-expire-before-pairs.md)
@@ -365,6 +374,7 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [The adapter let in requests for any purpose](qlink-purpose-not-enforced.md)
 - [The adapter crashed on positions that another client had had](qlink-receiver-crashes-on-gap.md)
 - [Probabilities of 0 and 1 gave each basis half](qlink-second-probability-ignored.md)
+- [A qlink receiver gave false bases to the bits of an inherited order](qlink-successor-mislabels-bases.md)
 - [`entlink receive` ignored Ctrl-C while its output was blocked](receive-ignores-ctrl-c.md)
 - [`receive` raised an error that was no `EntlinkError`](receive-timeout-error.md)
 - [A new connection was sent every waiting `accept` at once](reconnect-repeats-every-accept.md)
@@ -381,6 +391,7 @@ A link is noisier or dimmer than its calibration says.
 - [A busy link stayed noisy long after it was mended](busy-link-stays-noisy.md)
 - [A grant outlasted its link's vouching while the lead was cut off or dead](cut-off-lead-serves-noisy-sets.md)
 - [A dark link went on showing its rate](dark-link-keeps-its-rate.md)
+- [A fast busy link noticed one fall in 50 late](fast-link-notices-late.md)
 - [Holds that kept a small memory full made a healthy link noisy](full-memory-makes-link-noisy.md)
 - [A link whose qubits were held did not notice noise](held-qubits-hide-noise.md)
 - [An idle tunable link noticed a fall in its rate late](idle-tunable-link-hides-dimming.md)
@@ -394,6 +405,7 @@ A link is noisier or dimmer than its calibration says.
 - [A noisy link threw a client of 0.1.0 off its node](old-client-breaks-on-noisy-link.md)
 - [A link calibrated at 0.8 noticed a fall late](poorer-link-noticed-late.md)
 - [A sound link stayed noisy for too long after its station's reboot](reboot-leaves-link-noisy.md)
+- [A slow link guessed how long a reboot had taken](reboot-of-unknown-length-is-guessed.md)
 - [A corrected calibration did not clear the loss](recalibrated-link-stays-noisy.md)
 - [Restarts during a recovery left a link noisy for good](restarts-leave-link-noisy.md)
 - [A second fall of a busy link was noticed late](second-fall-noticed-late.md)
@@ -426,6 +438,7 @@ A disk is full or damaged, or an end copies what it lacks.
 - [One failed read left a hole in a peer's archive](read-error-in-catch-up-skips.md)
 - [A disk that had been slow was refused long after it recovered](recovered-disk-still-refused.md)
 - [An `unconfirmed` order stayed open after a late acknowledgement](reopened-order-not-filed.md)
+- [A restart trusted pages that a failed sync had never written](restart-trusts-failed-sync.md)
 - [A reader that kept acknowledging held up a catch-up](slow-reader-blocks-catch-up.md)
 - [Orders for which the archive had no room never expired](unarchived-orders-never-expire.md)
 - [A full pipe on standard error stopped a node](unread-log-stops-node.md)
@@ -446,6 +459,9 @@ A node is short of CPU, or one client costs it too much.
 - [Idle connections and unread orders stalled a node](idle-connections-stall-node.md)
 - [One application's bases stalled a station's other links](many-bases-stall-station.md)
 - [The qlink adapter was thrown out for welcoming many purposes](many-purposes-trip-too-fast.md)
+- [`failed` came a few milliseconds after the deadline, on a busy machine](outcome-waits-for-other-connections.md)
+- [An overloaded hub failed what it admitted, and links that were up refused as `link_down`](overloaded-hub-fails-what-it-admits.md)
+- [An order that was refused as `overloaded` ended `unconfirmed`](overloaded-refusal-gets-no-verdict.md)
 - [Quotes grew a node without limit](quote-flood-memory.md)
 - [A crowd's redials made outcomes late](redialling-crowd-makes-outcomes-late.md)
 - [Refusals for one link broke the connection for all](refusals-break-connection.md)
@@ -458,6 +474,7 @@ A node is short of CPU, or one client costs it too much.
 - [A starved node took a few punctual timers for the end of its spell](spell-of-stalls-ends-early.md)
 - [Many standing orders stalled the lead](standing-orders-stall.md)
 - [A node that was starved of CPU blamed its peer and its disk, and overstated its chances](starved-node-blames-others.md)
+- [Partly mended: a crowd of TLS applications is slow to come back](tls-crowd-barely-reconnects.md)
 - [Strangers' TLS handshakes stalled a node](tls-handshakes-stall.md)
 - [A node that had been paused threw out a client as too fast](too-fast-after-pause.md)
 - [Waiting requests could take 250 MB a connection](waiting-requests-memory.md)
@@ -482,7 +499,9 @@ Setting up, editing, reloading, draining and moving.
 - [A retention of 1e300 s passed `init` and killed every node](huge-retention.md)
 - [An interrupted removal could not be finished](interrupted-edit-is-not-finished.md)
 - [A node whose address was edited was lost to its clients](moved-node-unreachable.md)
+- [Links stayed down after a move back to a paused host](moving-back-leaves-links-down.md)
 - [A network could get a second `id`, which its disks refuse](network-gets-second-id.md)
+- [One host had both ends of a link](one-host-takes-both-ends.md)
 - [`reload` hung while an `apply` waited for its answer](open-question-blocks-reload.md)
 - [A link served while its parts had different calibrations](parts-disagree-on-calibration.md)
 - [`reload` failed if a link's old station answered a few seconds late](reload-fails-after-slow-station.md)
@@ -494,6 +513,7 @@ Setting up, editing, reloading, draining and moving.
 - [A key that appeared twice in `network.json` hid an entry](repeated-key-hides-entry.md)
 - [A station kept the sessions of a retired secret](retire-keeps-station-sessions.md)
 - [A network of 0.1.0 with the policy `share` could not start](retired-policy-stops-network.md)
+- [A host that returned served its links a second time](returned-host-fulfils-failed-order.md)
 - [A rotation brought a revoked token back](revoked-token-returns.md)
 - [A rotation of the links' secrets failed stored orders](rotation-fails-stored-orders.md)
 - [A rotation missed a link that had changed its station](rotation-skips-moved-link.md)
@@ -519,17 +539,23 @@ Starting and stopping, signals, name servers and limits of the system.
 - [A signal during a slow sync ended the node](signal-during-slow-sync-ends-node.md)
 - [A slow name server locked a client out](slow-name-server-locks-client-out.md)
 - [A slow name server froze every part at a reload](slow-name-server-stalls-nodes.md)
+- [Four small mismatches with Linux](small-mismatches-with-linux.md)
 - [On an older kernel, each part's start tried every file descriptor](start-tries-every-descriptor.md)
 - [`stop` could miss a node that was just starting](stop-misses-starting-node.md)
+- [A node crashed at a limit on threads](task-limit-crashes-node.md)
 - [A thread that started while its part was pinned stayed so](threads-stay-pinned.md)
+- [A file that could not be seen counted as missing](unseen-files-count-as-missing.md)
+- [One `up` as root locked the service's user out](up-as-root-locks-service-out.md)
 - [A wheel built with Python 3.13 did not run on 3.11](wheel-from-3.13-fails-on-3.11.md)
 
 ## What an operator is told
 
 Status, metrics, logs, the dashboard and `explain`.
 
+- [A link that was added again raised `station_restarted`](added-link-says-station-restarted.md)
 - [A damaged credential made `status` call a node dead](bad-credential-says-down.md)
 - [One order was counted as both refused and failed](counted-twice.md)
+- [The dashboard and the report misled an operator](dashboard-misleads-operator.md)
 - [The dashboard answered without its token](dashboard-no-token.md)
 - [A drained link was shown as serving](drained-link-shown-serving.md)
 - [Draining hid a dead station](draining-hides-dead-station.md)
