@@ -33,3 +33,6 @@ which C14 did not allow. Two clauses were lost at first, and a review brought th
 
 **What the first runs found.** The JSON client of the independent check did not read its credential again after a rotation. A standing
 order whose nodes had both restarted, with their disks, ended as `history_lost`, which was a known wrong answer.
+
+`Unanswered` says nothing about an earlier order of the same ID, as the manual states. A clause of 3.4 that took it for a failure raised a false alarm,
+and now asks for an outcome `failed`, as C18 did.

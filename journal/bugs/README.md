@@ -231,7 +231,7 @@ A link or a node is removed while it has orders, and may be added again.
 - [A new client fulfilled an order that a removal had failed](heir-fulfils-order-of-removed-link.md)
 - [A huge count of removals ended both nodes](huge-removal-count-ends-nodes.md)
 - [One lost disk let a removed link's failed order be fulfilled](lost-disk-fulfils-order-of-removed-link.md)
-- [Partly mended: an old network file makes a link seem removed](old-file-makes-link-seem-removed.md)
+- [An old network file makes a link seem removed](old-file-makes-link-seem-removed.md)
 - [One old disk undid a removal](one-old-disk-undoes-removal.md)
 - [A pause expired the outcomes of a link whose peer had left](pause-expires-outcomes-of-removed-peer.md)
 - [A link that was added again lost orders at a restore](readded-link-loses-orders.md)
@@ -300,6 +300,7 @@ What nodes record and report about how an order ended.
 - [The retention time left pairs at one end only](unsaved-pairs-never-voided.md)
 - [`fulfilled` was told, and then forgotten](verdict-forgotten.md)
 - [Verdicts for a dead link held up one for a live link](verdicts-blocked.md)
+- [Pairs were voided, and then handed over](voided-pairs-are-handed-over.md)
 
 ## Grants and held qubits
 

@@ -149,7 +149,8 @@ def a_repeat_that_is_told_of_a_failure(f: Forger):
     def is_fulfilled(order: Order, reply: dict) -> bool:
         return reply["t"] > order.since and any(e["state"] == "fulfilled" for e in order.reports)
 
-    f.edit(_reply(f, "repeat", is_fulfilled)[1], result="Unanswered")
+    reply = _reply(f, "repeat", is_fulfilled)[1]
+    f.add(reply, kind="outcome", state="failed", reason="deadline")
 
 
 @forgery("3.2")

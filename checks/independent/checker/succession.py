@@ -89,11 +89,16 @@ def _repeats_are_answered(order: Order, findings: Findings) -> None:
 
 
 def _no_repeat_fails_a_fulfilled_order(order: Order, findings: Findings) -> None:
-    """`Unanswered` says that the order has failed, which a repeat with no answer cannot know."""
+    """A repeat that gets no answer raises `Unanswered`, and has no outcome of its own."""
     is_fulfilled = any(entry["state"] == "fulfilled" for entry in order.reports)
+    failed = {
+        entry["client"]
+        for entry in order.requester["outcome"]
+        if entry["state"] == "failed" and not entry.get("unanswered")
+    }
     for reply in order.requester["reply"]:
         if reply["how"] == "repeat" and reply["t"] >= order.since:
-            contradicts = is_fulfilled and reply["result"] == "Unanswered"
+            contradicts = is_fulfilled and reply["client"] in failed
             findings.expect("3.4 no contradiction", not contradicts, (order.id, "a repeat failed"))
 
 

@@ -322,7 +322,9 @@ class Readers:
             hold = reader.unsent[0]
             if reader.sent < hold.position:
                 self._send_lost(order, reader, hold.position)
-            if reader.sent == hold.position and now < hold.limit:
+            # Pairs that were voided while the order had no reader stay lost.
+            is_next = reader.sent == hold.position >= order.record.notes.voided_through[order.side]
+            if is_next and now < hold.limit:
                 if not end.peer_word.is_since(reader.came_at):
                     end.alarms[self.report, order] = min(now + MS, hold.limit)
                     return False
