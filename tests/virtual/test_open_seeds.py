@@ -5,6 +5,7 @@ import pytest
 from entlink.lab.virtual.search.sweep import run_seed
 
 SEEDS = {
+    ("standing", 52002717): "after three old disks, a standing order misses its periods",
     ("overdue", 51001380): "a verdict that one end of a removed link had is lost when they rejoin",
     ("moves", 31881): "a refused order comes back with a disk that was left, and is unconfirmed",
     ("mixed", 9100080): "after a restart of all its parts, a link's first tests take over a second",
