@@ -18,6 +18,8 @@ REFERENCE_DIGESTS = {
     "uneven": "4025866e8e813749",
     "fleeting": "3331a14ab79e1b71",
     "pulse": "e3d2a759ae5bbf68",
+    "exchange": "8ac6d2aa8ce289b8",
+    "bright": "b7b1c2d5bd82eae6",
     "crowded": "afb5b5adbecfbef2",
     "storm": "3e2c30b4b0b28525",
 }

@@ -17,6 +17,8 @@ SCENARIOS: dict[str, Callable[[random.Random, float, float, float], Scenario]] =
     "uneven": reference.uneven,
     "fleeting": reference.fleeting,
     "pulse": reference.pulse,
+    "exchange": reference.exchange,
+    "bright": reference.bright,
     "crowded": reference.crowded,
     "storm": reference.storm,
     "tunable": reference.tunable,

@@ -44,6 +44,12 @@ _FLEETING = (
     _Hardware(6, 6, 4, 3.5e-4, 2),
     _Hardware(4, 2, 3, 3e-4, 1),
 )
+_BRIGHT_TRAFFIC = (  # kind, orders a second for each link, skew over the links, terms
+    ("sense", 100, 0.4, Terms("keep", 8, 0.9, 60, together=True, hold_ms=2)),
+    ("block", 15, 0.2, Terms("keep", 40, 0.9, 150, together=True, hold_ms=2)),
+    ("stream", 1, 0, Terms("keep", 1000, 0.9, 3000, hold_ms=2)),
+    ("rekey", 0.2, 0, Terms("measure", 2000, 0.9, 3000)),
+)
 
 
 def tidewater(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
@@ -117,6 +123,33 @@ def pulse(rng: random.Random, seconds: float, load: float, scale: float) -> Scen
     ]
     orders += traffic(rng, seconds, 50 * load * scale, "sense", links, SENSING)
     return Scenario(links, orders + keys(rng, links, round(4 * scale)))
+
+
+def exchange(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """One hub with 256 links, through which go 2,000 orders a second."""
+    spokes, x = scaled(256, scale), load * scale
+    links = [
+        blocks.make_link(a, b, 20, 20, rng.randrange(50, 91, 10), rng.randint(2, 25), 4e-4)
+        for a, b in blocks.star(spokes, centre=(spokes + 1) // 2)
+    ]
+    orders = [
+        *traffic(rng, seconds, 1000 * x, "sense", links, SENSING, skew=0.45),
+        *traffic(rng, seconds, 300 * x, "stream", links, blocks.SENSING_ONE_BY_ONE, skew=0.45),
+        *traffic(rng, seconds, 700 * x, "single", links, blocks.ONE_PAIR),
+        *keys(rng, links, round(16 * scale)),
+    ]
+    return Scenario(links, orders)
+
+
+def bright(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
+    """12 links of 100 qubits and 5,000 pairs a second, with 1,400 orders a second in all."""
+    links = [blocks.make_link(i, i + 1, 100, 100, 40, 2, 5e-4) for i in range(scaled(12, scale))]
+    orders = [
+        order
+        for kind, rate, skew, terms in _BRIGHT_TRAFFIC
+        for order in traffic(rng, seconds, rate * (load * len(links)), kind, links, terms, skew)
+    ]
+    return Scenario(links, orders)
 
 
 def crowded(rng: random.Random, seconds: float, load: float, scale: float) -> Scenario:
