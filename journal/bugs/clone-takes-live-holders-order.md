@@ -16,9 +16,25 @@ proof. A machine with no ID is known by its host name, within one boot. A name t
 exactly like clones. Their repeats raise `HeldElsewhere`, and they must call `resume`. The same goes for a client of 0.3.0 on a machine
 with no ID.
 
-**What stays.** A clone that keeps both its machine ID and its host name is the same in all that a process can read as the original
-after the holder's death. That is a known issue and no limit, since `HeldElsewhere` is true in both runs. It is not the answer given, because no program could then
-repeat its order after a crash. A marker file for each lifeline would tell the two apart, but it is
-one more kind of proof, and needs cleaning up.
+**Test.** `test_a_clone_proves_no_client_dead` in tests/client/test_sure_outcomes.py.
 
-**Test.** `test_a_clone_of_a_running_machine_proves_no_client_dead` in tests/client/test_sure_outcomes.py.
+## A clone that keeps both names
+
+Such a clone still passed for the original. So did a copy of the disk alone, whose new boot ID looked like a reboot. The rule was at fault: it
+took the absence of a socket for a death, without knowing that the socket had ever been there.
+
+| Option | Verdict |
+|---|---|
+| Always raise `HeldElsewhere`. | It is true in both runs, but no program could then repeat its order after a crash, which the manual promises. |
+| A holder that is cut off says `unconfirmed`. | It breaks promise 3 whenever a node is dead. |
+| The node compares the two clients' source addresses. | Clones of one memory image share their address too, so they usually sit behind one NAT. A machine whose address changes would lose the proof, and the record would need a new field. |
+| A marker file for each client. | It must outlast the client by the longest deadline, so it needs cleaning up. |
+| **A table of a fixed size, in which each client notes its name.** | Chosen. |
+
+A free name now proves a death only if this machine's table has it. That is no new proof, since it only turns some answers "dead" into "cannot tell".
+The table has 262,144 places and a name takes two, so by arithmetic one name in 2,000 is forgotten after 3,000 later clients, and one in 20 after 33,000.
+The repeat then raises `HeldElsewhere`, as it does for a client of 0.3.0 or where neither folder can be written.
+
+**The limit.** Copy a machine while the holder runs, keep both its names, and reboot the copy or kill the holder there. In one run the original has been
+switched off, and in the other it runs on, cut off from the node. The copy and the nodes see the same in both, so the repeat that is promised in the first takes the order in the second.
+To the original, the second run looks like a dead node, so it must say `failed`.

@@ -15,7 +15,7 @@ from entlink.client.reader import Reader
 from entlink.client.stream import Cursor
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.time import MS, SECOND
-from entlink.system import lifeline
+from entlink.system import births, lifeline
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import (
     INCOMING,
@@ -230,37 +230,50 @@ def test_a_lifeline_lasts_until_it_is_cut_or_its_process_ends():
 
 def test_a_lifeline_from_elsewhere_proves_nothing_but_one_from_before_a_reboot_does(monkeypatch):
     monkeypatch.setattr(lifeline, "_place", lambda: ("aa", "bb", "1"))
-    name = os.urandom(8).hex()
+    (holder := lifeline.Lifeline()).cut()
+    name = holder.text.removeprefix("aa.bb.1.")
     places = ["ab.bc.1", ".bc.1", "aa.bb.2", "junk", "aa.bc.1"]
     assert [lifeline.is_alive(f"{place}.{name}") for place in places] == [*[None] * 4, False]
 
 
+@pytest.mark.parametrize("clones_boot", ["one boot", "another"])
 @pytest.mark.parametrize(
-    ("first", "clone"),
+    ("first", "clone", "has_its_files"),
     [
-        (("1", "x"), ("2", "x")),
-        (("1", "x"), ("1", "y")),
-        (("", "x"), ("", "y")),
-        pytest.param(
-            ("1", "x"),
-            ("1", "x"),
-            marks=pytest.mark.xfail(reason="they look alike", raises=AssertionError, strict=True),
-        ),
+        (("1", "x"), ("2", "x"), True),
+        (("1", "x"), ("1", "y"), True),
+        (("", "x"), ("", "y"), True),
+        (("1", "x"), ("1", "x"), False),
     ],
 )
-def test_a_clone_of_a_running_machine_proves_no_client_dead(monkeypatch, first, clone):
-    """Each is a machine ID and a host name. Both have one boot ID, and this process runs on."""
+def test_a_clone_proves_no_client_dead(
+    monkeypatch, tmp_path, first, clone, has_its_files, clones_boot
+):
+    """Each is a machine ID and a host name. A clone from before the holder lacks its files."""
 
-    def become(machine_id, host):
-        texts = {"machine-id": machine_id, "boot_id": "one boot"}
+    def become(machine_id, host, boot, disk):
+        texts = {"machine-id": machine_id, "boot_id": boot}
         monkeypatch.setattr(lifeline.Path, "read_text", lambda path: texts[path.name])
         monkeypatch.setattr(lifeline.socket, "gethostname", lambda: host)
+        (tmp_path / disk).mkdir(exist_ok=True)
+        monkeypatch.setattr(births, "FOLDERS", [tmp_path / disk])
 
-    become(*first)
+    become(*first, "one boot", "first")
     (holder := lifeline.Lifeline()).cut()  # The clone has no such socket either.
     assert lifeline.is_alive(holder.text) is False
-    become(*clone)
+    become(*clone, clones_boot, "first" if has_its_files else "clone")
     assert lifeline.is_alive(holder.text) is None
+
+
+@pytest.mark.parametrize("plant", [os.symlink, os.link])
+def test_a_planted_table_of_clients_is_neither_written_nor_believed(monkeypatch, tmp_path, plant):
+    monkeypatch.setattr(births, "FOLDERS", [tmp_path])
+    (other := tmp_path / "other").touch()
+    plant(other, tmp_path / f"entlink-clients-{os.geteuid()}")
+    own = lifeline.Lifeline()
+    assert lifeline.is_alive(own.text) is True
+    own.cut()
+    assert lifeline.is_alive(own.text) is None and other.read_bytes() == b""
 
 
 def test_a_refusal_does_not_bar_a_resumption(script):

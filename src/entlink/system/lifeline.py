@@ -1,8 +1,8 @@
 """How one process can tell for sure that a client in another is gone, and not only cut off.
 
 A client binds a socket to a random name, which the kernel frees when it closes or its process ends.
-Its *lifeline* is that name, with the machine, boot and network namespace in which it can be tested.
-Only Linux has such names.
+Its *lifeline* is the machine, boot and network namespace in which that can be tested, the name, and
+the user among whose `births` the name is noted. Only Linux has such names.
 """
 
 import os
@@ -15,7 +15,9 @@ from hashlib import sha256
 from pathlib import Path
 from weakref import WeakSet
 
-_FORM = re.compile(r"([0-9a-f]*)\.([0-9a-f]+)\.([0-9]+)\.([0-9a-f]{16})")
+from entlink.system import births
+
+_FORM = re.compile(r"([0-9a-f]*)\.([0-9a-f]+)\.([0-9]+)\.([0-9a-f]{16})\.?([0-9]*)")
 _lifelines: WeakSet["Lifeline"] = WeakSet()
 
 
@@ -25,11 +27,12 @@ class Lifeline:
         """Empty if this system can give none."""
         self._socket: socket.socket | None = None
         with suppress(OSError):
-            place, name = _place(), secrets.token_hex(8)
+            place, name = _place(), secrets.token_hex(births.NAME_BYTES)
             self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
             self._socket.bind(_address(name))
             self._socket.shutdown(socket.SHUT_RD)
-            self.text = ".".join([*place, name])
+            births.note(bytes.fromhex(name))
+            self.text = ".".join([*place, name, str(os.geteuid())])
             _lifelines.add(self)
 
     def cut(self) -> None:
@@ -42,12 +45,12 @@ class Lifeline:
 def is_alive(lifeline: str) -> bool | None:
     """Whether the client with this lifeline runs. The answer is None if that cannot be told here.
 
-    A free name proves a death only on the very machine that had it. Clones of a running machine
-    share its boot ID and its namespaces' numbers, but none of their later sockets.
+    A free name proves a death only on the very machine that had it. A clone can share every name
+    and number of its original, but knows nothing of the clients that have started there since.
     """
     if (match := _FORM.fullmatch(lifeline)) is None:
         return None
-    machine, boot, namespace, name = match.groups()
+    machine, boot, namespace, name, user = match.groups()
     try:
         if _is_bound(name):
             return True
@@ -55,7 +58,9 @@ def is_alive(lifeline: str) -> bool | None:
     except OSError:
         return None
     has_rebooted = bool(machine) and machine == here[0] and boot != here[1]
-    return False if has_rebooted or (machine, boot, namespace) == here else None
+    is_in_sight = has_rebooted or (machine, boot, namespace) == here
+    is_gone = is_in_sight and user and births.is_noted(bytes.fromhex(name), int(user))
+    return False if is_gone else None
 
 
 def _is_bound(name: str) -> bool:

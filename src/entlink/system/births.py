@@ -1,0 +1,50 @@
+"""The names of the clients that have started on this machine, which an earlier clone of it lacks.
+
+Each user has a table of a fixed size, so nothing needs locking or cleaning up. A name is written in
+two places, and is forgotten once later names have taken both.
+"""
+
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+FOLDERS = ("/dev/shm", "/var/tmp")
+"""Services that have a private /tmp share the first, and the second outlasts a reboot."""
+NAME_BYTES = 8
+PLACES = 1 << 18
+
+
+def note(name: bytes) -> None:
+    """A machine that has no room for the name will just not know it."""
+    for folder in FOLDERS:
+        with suppress(OSError), _table(folder, os.geteuid(), os.O_WRONLY | os.O_CREAT) as table:
+            os.fchmod(table, 0o644)
+            for offset in _offsets(name):
+                os.pwrite(table, name, offset)
+
+
+def is_noted(name: bytes, user: int) -> bool:
+    for folder in FOLDERS:
+        with suppress(OSError), _table(folder, user, os.O_RDONLY) as table:
+            if any(os.pread(table, NAME_BYTES, offset) == name for offset in _offsets(name)):
+                return True
+    return False
+
+
+def _offsets(name: bytes) -> list[int]:
+    return [int.from_bytes(half) % PLACES * NAME_BYTES for half in (name[:4], name[4:])]
+
+
+@contextmanager
+def _table(folder: str, user: int, flags: int) -> Iterator[int]:
+    """Anyone can make files in these folders, so this raises OSError for one that is planted."""
+    path = f"{folder}/entlink-clients-{user}"
+    table = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o644)
+    try:
+        found = os.fstat(table)
+        if not stat.S_ISREG(found.st_mode) or (found.st_uid, found.st_nlink) != (user, 1):
+            raise PermissionError(f"{path} is not a plain file of user {user}")
+        yield table
+    finally:
+        os.close(table)
