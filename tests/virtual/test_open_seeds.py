@@ -5,7 +5,6 @@ import pytest
 from entlink.lab.virtual.search.sweep import run_seed
 
 SEEDS = {
-    ("standing", 52002717): "after three old disks, a standing order misses its periods",
     ("overdue", 51001380): "a verdict that one end of a removed link had is lost when they rejoin",
     ("moves", 31881): "a refused order comes back with a disk that was left, and is unconfirmed",
     ("mixed", 9100080): "after a restart of all its parts, a link's first tests take over a second",
@@ -14,7 +13,6 @@ SEEDS = {
     ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
     ("turmoil", 8400485): "a slow link waits for tests, as its wall clock came back 22 min ahead",
     ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
-    ("turmoil", 12005685): "a receiver that was told `unknown` gives up the sets of later disks",
     ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("closing", 18015847): "the audit wants an outcome for a receiver past the retention time",

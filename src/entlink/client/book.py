@@ -12,6 +12,7 @@ from entlink.client.past import MAX_PAST, Past
 from entlink.client.stages import ENDED, Awaits
 from entlink.client.standing import SetStream, StandingOrder
 from entlink.client.stream import PairStream
+from entlink.model.orders import Reason
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER, SECOND
 
@@ -176,8 +177,8 @@ class OrderBook:
         name = order.name
         if self.open.get(name) is order:
             self._close(order)
-            if not order.is_requester and (outcome := order.outcome) and outcome.state == "failed":
-                failure = order.terms, outcome.reason, outcome.at_ns, order.opened
+            if not order.is_requester and (outcome := order.outcome) and _is_stopped(order):
+                failure = order.stream.terms, outcome.reason, outcome.at_ns, order.opened
                 self.failures.add(name, order.peer, *failure)
             if order.unrecorded:
                 self.unrecorded[name] = order
@@ -219,6 +220,13 @@ class OrderBook:
             past = Past(order.peer, order.opened, order.terms, outcome, *place)
             self.past.forget_before(outcome.at_ns - self.follow_ns)
             self.past.put(order.name, past, outcome.at_ns)
+
+
+def _is_stopped(order: LiveOrder) -> bool:
+    """An order that the nodes lack counts only with its `opened`, which spares its namesakes."""
+    assert order.outcome
+    is_lost = order.outcome.reason is Reason.HISTORY_LOST and order.opened > 0
+    return is_lost or order.outcome.state == "failed"
 
 
 def _repeat_with_cancel(order: LiveOrder, now: int) -> None:

@@ -1,9 +1,12 @@
-"""The failures that a receiver has heard of, for as long as two old disks could undo them."""
+"""The orders that a receiver knows to be stopped, for as long as old disks could revive them.
+
+Such an order has failed, or both nodes have lost it. Its application has stopped reading it.
+"""
 
 from collections.abc import Iterator
 
-from entlink.model.orders import Reason, Terms
-from entlink.model.time import MAX_DRIFT
+from entlink.model.orders import MAX_DEADLINE_MS, Reason, Terms
+from entlink.model.time import MAX_DRIFT, MS
 from entlink.wire import client_messages as wire
 
 MAX_FAILURES = 1024
@@ -15,11 +18,18 @@ class HeardFailures:
         self._heard: dict[str, tuple[int, wire.Verdict]] = {}  # with until when
 
     def add(
-        self, name: str, peer: str, terms: Terms, reason: Reason | None, now: int, opened: int = 0
+        self,
+        name: str,
+        peer: str,
+        terms: Terms | None,
+        reason: Reason | None,
+        now: int,
+        opened: int = 0,
     ) -> None:
         """The order was submitted before now, so its holder cannot fulfil it for longer."""
         verdict = wire.Verdict(name, peer, "failed", reason, opened=opened, now=now)
-        self._heard[name] = now + int(terms.deadline_ns * (1 + 3 * MAX_DRIFT)), verdict
+        deadline_ns = terms.deadline_ns if terms else MAX_DEADLINE_MS * MS
+        self._heard[name] = now + int(deadline_ns * (1 + 3 * MAX_DRIFT)), verdict
         if len(self._heard) > MAX_FAILURES:
             self._forget_expired(now)
         if len(self._heard) > MAX_FAILURES:
