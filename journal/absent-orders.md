@@ -34,14 +34,24 @@ of tests/virtual/test_budgets.py did not move.
 The first design covered only orders that the node lacks. But a node that has an old copy of an order also says `unknown`, to a client that has seen
 more pairs than that copy has. That answer now waits too.
 
+## A cancel that finds nothing
+
+A cancel that names no peer cannot ask a neighbour that the node has never heard of. A node with an old file and a node of a network that never
+had the link are the same in every respect, so they must give one answer, and it must be true of both. The same holds of a disk and a file that both say that the link is removed,
+when it has since been added again.
+
+| Option | Verdict |
+|---|---|
+| The error `invalid`, as for other unknown names. | Rejected. The manual of 0.3.0 lets a program cancel an ID that it saved and never placed, so every such program would raise on a sound network. |
+| Remember the name, and cancel its order when a link appears. | Rejected without building. The note would be on one disk only, so `ok` would still not hold after every fault. |
+| `ok` says `unknown`, and lists in `asked` the peers that gave their word. | Chosen. It claims nothing of any other link, and a removed link with no peer to ask is left out. Programs of 0.3.0 run as before. One that relies on a cancel by name must read the result, and the changelog says so. |
+
+## A holder that does not say when its order was opened
+
+A removed link answered from its own disk, unless the holder's `opened` showed the disk to be old. A JSON client need not send `opened`, and was then told `unknown`. A verdict was told `recorded`
+even with it. No `opened` now counts as the latest possible, for both requests. Where the peer is gone for good and the disk lacks the order, such a holder now fails at its deadline and not at once.
+
 ## What stays
-
-A cancel that names no peer cannot ask a neighbour that the node has never heard of. A node with the old file and a node of a network that never
-had the link are the same in every respect, and programs of 0.3.0 expect `ok` from the second. An answer such as "no such order here" would be true of
-both, so this is a known issue and no limit. The same holds of a disk and a file that both say that the link is removed, when it has since been added again, unless the cancel
-has the order's `opened`. It also holds once a node has [outwaited a missing link](bugs/old-file-makes-link-seem-removed.md), for an order that its disk lacks.
-
-Mending it needs a new answer to a cancel of an unknown ID, which Python's `cancel` would return or raise. A new field in `ok` would keep the programs of 0.3.0 working, but would not protect them.
 
 An order that a client placed before its present connection may have reached another node, so the verdict on its refusal does wait for the peer. A client
 that reconnected with 5,000 such orders for a dead link was hung up on once, and then went on. Holding those orders back in the client would avoid that,

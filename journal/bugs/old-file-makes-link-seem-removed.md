@@ -22,7 +22,8 @@ whether the link has been back since (`Removed.is_in_force`), which also exposes
 | A version number in the file, which each disk records. | Not built. The count of removals already is such a number for each link, and a link that was never removed needs no new entry on disk. |
 | A missing link waits for ever. | Rejected. The files of 0.2.0 count no removals, so such a node would never again call an ID unknown. The wait ends after the retention time and the longest open order, when no heir can fulfil an order that the disk has. |
 
-**Still open.** A cancel by name gets `ok` if [neither the file nor the disk](../absent-orders.md#what-stays) shows that the link may exist. A `resume` with no `opened` is not protected there either.
+**A third way.** If neither the file nor the disk showed that the link might exist, a cancel by name got a plain `ok`, and a `resume` with no `opened` got `unknown`. The first
+[now says which links it covers](../absent-orders.md#a-cancel-that-finds-nothing), and the second waits.
 
-**Tests.** tests/virtual/test_absent_orders.py and test_missing_links.py, and an expected failure in test_open_absences.py. `Cluster.reload` used to drop a link without
+**Tests.** tests/virtual/test_absent_orders.py and test_missing_links.py. `Cluster.reload` used to drop a link without
 counting a removal, which no command does. It now counts one.

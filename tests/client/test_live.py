@@ -81,6 +81,7 @@ def test_questions_refusals_and_caller_errors_are_told_apart(cluster, alice, bob
             alice.create_keep(**{"peer": "b", "receiver": "bob"} | KEEP | changes, id=reason)
         assert refusal.value.reason == reason
         alice.cancel(reason)
+    assert alice.cancel("nothing") == entlink.NotFound("a/alice/nothing", asked=("b",))
     with pytest.raises(entlink.InvalidRequest, match="no such order"):
         alice.cancel("b/bob/nothing")
     with pytest.raises(entlink.InvalidRequest, match="call `accept` first"):

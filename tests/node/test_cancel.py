@@ -28,7 +28,8 @@ def test_a_cancel_that_crosses_the_refusal_succeeds(cluster, node, reason):
     client.write(hopeless + client.line("cancel", ref=1, order=f"{node}/raw/o"))
     cluster.run(0.1)
     refused, answer = client.events[-2:]
-    assert (refused["quote"]["reason"], answer) == (reason, {"type": "ok", "ref": 1})
+    assert refused["quote"]["reason"] == reason
+    assert answer == {"type": "ok", "ref": 1, "unknown": True, "asked": [PEER[node]]}
 
 
 @pytest.mark.parametrize(("id", "answer"), [("raw-1", "ok"), ("o", "busy")])

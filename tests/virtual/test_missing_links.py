@@ -100,9 +100,8 @@ def test_a_missing_link_accepts_no_cancel(requester, receiver, removals, names_p
     assert client.of_type("ok")[-1]["ref"] == 2
 
 
-@ENDS
-def test_a_link_that_was_once_removed_accepts_no_cancel_of_a_later_order(requester, receiver):
-    """Both the disk and the file are from the time of that removal."""
+def back_in_the_time_of_a_removal(requester, receiver):
+    """The requester's disk and file both say that the link is removed, but it has a new order."""
     cluster = Cluster([link()], seed=1)
     for node in "ab":
         cluster.reload(node, without=["a:b"])
@@ -115,10 +114,56 @@ def test_a_link_that_was_once_removed_accepts_no_cancel_of_a_later_order(request
     restart(cluster, {requester: disk})
     present = give_old_file(cluster, requester, receiver, removals=1)
     cluster.run(3)
+    return cluster, order, present
+
+
+@ENDS
+def test_a_link_that_was_once_removed_accepts_no_cancel_of_a_later_order(requester, receiver):
+    cluster, order, present = back_in_the_time_of_a_removal(requester, receiver)
     about = {"order": order.name, "peer": receiver, "opened": order.cursor.opened}
     assert cluster.app(requester).ask(wire.Cancel, **about).code == "busy"
     cluster.nodes[requester].reload(present)
     assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@ENDS
+@pytest.mark.parametrize("names_peer", [False, True])
+def test_a_cancel_by_name_does_not_speak_for_a_removed_link(requester, receiver, names_peer):
+    cluster, order, _ = back_in_the_time_of_a_removal(requester, receiver)
+    peer = receiver if names_peer else None
+    answer = cluster.app(requester).ask(wire.Cancel, order=order.name, peer=peer)
+    assert (answer.unknown, answer.asked) == (True, ())
+
+
+@ENDS
+@pytest.mark.parametrize("kind", ["resume", "verdict"])
+def test_a_holder_that_sends_no_opened_is_not_told_that_its_order_is_gone(
+    requester, receiver, kind
+):
+    cluster, order, present = back_in_the_time_of_a_removal(requester, receiver)
+    client = RawClient(cluster, requester, "app")
+    about = {"through": 0} if kind == "resume" else {"outcome": "failed", "reason": "cancelled"}
+    client.send(kind, order=order.name, peer=receiver, **about)
+    cluster.run(2)
+    assert not client.of_type("status") + client.of_type("recorded")
+    client.close()
+    cluster.nodes[requester].reload(present)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_a_cancel_that_finds_no_order_names_the_links_that_it_speaks_for():
+    cluster = Cluster([link(), link("a", "c")], seed=1)
+    order = acknowledged(cluster, "a", "b", key(4000))
+    restart(cluster, {"a": None})
+    give_old_file(cluster, "a", "b")
+    cluster.run(5)
+    answer = cluster.app("a").ask(wire.Cancel, order=order.name)
+    assert (answer.unknown, answer.asked) == (True, ("c",))
+    cluster.reload("a")
+    cluster.run(2)
+    assert cluster.app("a").ask(wire.Cancel, order="a/app/unused").asked == ("b", "c")
+    assert not cluster.app("a").ask(wire.Cancel, order=order.name).unknown
+    assert run_to_end(cluster, order) == ["failed: cancelled"]
 
 
 @pytest.mark.parametrize("seed", range(12))

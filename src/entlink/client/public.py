@@ -4,6 +4,7 @@ from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocking import BlockingOrder, Client
 from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
 from entlink.client.calls.programs import AsyncProgram, Program, Qubit
+from entlink.client.calls.questions import NotFound
 from entlink.client.credential import Credential
 from entlink.client.errors import (
     ClientClosed,
@@ -34,7 +35,7 @@ __all__ = [
     "Calibration", "Cause", "Client", "ClientClosed", "CounterOffer", "Credential",
     "CredentialError", "Cursor", "Denied", "EntlinkError", "HeldElsewhere", "InvalidRequest",
     "Lost", "MeasuredBlock", "MeasuredPair", "Measurement", "Neighbour", "NoOrder", "NodeBusy",
-    "NodeUnreachable", "Outcome", "OverLimit", "Program", "ProtocolError", "Qubit", "QubitGone",
-    "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair", "Terms",
-    "Unanswered", "Unrecorded", "X", "Y", "Z", "now_ns",
+    "NodeUnreachable", "NotFound", "Outcome", "OverLimit", "Program", "ProtocolError", "Qubit",
+    "QubitGone", "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair",
+    "Terms", "Unanswered", "Unrecorded", "X", "Y", "Z", "now_ns",
 ]  # fmt: skip

@@ -193,7 +193,10 @@ class Verdict(_Request, omit_defaults=True):
 
 
 class Cancel(_Question, omit_defaults=True):
-    """Answered by `ok` once both disks have the order's end. Its outcome says which end that is."""
+    """Answered by `ok` once both disks have the order's end. Its outcome says which end that is.
+
+    An `ok` that says `unknown` speaks only for the links that it lists.
+    """
 
     order: OrderName
     if_abandoned: bool = False
@@ -293,6 +296,10 @@ class Ok(_Event):
     ref: int
     behind: tuple[str, ...] = ()
     """After `sync`: the peers of links that are catching up, and could not save every line."""
+    unknown: bool = False
+    """After `cancel`: the node found no such order, and so has cancelled nothing."""
+    asked: tuple[str, ...] = ()
+    """With `unknown`: the peers that have just confirmed that their links have no such order."""
 
 
 class Error(_Event):

@@ -1,7 +1,7 @@
 """The calls that ask the node something."""
 
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.waiting import ask, patiently
@@ -9,6 +9,14 @@ from entlink.client.reader import BaseOrder, Steps
 from entlink.model.orders import Quote, Terms
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
+
+
+class NotFound(NamedTuple):
+    """What `cancel` returns if it found no order of that name, and so cancelled nothing."""
+
+    order: str
+    asked: tuple[str, ...]
+    """The links to these neighbours surely had no such order. It says nothing of any other."""
 
 
 def quote(client: BaseClient, /, peer: str, terms: Terms) -> Steps[Quote]:
@@ -38,16 +46,17 @@ def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wi
     return found
 
 
-def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[None]:
+def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[NotFound | None]:
     """Cancel an order by its name or ID, whichever client holds it.
 
-    Nothing happens if it has ended, or is this application's own and was refused or never placed.
+    Nothing happens if it has ended. An ID of this application that is unknown gives `NotFound`.
     Raises `NodeBusy` if the other node cannot record the cancel.
     """
     session, name = client.session, _name_of(client, order)
     if (held := session.open_order(name)) and held.holding:
         session.cancel(held, now_ns())
-    yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=session.peer_of(name))
+    ok = yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=session.peer_of(name))
+    return NotFound(name, ok.asked) if ok.unknown else None
 
 
 def links(client: BaseClient, /) -> Steps[list[wire.Neighbour]]:

@@ -46,7 +46,10 @@ def answer(
 def answer_cancel(
     links: NodeLinks, connection: ClientConnection, request: Cancel, arrived: int, now: int
 ) -> None:
-    """Ask the peer that the request or a refusal names, or else every peer."""
+    """Ask the peer that the request or a refusal names, or else every peer.
+
+    A node with an old network file may not know of every link, so it says whom it has asked.
+    """
     name, ref = request.order, request.ref
     named = refused_on(links, name)
     refusal = named.tally.refusal_of(name) if named else None
@@ -65,9 +68,12 @@ def answer_cancel(
         link.end.peer_word.want(arrived, now)
     if awaited:
         links.parking.await_word(awaited[0].end, connection, request, arrived, now)
+    elif unsure:
+        connection.send(unasked([link.end.config.peer for link in unsure], ref))
     else:
-        peers = [link.end.config.peer for link in unsure]
-        connection.send(unasked(peers, ref) if peers else Ok(ref))
+        ends = (link.end for link in possible if link.end.book.is_whole)
+        asked = sorted(end.config.peer for end in ends if end.peer_word.is_since(arrived))
+        connection.send(Ok(ref, unknown=True, asked=tuple(asked)))
 
 
 def is_about(order: LinkOrder, request: Ack | Resume | Verdict | Cancel) -> bool:

@@ -9,6 +9,7 @@ from msgspec import json
 from entlink.link.end import End
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.model.names import origin_of
+from entlink.model.time import NEVER
 from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
 
@@ -160,10 +161,14 @@ class Parking:
 
 
 def held_order(request: _Request) -> int:
-    """The `opened` of the order that a holder asks after, or 0. Only a holder decides by that."""
-    if not isinstance(request, client.Resume) or request.take_over:
-        return 0
-    return 0 if origin_of(request.order) == request.peer else request.opened
+    """The `opened` of the order that a holder asks after, or 0. Only a holder decides by that.
+
+    If the holder does not say when its order was opened, that may be later than any disk.
+    """
+    match request:
+        case client.Resume(take_over=False) | client.Verdict():
+            return 0 if origin_of(request.order) == request.peer else request.opened or NEVER
+    return 0
 
 
 def _size(request: _Request) -> int:
