@@ -13,11 +13,18 @@
 #define NONCE_BYTES 12
 #define GREETING_NUMBER 0
 #define SILENCE_NS (100 * MS)
+/* An order with a deadline of 1 s waits 750 ms for its answer, and must then hear of a dead link. */
+#define DOWN_NS (600 * MS)
+
+typedef struct {
+    PyObject_HEAD
+    Ns pause_ns;
+} Pause;
 
 typedef struct {
     PyObject_HEAD
     PyObject *number; /* of the session, as Python reads it */
-    PyObject *route, *encode, *decode, *clock;
+    PyObject *route, *encode, *decode, *clock, *budget;
     PyObject *seal, *open; /* Each maps a generation to its cipher, or is NULL without a session. */
     uint64_t datagrams_a_key;
     Ns wake_at, greet_at;
@@ -196,7 +203,9 @@ static PyObject *transmit(Channel *self, PyObject *const *args, Py_ssize_t count
         return NULL;
     if (self->seal) {
         Burst burst;
-        session_transmit(&self->session, now, &burst);
+        bool has_budget = self->budget && PyObject_TypeCheck(self->budget, pause_type);
+        session_transmit(&self->session, now, has_budget ? ((Pause *)self->budget)->pause_ns : 0,
+                         &burst);
         if (!send_burst(self, &burst, args[1])) return NULL;
     }
     self->wake_at = least(self->greet_at, self->session.wake_at);
@@ -216,6 +225,22 @@ static PyObject *is_silent(Channel *self, PyObject *argument) {
     if (!read_time(argument, &now)) return NULL;
     Ns waited_ns = minus(now, self->session.silent_since);
     return PyBool_FromLong(!self->seal || waited_ns > most(SILENCE_NS, 4 * self->session.rtt_ns));
+}
+
+static PyObject *is_unanswered(Channel *self, PyObject *argument, Ns least_ns) {
+    Ns now, allowed_ns = most(least_ns, 4 * self->session.rtt_ns);
+    if (!read_time(argument, &now)) return NULL;
+    return PyBool_FromLong(!self->seal || session_unanswered_ns(&self->session, now) > allowed_ns);
+}
+
+static PyObject *is_stalled(Channel *self, PyObject *now) {
+    return is_unanswered(self, now, SILENCE_NS);
+}
+
+static PyObject *is_down(Channel *self, PyObject *const *args, Py_ssize_t count) {
+    Ns waits_ns;
+    if (!expect(count, 2) || !read_time(args[1], &waits_ns)) return NULL;
+    return is_unanswered(self, args[0], plus(DOWN_NS, waits_ns));
 }
 
 static PyObject *patience_ns(Channel *self, void *Py_UNUSED(closure)) {
@@ -282,7 +307,7 @@ static int init(Channel *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
 static void dealloc(Channel *self) {
     session_end(&self->session);
     PyObject *owned[] = {self->number, self->route, self->encode, self->decode,
-                         self->clock,  self->seal,  self->open};
+                         self->clock,  self->seal,  self->open,   self->budget};
     for (size_t i = 0; i < sizeof owned / sizeof *owned; i++) Py_XDECREF(owned[i]);
     free_object(self);
 }
@@ -293,6 +318,8 @@ static PyMethodDef methods[] = {
     METHOD("transmit", transmit, METH_FASTCALL),
     METHOD("probe", probe, METH_NOARGS),
     METHOD("is_silent", is_silent, METH_O),
+    METHOD("is_stalled", is_stalled, METH_O),
+    METHOD("is_down", is_down, METH_FASTCALL),
     METHOD("_begin", begin, METH_VARARGS),
     METHOD("_end", end, METH_NOARGS),
     {0},
@@ -301,6 +328,7 @@ static PyMethodDef methods[] = {
 static PyMemberDef members[] = {
     {"session", T_OBJECT_EX, offsetof(Channel, number), 0, NULL},
     {"route", T_OBJECT_EX, offsetof(Channel, route), 0, NULL},
+    {"budget", T_OBJECT_EX, offsetof(Channel, budget), 0, NULL},
     {"clock", T_OBJECT_EX, offsetof(Channel, clock), READONLY, NULL},
     {"wake_at", T_LONGLONG, offsetof(Channel, wake_at), 0, NULL},
     {"_greet_at", T_LONGLONG, offsetof(Channel, greet_at), 0, NULL},
@@ -325,4 +353,15 @@ static PyType_Slot slots[] = {
 
 PyType_Spec channel_spec = {
     "entlink._native.SealedStream", sizeof(Channel), 0, Py_TPFLAGS_BASETYPE, slots,
+};
+
+static PyMemberDef pause_members[] = {
+    {"pause_ns", T_LONGLONG, offsetof(Pause, pause_ns), 0, NULL},
+    {0},
+};
+
+static PyType_Slot pause_slots[] = {{Py_tp_members, pause_members}, {0}};
+
+PyType_Spec pause_spec = {
+    "entlink._native.RepeatPause", sizeof(Pause), 0, Py_TPFLAGS_BASETYPE, pause_slots,
 };

@@ -20,8 +20,8 @@ typedef struct {
     Bounds bounds;
 } BoundsObject;
 
-extern PyType_Spec bounds_spec, channel_spec, poller_spec, port_spec;
-extern PyTypeObject *bounds_type;
+extern PyType_Spec bounds_spec, channel_spec, pause_spec, poller_spec, port_spec;
+extern PyTypeObject *bounds_type, *pause_type;
 
 #define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}
 #define PROPERTY(name, function) {name, (getter)function, NULL, NULL, NULL}

@@ -89,13 +89,22 @@ static void answered(Session *s, uint64_t number, Stamps stamps, Ns now) {
         Ns error_ns = sample_ns - s->rtt_ns;
         s->rtt_ns = error_ns > 0 ? s->rtt_ns + error_ns / 8 : sample_ns - error_ns / 8;
     }
-    if (number < s->prompt_number) {
+    s->unanswered_ns = 0;
+    /* A repeat needs no answer of its own. Otherwise late answers would keep the repeats going. */
+    bool has_all = number >= s->question_number && s->outbound.acked >= s->prompt_offset;
+    if (number < s->prompt_number && !has_all) {
         s->prompt_since = most(s->prompt_since, stamps.echo_stamp);
         restart_retries(s, now);
     } else {
         s->prompt_number = 0;
         s->prompt_since = s->retry_at = NEVER;
     }
+}
+
+/* For how long the peer has been asked in vain. This end's own lateness does not count. */
+Ns session_unanswered_ns(const Session *s, Ns now) {
+    if (!s->prompt_number) return 0;
+    return s->unanswered_ns + s->retry_ns - most(minus(s->retry_at, now), 0);
 }
 
 /* Or it is too old to tell. */
@@ -152,16 +161,19 @@ void session_write_frame(const Session *s, Piece piece, bool prompt, uint8_t *fr
     outbound_copy(&s->outbound, piece, frame + FRAME_BYTES);
 }
 
-static void await_answer(Session *s, Ns now) {
+static void await_answer(Session *s, bool is_repeat, Ns now) {
     if (!s->prompt_number) {
         s->prompt_since = now;
         s->silent_since = least(s->silent_since, now);
         restart_retries(s, now);
     } else if (now >= s->retry_at) {
+        s->unanswered_ns += s->retry_ns;
         s->retry_ns = least(2 * s->retry_ns, MAX_RETRY_NS);
         s->retry_at = plus(now, s->retry_ns);
     }
     s->prompt_number = s->number;
+    s->prompt_offset = s->outbound.sent;
+    if (!is_repeat) s->question_number = s->number;
 }
 
 static void add(Burst *burst, Piece piece, bool prompt) {
@@ -197,15 +209,24 @@ static Ns keepalive_at(const Session *s) {
     return minus(latest, past_ns < 0 ? past_ns + period_ns / 2 : past_ns);
 }
 
-/* Plans the datagrams that are due, and updates `wake_at`. */
-void session_transmit(Session *s, Ns now, Burst *burst) {
+static Ns repeat_at(const Session *s, Ns pause_ns) {
+    return plus(s->retry_at, most(minus(pause_ns, s->retry_ns), 0));
+}
+
+/* Plans the datagrams that are due, and updates `wake_at`. While an answer is owed, neither a
+ * repeat nor a probe follows the last sooner than `pause_ns`. */
+void session_transmit(Session *s, Ns now, Ns pause_ns, Burst *burst) {
     Outbound *out = &s->outbound;
     if (keeps_alive(s) || !out->buffer.size) s->busy_since = 0;
     else if (!s->busy_since) s->busy_since = now;
+    bool is_repeat = s->prompt_number && !s->must_ask, puts_off_probe = false;
     if (s->prompt_number) {
-        if (now >= s->retry_at) {
+        if (now >= repeat_at(s, pause_ns)) {
             outbound_presume_oldest_lost(out);
             s->must_ask = true;
+        } else if (pause_ns && s->must_ask) {
+            puts_off_probe = true;
+            s->must_ask = false;
         }
     } else {
         bool ticks = s->settings.dials && (keeps_alive(s) || s->busy_since);
@@ -220,11 +241,12 @@ void session_transmit(Session *s, Ns now, Burst *burst) {
         else plan_many(s, burst);
     }
     if (burst->count) {
-        if (burst->at[burst->count - 1].prompt) await_answer(s, now);
+        if (burst->at[burst->count - 1].prompt) await_answer(s, is_repeat, now);
         s->sent_at = now;
         s->must_ask = s->must_send = false;
         s->hurried = outbound_has_unsent(out);
         s->urgent &= s->hurried;
     }
-    if (s->prompt_number) s->wake_at = s->retry_at;
+    s->must_ask |= puts_off_probe;
+    if (s->prompt_number) s->wake_at = repeat_at(s, pause_ns);
 }

@@ -41,7 +41,10 @@ typedef struct {
     /* What has been sent, and how much of it the peer has answered. */
     uint64_t number, answered_number;
     uint64_t prompt_number; /* the last that asked for an answer, until that comes */
+    uint64_t question_number; /* the last of those that was not just a repeat */
+    uint64_t prompt_offset;   /* how much of the stream had been sent by `prompt_number` */
     Ns sent_at, prompt_since;
+    Ns unanswered_ns; /* the sum of the waits for an answer that have run out */
 
     /* What is due. */
     bool hurried, urgent; /* by the pace of what is unsent */
@@ -76,6 +79,7 @@ bool session_send(Session *session, const void *message, uint32_t size, Pace pac
 bool session_has_seen(const Session *session, uint64_t number);
 Receipt session_receive(Session *session, uint64_t number, const uint8_t *frame, size_t size,
                         Ns now);
-void session_transmit(Session *session, Ns now, Burst *burst);
+void session_transmit(Session *session, Ns now, Ns pause_ns, Burst *burst);
 void session_write_frame(const Session *session, Piece piece, bool prompt, uint8_t *frame);
+Ns session_unanswered_ns(const Session *session, Ns now);
 Ns session_usual_rtt_ns(const Session *session);

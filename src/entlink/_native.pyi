@@ -61,6 +61,10 @@ class ClockBounds:
 
     def _forget(self) -> None: ...
 
+class RepeatPause:
+    pause_ns: int
+    """The least time between the repeats of each channel that has this as its `budget`."""
+
 class SealedStream:
     """All that a channel does within a session. Its subclass has the methods that it calls:
 
@@ -80,6 +84,7 @@ class SealedStream:
     """When the other end's newest datagram arrived."""
     rtt_ns: Final[int]
     """Near the quickest of the recent round trips."""
+    budget: RepeatPause
     _greet_at: int
 
     def __init__(
@@ -104,6 +109,12 @@ class SealedStream:
 
     def is_silent(self, now: int, /) -> bool:
         """Whether it has no session, or has owed an answer for too long."""
+
+    def is_stalled(self, now: int, /) -> bool:
+        """Whether it has no session, or has asked in vain for 100 ms of its own running time."""
+
+    def is_down(self, now: int, waits_ns: int, /) -> bool:
+        """The same for 600 ms, plus the time that an answer is known to wait for CPUs."""
 
     def receive(self, datagram: bytes, now: int, /) -> list[Any]:
         """The messages that a datagram completes. It may instead begin a new session."""

@@ -103,29 +103,3 @@ def test_a_defect_in_a_step_of_planning_refuses_that_order_as_hopeless(
     run_to_end(cluster, order)
     assert (order.declined.reason, order.declined.retry_after_ms) == (Reason.HOPELESS, None)
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
-
-
-def test_a_long_step_of_its_own_does_not_make_a_node_call_its_link_down():
-    cluster = Cluster([link()], seed=1)
-    lead = cluster.nodes["a"]
-    end = lead.node.links.get("a:b").end
-    cluster.inject("delay", "a:b", for_s=1, value=150)
-    end.peer.probe()
-    lead.post(lead.node.links.use, "a:b")
-    cluster.run(0.2)
-    assert end.trouble(lead.now()) is Reason.LINK_DOWN
-    lead.node.use_stopwatch(lambda: 190 * MS)
-    end.host.line.charge("a/app", 0, lead.now() - 200 * MS)
-    assert end.trouble(lead.now()) is None
-
-
-def test_after_a_heavy_step_its_peer_allows_for_long_silences_but_not_for_ever():
-    cluster = Cluster([link()], seed=1)
-    lead = cluster.nodes["a"]
-    lead.post(lambda: lead.node.load.note_long_step(40 * MS, lead.now()))
-    for wait_s, answer in ((0.1, (Reason.OVERLOADED, Cause.CPU)), (6, (Reason.LINK_DOWN, None))):
-        cluster.run(wait_s)
-        cluster.inject("pause", "a", for_s=0.3)
-        order = cluster.app("b").order("a", Terms("keep", 1, 0.9, 200))
-        run_to_end(cluster, order)
-        assert (order.declined.reason, order.declined.cause) == answer

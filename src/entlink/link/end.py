@@ -4,6 +4,7 @@ import logging
 from collections import deque
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
@@ -32,8 +33,10 @@ from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
 from entlink.model.incarnations import why_it_waits
+from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.names import link_name, measuring_nonce
-from entlink.model.orders import Reason
+from entlink.model.orders import Cause, Quote, Reason, Terms
+from entlink.model.refusals import NO_FAULT, refusal
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
 from entlink.model.time import MS
 from entlink.wire import peer_messages as peer
@@ -73,7 +76,7 @@ class End:
             random_bytes=random_bytes,
             parties=config.parties.with_peer,
         )
-        self.hardware = Hardware(self.link, node, config, host.load, random_bytes)
+        self.hardware = Hardware(self.link, node, config, random_bytes)
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
         self.alarms = Alarms()
@@ -127,8 +130,8 @@ class End:
         self.epoch_is_due = False
         """Whether the lead is waiting for a sync before it opens a new epoch."""
         self._sessions = (0, 0, 0)
-        self.was_silent = False
-        """Whether the hardware was silent when the role last looked. The role hears of changes."""
+        self.hardware_trouble: Reason | None = None
+        """What ailed the hardware when the role last looked. The role hears of changes."""
         self._is_in_round = False
         self._next_rounds: deque[LinkOrder] = deque()
         self._to_arm: list[int] = []  # the stamps of safe grants
@@ -217,7 +220,7 @@ class End:
             self._ask_for_damaged_orders()
         if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
             self.follow_sessions(now)
-        if self.was_silent or to_station.silent_since < now or to_device.silent_since < now:
+        if self.hardware_trouble or to_station.silent_since < now or to_device.silent_since < now:
             self._follow_silence(now)
         replica = self.replica
         if replica.state is not SERVING and replica.catch_up and not replica.catch_up.done:
@@ -233,8 +236,8 @@ class End:
         to_station.transmit(now, then)
         return min(to_peer.wake_at, to_station.wake_at, to_device.wake_at, *alarms.values())
 
-    def trouble(self, now: int) -> Reason | None:
-        """Why this end would refuse any order now."""
+    def trouble(self, now: int, deadline_ns: int = 0) -> Reason | None:
+        """Why this end would refuse any order now. One with a long deadline can outwait a stall."""
         if self.is_removed and self.replica.caught_up:  # Until then it may be a repeat.
             return Reason.NO_SUCH_LINK
         if self.disks.stop_orders(now):  # which also keep a link from catching up
@@ -242,14 +245,33 @@ class End:
         if not self.replica.caught_up:
             is_under_way = self.peer.session and not self.replica.awaits_operator
             return Reason.CATCHING_UP if is_under_way else Reason.LINK_DOWN
-        is_silent = self.peer.is_silent(now) and self.ration.is_peer_silent(now)
-        if self.replica.state is not SERVING or is_silent:
+        is_stalled = self.peer.is_stalled(now)
+        is_down = is_stalled and self.peer.is_down(now, 4 * self.ration.strain.waits.slow_ns)
+        if self.replica.state is not SERVING or is_down:
             return Reason.LINK_DOWN
         if self.leads and not self.book.is_whole:  # It cannot tell a repeat from a new order.
             return Reason.CATCHING_UP
-        if (own := self.own_trouble(now)) is Reason.DRAINING:  # which must hide no fault
-            return self.role.trouble() or own
-        return own or self.role.trouble()
+        own, theirs = self.own_trouble(now), self.role.trouble()
+        if not (own or theirs or is_stalled):
+            return None
+        for reason in own, theirs:
+            if reason not in NO_FAULT:
+                return reason
+        if Reason.DRAINING in (own, theirs):
+            return Reason.DRAINING
+        return Reason.OVERLOADED if deadline_ns <= ANSWER_PATIENCE_NS else None
+
+    def objection(self, terms: Terms, now: int) -> Quote | None:
+        """The refusal that the link's trouble earns these terms."""
+        if (reason := self.trouble(now, terms.deadline_ns)) is Reason.OVERLOADED:
+            return replace(refusal(reason), cause=self.cause_of_delay(now))
+        return refusal(reason) if reason else None
+
+    def cause_of_delay(self, now: int) -> Cause:
+        """A stall and a brief cut look alike, and `delay` is true of both."""
+        strain = self.ration.strain
+        is_busy = strain.gap_ns or strain.waits.slow_ns or strain.was_late
+        return self.disks.cause_of_delay(now) or (Cause.CPU if is_busy else Cause.DELAY)
 
     def is_timed(self, order: LinkOrder) -> bool:
         """Whether this end has the order's deadline, or a guess that the peer cannot better."""
@@ -278,9 +300,8 @@ class End:
     def own_trouble(self, now: int) -> Reason | None:
         if self.host.log.trouble:
             return Reason.DISK_TROUBLE
-        if self.hardware.is_silent(now):
-            return Reason.LINK_DOWN
-        return Reason.DRAINING if self.host.draining else None
+        trouble = self.hardware.trouble(now)
+        return Reason.DRAINING if self.host.draining and trouble in NO_FAULT else trouble
 
     def follow_sessions(self, now: int) -> None:
         """Any new session ends the epoch, as a herald or a command may have gone with the old."""
@@ -386,8 +407,8 @@ class End:
 
     def _follow_silence(self, now: int) -> None:
         """A channel that owes an answer keeps waking this end, which so sees it fall silent."""
-        if self.was_silent != self.hardware.is_silent(now):
-            self.was_silent = not self.was_silent
+        if self.hardware_trouble is not (trouble := self.hardware.trouble(now)):
+            self.hardware_trouble = trouble
             self.role.new_condition(now)
 
     def _on_herald(self, herald: station.Herald, now: int) -> None:

@@ -98,7 +98,7 @@ class Follower:
     def new_condition(self, now: int) -> None:
         end, told = self._end, self._condition
         hardware, trouble = end.hardware, end.own_trouble(now)
-        end.was_silent = hardware.is_silent(now)
+        end.hardware_trouble = hardware.trouble(now)
         moved = deadlines.corrections(end.book.open.values(), end.clock)
         times = end.clock.name, moved, self._vouching.tested_at(now)
         self._condition = peer.Condition(hardware.generation, trouble, *times)

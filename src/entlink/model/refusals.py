@@ -17,6 +17,8 @@ _RETRY_AFTER_MS = {
 }
 GIVEN_UP = Reason.LINK_DOWN, Reason.OVERLOADED
 """Why a node refuses an order that got no answer in time, and fails it if it was admitted."""
+NO_FAULT = None, Reason.OVERLOADED, Reason.DRAINING
+"""A refusal names any other trouble before these."""
 
 
 def refusal(reason: Reason) -> Quote:

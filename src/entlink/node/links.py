@@ -10,6 +10,7 @@ from entlink.model.names import ends_of, link_name
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
+from entlink.wire.budget import RepeatBudget
 from entlink.wire.channel import Channel
 from entlink.wire.client_messages import Error
 
@@ -20,6 +21,7 @@ class NodeLinks:
         """The links that may have something to send."""
         self.wake_at: dict[ServedLink, int] = {}
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
+        self.budget = RepeatBudget()
         self.parking = Parking(clients.is_operator)
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
@@ -114,4 +116,5 @@ class NodeLinks:
         self._by_name[link.end.link] = self.by_peer[config.peer] = link
         for channel in link.end.channels:
             self.by_channel[channel.id], channel.tells_replaced = (link, channel), True
+            channel.budget = self.budget
         return link

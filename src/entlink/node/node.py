@@ -273,7 +273,9 @@ class Node:
 
     def _run_timers(self, now: int) -> None:
         links = self._links
-        self.load.timer_ran(now - max(self._timers_at, self._timers_set_at), now)
+        late_ns = now - max(self._timers_at, self._timers_set_at)
+        self.load.timer_ran(late_ns, now)
+        links.budget.timer_ran(late_ns)
         if now >= self._rounds.wake_at:
             self._rounds.advance(now)
         for link, wake_at in links.wake_at.items():

@@ -1,6 +1,6 @@
 """One link's station, devices and nature, joined for a host that has the sockets and the clock."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from entlink.simulator.truth import TruthWriter, WriteTruth
 from entlink.simulator.tunable import TunableNature
 from entlink.station.station import Station
 from entlink.station.trust import FirstStart
-from entlink.wire.channel import CHANNEL_ID
+from entlink.wire.channel import CHANNEL_ID, Channel
 from entlink.wire.datagram import Datagram
 
 MAX_CATCH_UP_NS = SECOND
@@ -93,9 +93,9 @@ class Midpoint:
         self._device_channels = tuple(device.channel for device in self._devices)
         self._device_of = {device.channel.id: device for device in self._devices}
         self._end_of = {channel.id: end for end, channel in enumerate(self._station.channels)}
-        for channel in (*self._station.channels, *self._device_channels):
+        self.channels: Sequence[Channel] = (*self._station.channels, *self._device_channels)
+        for channel in self.channels:
             channel.name_own_clock(self._clock.name)
-        self.channel_ids = (*self._device_of, *self._end_of)
         self._conditions = HardwareConditions()
         self._memory = self._nature.memory
         self._due_at = self._now  # when the station is next to look at the optics

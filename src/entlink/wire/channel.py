@@ -13,6 +13,7 @@ from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, SealedStream
 from entlink.model.config import Address
 from entlink.model.incarnations import UNMOVED, Parties
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.wire.budget import RepeatBudget
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Agreement, Dialer, Listener
@@ -42,6 +43,7 @@ __all__ = [
 
 _LONG_SILENCE_NS = 2 * SECOND
 _MISSED_KEEPALIVES = 3
+_UNLIMITED = RepeatBudget()
 
 _encode = msgspec.msgpack.Encoder().encode
 _log = logging.getLogger("entlink.wire")
@@ -104,6 +106,8 @@ class Channel(SealedStream):
         super().__init__(self._prefix, _encode, decoder.decode, clock)
         self.name = name
         self.route = route
+        self.budget = _UNLIMITED
+        """The channel's owner gives it the one budget of its process."""
         self.id = channel_id(self._prefix)
         self._dials = dials
         self._keepalive_ns = keepalive_ns
@@ -160,15 +164,18 @@ class Channel(SealedStream):
     def greet_if_unheard(self, now: int) -> bool:
         """Ask an end that has long been silent whether it has left the session, or has moved on.
 
-        It would ignore anything but a greeting. Returns whether there is one to send.
+        It would ignore anything but a greeting. An end that has only missed a keep-alive is probed,
+        as this end may have been the one that was away. Returns whether there is anything to send.
         """
+        if is_unasked := self.is_silent(now) and not self.is_stalled(now):
+            self.probe()
         is_unheard = self.is_silent(now - _LONG_SILENCE_NS) or (
             now - self.heard_at > _MISSED_KEEPALIVES * self._keepalive_ns
         )
         if is_due := is_unheard and self._handshake.wake_at == NEVER:
             self._announce_to[self.route] = None
             self._greet_at = self.wake_at = 0
-        return is_due
+        return is_due or is_unasked
 
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
@@ -191,7 +198,8 @@ class Channel(SealedStream):
             return
         for route in routes:
             out.append((route, self._handshake.announcement(now)))
-        out += [(self.route, greeting) for greeting in self._handshake.transmit(now)]
+        greetings = self._handshake.transmit(now, self.budget.pause_ns)
+        out += [(self.route, greeting) for greeting in greetings]
         self._greet_at = self._handshake.wake_at
 
     def _greeted(self, datagram: bytes, now: int) -> None:

@@ -134,7 +134,7 @@ class Handshake:
         """A greeting that answers nothing. It disturbs no session that both ends are in."""
         return self._greeting(secret or self.secrets[0], _NO_CHALLENGE, now, (0, 0))
 
-    def transmit(self, now: int) -> list[bytes]:
+    def transmit(self, now: int, pause_ns: int) -> list[bytes]:
         raise NotImplementedError
 
     def _check_parties(self, greeting: Greeting, secret: bytes, now: int) -> None:
@@ -160,8 +160,8 @@ class Handshake:
         self.wake_at = -NEVER
         self._retry_ns = FIRST_RETRY_NS
 
-    def _back_off(self, now: int) -> None:
-        self.wake_at = now + self._retry_ns
+    def _back_off(self, now: int, pause_ns: int) -> None:
+        self.wake_at = now + max(self._retry_ns, pause_ns)
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 
     def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
@@ -201,15 +201,17 @@ class Dialer(Handshake):
             self._start_greeting()
         super().use(secrets)
 
-    def transmit(self, now: int) -> list[bytes]:
+    def transmit(self, now: int, pause_ns: int) -> list[bytes]:
         if now < self.wake_at:
             return []
-        self._back_off(now)
+        self._back_off(now, pause_ns)
         return [self._greeting(self.secrets[0], _NO_CHALLENGE, now, self._echo)]
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
-        if greeting.answers == _NO_CHALLENGE:
-            self._start_greeting()  # The listener has restarted, or this is a replay: ask it.
+        if greeting.answers == _NO_CHALLENGE:  # The listener has restarted, or this is a replay.
+            if self.wake_at == NEVER:
+                self._start_greeting()
+            self.wake_at = -NEVER  # A dialer that is knocking already keeps its back-off.
         elif greeting.answers == self._challenge:
             if self._session and greeting.session_id == self._session_id_for(secret, self._session):
                 self._enter(self._session, confirmed=secret)
@@ -233,14 +235,14 @@ class Listener(Handshake):
         super().__init__(name, secrets, random_bytes)
         self._knocks: deque[tuple[Greeting, bytes, int]] = deque(maxlen=_MAX_UNANSWERED_KNOCKS)
 
-    def transmit(self, now: int) -> list[bytes]:
+    def transmit(self, now: int, pause_ns: int) -> list[bytes]:
         offers = [
             self._greeting(secret, knock.challenge, now, (knock.stamp, receipt))
             for knock, secret, receipt in self._knocks
         ]
         self._knocks.clear()
         if now >= self.wake_at:
-            self._back_off(now)
+            self._back_off(now, pause_ns)
             return offers or [self.announcement(now)]
         return offers
 

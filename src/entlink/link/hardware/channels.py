@@ -6,8 +6,8 @@ from collections.abc import Callable
 from msgspec import msgpack
 
 from entlink.hardware.device import FromDevice
-from entlink.link.load import Load
 from entlink.model.config import LinkEnd
+from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER, US
 from entlink.wire.channel import KEEPALIVE_NS, Channel, device_channel_name, station_channel_name
 from entlink.wire.clock import RemoteClock
@@ -26,10 +26,8 @@ class Hardware:
         link: str,
         node: str,
         end: LinkEnd,
-        load: Load,
         random_bytes: Callable[[int], bytes],
     ) -> None:
-        self._load = load
         self.clock = RemoteClock()
         self.station = Channel(
             station_channel_name(link, node),
@@ -105,7 +103,9 @@ class Hardware:
             self.device.probe()
         self._unanswered_bytes = backlog
 
-    def is_silent(self, now: int) -> bool:
-        if self.generation and (self.station.is_silent(now) or self.device.is_silent(now)):
-            return any(self._load.is_silent(each, now) for each in (self.station, self.device))
-        return not self.generation
+    def trouble(self, now: int) -> Reason | None:
+        station, device = self.station, self.device
+        if self.generation and not (station.is_stalled(now) or device.is_stalled(now)):
+            return None
+        is_down = not self.generation or station.is_down(now, 0) or device.is_down(now, 0)
+        return Reason.LINK_DOWN if is_down else Reason.OVERLOADED

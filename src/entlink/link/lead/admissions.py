@@ -107,7 +107,8 @@ class Admissions:
                 return
             self._answer(ticket, limits.bounded(work.quote), now)
         elif epoch is not self._epochs.current:
-            self._answer(ticket, refusal(end.trouble(now) or Reason.CATCHING_UP), now)
+            quote = end.objection(ticket.terms, now) or refusal(Reason.CATCHING_UP)
+            self._answer(ticket, quote, now)
         elif is_late or (work and end.clock.at_least(now) - work.not_before > _PREPARE_WITHIN_NS):
             self._answer(ticket, kept_waiting(ticket.terms), now)
         elif not (work and (step := self._guarded(ticket, work, now, next, work.steps, None))):
@@ -164,7 +165,9 @@ class Admissions:
         end, ticket = self._end, request.ticket
         flow, book = flow_of(ticket.name), end.book
         is_unready = request.clock != end.clock.name or not self.reservations.are_restored(now)
-        reason = end.trouble(now) or (Reason.CATCHING_UP if is_unready else None)
+        if quote := end.objection(ticket.terms, now):
+            return quote
+        reason = Reason.CATCHING_UP if is_unready else None
         if reason is None and request.holder is not None:
             if origin_of(ticket.name) == end.config.peer:
                 reason = end.applications.objection(ticket)
@@ -213,14 +216,16 @@ class Admissions:
     def _judge_again(self, has_room: bool, now: int) -> None:
         """Judge the waiting orders whose time is up, or all if a job or the epoch has ended."""
         end = self._end
-        link_now, trouble = end.clock.at_least(now), end.trouble(now)
+        link_now = end.clock.at_least(now)
         for job in dict.fromkeys([*self.policy.waiting, *self._waiting]):
             if job not in self._waiting:
                 self.policy.remove(job, link_now)
-            elif trouble or job not in self.policy.waiting:
+            elif (
+                quote := end.objection(self._waiting[job].ticket.terms, now)
+            ) or job not in self.policy.waiting:
                 self.policy.remove(job, link_now)
-                quote = refusal(trouble or Reason.CATCHING_UP)
-                self._answer(self._waiting.pop(job).ticket, quote, now)
+                ticket = self._waiting.pop(job).ticket
+                self._answer(ticket, quote or refusal(Reason.CATCHING_UP), now)
             elif has_room or job.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
             if job not in self._waiting and origin_of(job.flow) == end.config.peer:

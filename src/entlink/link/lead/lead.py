@@ -18,6 +18,7 @@ from entlink.model.limits import HOUSEKEEPING_NS, LINGER_NS
 from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration, Measurements
+from entlink.model.refusals import GIVEN_UP, NO_FAULT
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
@@ -145,7 +146,7 @@ class Lead:
         """The lead looks the lags up for each order, so it has nothing to do here."""
 
     def trouble(self) -> Reason | None:
-        if (theirs := self._epochs.follower.trouble) not in (None, Reason.DRAINING):
+        if (theirs := self._epochs.follower.trouble) not in NO_FAULT:
             return theirs
         if not self._epochs.is_equipped():
             return Reason.LINK_NOISY if self._epochs.is_changing_loss() else Reason.LINK_DOWN
@@ -183,7 +184,7 @@ class Lead:
                 continue
             if rules.acknowledged(record) >= record.committed:
                 lingered = now - since >= short_ns
-            elif not order.stored and end.trouble(now) is Reason.LINK_DOWN:
+            elif not order.stored and end.trouble(now) in GIVEN_UP:
                 lingered = False  # An end may still await its outcomes.
             else:
                 order.waited_ns += served_ns if since < now else 0

@@ -91,8 +91,7 @@ class Ordering:
 
 def _objection(link: ServedLink, ticket: Ticket, now: int) -> Quote | None:
     """The requester's node refuses what it can, before any planning or message."""
-    reason = link.end.trouble(now)
-    return refusal(reason) if reason else link.end.ration.objection(ticket, now)
+    return link.end.objection(ticket.terms, now) or link.end.ration.objection(ticket, now)
 
 
 def _may_have_been_forgotten(

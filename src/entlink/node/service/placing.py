@@ -12,8 +12,8 @@ from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
-from entlink.model.orders import Cause, Quote, Reason, Terms
-from entlink.model.refusals import kept_waiting, refusal
+from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.refusals import NO_FAULT, kept_waiting, refusal
 from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
@@ -165,15 +165,11 @@ class Placing:
         self._given_up(name, now)
 
     def _why_unanswered(self, terms: Terms, now: int) -> Quote:
-        """A peer that is late for one order has not yet fallen silent, so its link is not down."""
+        """A peer that is late for one order may only have stalled, so its link is not down."""
         end = self._end
-        cause = end.disks.cause_of_delay(now)
-        if end.trouble(now) not in (None, Reason.DISK_TROUBLE, Reason.DRAINING):
-            return replace(_LINK_DOWN, cause=cause)
-        strain = end.ration.strain
-        if not cause and (strain.gap_ns or strain.waits.slow_ns or strain.was_late):
-            cause = Cause.CPU
-        return replace(kept_waiting(terms), cause=cause)
+        if end.trouble(now) not in (*NO_FAULT, Reason.DISK_TROUBLE):
+            return replace(_LINK_DOWN, cause=end.disks.cause_of_delay(now))
+        return replace(kept_waiting(terms), cause=end.cause_of_delay(now))
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)

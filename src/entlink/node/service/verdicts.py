@@ -16,6 +16,7 @@ from entlink.model.limits import (
     VERDICT_GRACE_NS,
 )
 from entlink.model.orders import Reason
+from entlink.model.refusals import GIVEN_UP
 from entlink.model.time import NEVER
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -191,7 +192,7 @@ class Verdicts:
         if not is_overdue or stages.knowledge(order) is stages.FAILURE:
             return False
         holder = self._clients.find(order.app, order.holder)
-        if holder is None or self._end.trouble(now) is Reason.LINK_DOWN:
+        if holder is None or self._end.trouble(now) in GIVEN_UP:
             return False  # With the peer down, its verdicts come only a few at a time.
         return (self._pulses.take(order, holder, now) or 0) >= 2
 

@@ -26,7 +26,7 @@ _COMMANDS = msgpack.Decoder(ToDevice)
 class Rig(Protocol):
     """The simulator's `Midpoint` is one, and describes each member. Times are the host's."""
 
-    channel_ids: tuple[bytes, ...]
+    channels: Sequence[Channel]
     ahead_from: int
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool: ...
@@ -60,7 +60,8 @@ class _Driven(ABC):
     def _connect(self, channels: Sequence[Channel]) -> None:
         for channel in channels:
             channel.name_own_clock(self._instrument.clock_name)
-        self.channel_ids = tuple(channel.id for channel in channels)
+        self.channels = channels
+        self._channel_ids = [channel.id for channel in channels]
 
     def datagram_received(self, data: bytes, now: int, arrived_at: int) -> bool:
         self._receive(data, self._read_clock())
@@ -117,7 +118,7 @@ class DrivenStation(_Driven):
         if now >= self._station.serve_at:  # A sample must have ended here before its results come.
             self._instrument.poll(now)
             self._station.serve(now)
-        self._station.receive(self.channel_ids.index(data[CHANNEL_ID]), data, now)
+        self._station.receive(self._channel_ids.index(data[CHANNEL_ID]), data, now)
 
     def _serve(self, now: int, out: list[Datagram]) -> int:
         self._station.serve(now)

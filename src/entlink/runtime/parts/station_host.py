@@ -25,6 +25,7 @@ from entlink.runtime.parts.head_start import HeadStart
 from entlink.runtime.parts.name_book import NameBook
 from entlink.simulator.midpoint import HardwareConditions
 from entlink.simulator.truth import TruthFile
+from entlink.wire.budget import RepeatBudget
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
@@ -63,6 +64,7 @@ class StationHost:
         self._stirred: dict[_Link, None] = {}
         self._alarms: list[tuple[int, str]] = []
         self._head_start = HeadStart(now_ns)
+        self._budget = RepeatBudget()
         self._faults = Timeline((), 0)
         self._loop = loop
         self._unopened: dict[str, str] = {}
@@ -98,6 +100,8 @@ class StationHost:
                 now = self._hear()
             del stirred[link]
             self._send(link, link.rig.advance(now), now)
+        if alarms and alarms[0][0] <= now:
+            self._budget.timer_ran(now - alarms[0][0])
         while alarms and alarms[0][0] <= now:
             at, name = heapq.heappop(alarms)
             link = self._links[name]
@@ -276,7 +280,8 @@ class StationHost:
     def _open(self, setup: Setup) -> None:
         rig = setup.open(self._seed, now_ns(), self._truth.write if self._truth else None)
         link = self._links[setup.config.link] = _Link(setup, rig)
-        self._by_channel.update(dict.fromkeys(rig.channel_ids, link))
+        for channel in rig.channels:
+            self._by_channel[channel.id], channel.budget = link, self._budget
         self._stirred[link] = None
 
     def _close(self, link: _Link, now: int) -> None:
@@ -286,5 +291,5 @@ class StationHost:
             log.exception("the driver of %s failed as it closed", link.name)
         del self._links[link.name]
         self._stirred.pop(link, None)
-        for channel in link.rig.channel_ids:
-            del self._by_channel[channel]
+        for channel in link.rig.channels:
+            del self._by_channel[channel.id]

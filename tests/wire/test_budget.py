@@ -1,0 +1,45 @@
+"""Lateness must not make work."""
+
+import pytest
+
+from entlink.model.time import MS, SECOND
+from entlink.wire.budget import RepeatBudget
+from tests.support.channels import Network, Note
+
+
+def budget_after(*late_ms):
+    budget = RepeatBudget()
+    for each in late_ms:
+        budget.timer_ran(each * MS)
+    return budget
+
+
+def test_repeats_end_although_every_answer_comes_after_the_next_repeat():
+    network = Network(keepalive_ns=1000 * SECOND).connect()
+    network.delay_ns = 400 * MS
+    network.dialer.channel.send(Note(1))
+    network.run(2 * SECOND)
+    assert network.listener.numbers == [1]
+    network.dialer.sent.clear()
+    network.run(5 * SECOND)
+    assert network.dialer.sent == []
+
+
+def test_only_lateness_that_lasts_slows_the_repeats():
+    assert budget_after(1, 10_000, 1, 5, 9).pause_ns == 0
+    assert budget_after(60, 60).pause_ns > SECOND
+    assert budget_after(10_000, 10_000, *[0] * 8).pause_ns == 0
+
+
+@pytest.mark.parametrize("has_session", [True, False])
+def test_a_late_process_seldom_repeats_and_still_gets_through(has_session):
+    network = Network().connect() if has_session else Network()
+    dialer = network.dialer
+    dialer.channel.budget, network.listener.cut = budget_after(60, 60), True
+    for _ in range(80):
+        dialer.channel.probe()
+        network.run(100 * MS)
+    assert len(dialer.sent) <= 6
+    network.listener.cut = False
+    network.run(2 * SECOND)
+    assert not dialer.channel.is_stalled(dialer.now)
