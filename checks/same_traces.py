@@ -17,8 +17,8 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from entlink.virtual.search.draw import DRAWS
-from entlink.virtual.search.trial import run_case
+from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.trial import run_case
 
 ROOT = Path(__file__).resolve().parents[1]
 NATIVE = Path("src/entlink/_native.abi3.so")

@@ -1,4 +1,4 @@
-"""One end of a link: a handler for each thing that can happen to it."""
+"""One end of a link. It owns the link's parts and channels, and passes each message to its part."""
 
 import logging
 from collections import deque
@@ -20,7 +20,6 @@ from entlink.link.hardware.readout import Readout
 from entlink.link.history import deadlines
 from entlink.link.history.book import Book
 from entlink.link.history.disks import Disks
-from entlink.link.history.entries import Removed
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.succession import Succession
 from entlink.link.host import Applications, Host
@@ -32,9 +31,8 @@ from entlink.link.role import Handler, Role
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
-from entlink.model.incarnations import why_it_waits
 from entlink.model.limits import ANSWER_PATIENCE_NS
-from entlink.model.names import link_name, measuring_nonce
+from entlink.model.names import link_name
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, refusal
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
@@ -134,9 +132,11 @@ class End:
         """What ailed the hardware when the role last looked. The role hears of changes."""
         self._is_in_round = False
         self._next_rounds: deque[LinkOrder] = deque()
-        self._to_arm: list[int] = []  # the stamps of safe grants
+        self.to_arm: list[int] = []
+        """The stamps of the grants that have become safe."""
 
-    def join(self, role: Role, applications: Applications) -> None:
+    def join(self, role: Role, applications: Applications, handlers: dict[type, Handler]) -> None:
+        """The `handlers` are those of `Steps`, which takes the peer's facts."""
         self.role, self.applications = role, applications
         self._handlers: dict[type, Handler] = {
             station.Herald: self._on_herald,
@@ -148,19 +148,13 @@ class End:
             device.Kept: self.heralds.kept,
             device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
-            peer.Synced: self._on_synced,
             peer.DiskState: self.disks.peer_says,
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             peer.Echo: self.peer_word.peer_says,
             station.FailedOrderHashes: self.old_disks.station_says,
             station.Totals: self.old_disks.station_counted,
-            records.Acked: self._on_acked,
-            records.Decided: self._on_decided,
-            **dict.fromkeys(
-                (records.Accepted, records.OrderArchived, records.Noted), self._on_news
-            ),
-            **dict.fromkeys((peer.Summary, peer.ArchiveBacklog, peer.Merged), self._on_catch_up),
+            **handlers,
             **role.handlers(),
         }
 
@@ -202,11 +196,6 @@ class End:
         order, now = hold.order, hold.since
         self.watch.heralded(order, now)
         self.role.heralded(order, hold, now)
-
-    def synced(self, now: int) -> None:
-        """This end's disk has what it had when the replica began the sync."""
-        self.replica.end_sync()
-        self._take_safe_facts(now)
 
     def transmit(self, first: list[Datagram], then: list[Datagram], now: int) -> int:
         """The device's commands must leave before any client's line. Returns when to call again."""
@@ -456,115 +445,8 @@ class End:
         if self.link in self.book.lacking and self.replica.state is SERVING and self.peer.session:
             self.peer.reset()
 
-    def _on_news(self, fact: records.Fact, now: int) -> None:
-        if order := self.replica.receive(fact):
-            self.changed(order, now)
-
-    def _on_acked(self, acked: records.Acked, now: int) -> None:
-        if order := self.replica.receive(acked):
-            record = order.record
-            if order.stored and record.grant is None:
-                self.watch.acknowledged(order)
-                if order.heralded < record.committed:  # The herald that the peer has is late here.
-                    self.hardware.station.probe()
-                    self.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
-            if order.has_missed_pairs:
-                self.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
-            self.changed(order, now)
-
-    def _give_up_on_herald(self, order: LinkOrder, now: int) -> None:
-        if order.record.grant is None and self.grants.fence(order):
-            self.changed(order, now)
-
-    def _on_decided(self, decided: records.Decided, now: int) -> None:
-        if order := self.replica.receive(decided):
-            self.watch.forget(order)
-            self.changed(order, now)
-
-    def _on_synced(self, synced: peer.Synced, now: int) -> None:
-        self.replica.synced_there(synced)
-        self.watch.forget_sync()
-        self._take_safe_facts(now)
-
-    def _on_catch_up(
-        self, message: peer.Summary | peer.ArchiveBacklog | peer.Merged, now: int
-    ) -> None:
-        replica, before = self.replica, list(self.book.open.values())
-        catch_up = replica.catch_up
-        assert catch_up is not None
-        if isinstance(message, peer.Summary) and message.restarted:
-            self.qubits.orphan_all(now)
-            self.role.peer_restarted()
-        catch_up.receive(message)
-        if catch_up.awaits_operator:
-            _log.error("%s waits, as %s", self.link, why_it_waits(self.link))
-        if isinstance(message, peer.ArchiveBacklog) and catch_up.awaits_sync and replica.has_merged:
-            self.readout.forgo_unshared(catch_up.their_revisions)
-        if isinstance(message, peer.Summary) and not replica.has_merged:
-            replica.cold_at = now if catch_up.cold else now - message.since_cold_ns
-        catch_up.send_more()
-        for order in before:
-            if order.name not in self.book.open:
-                self.changed(order, now)
-        self.role.new_condition(now)
-
-    def _take_safe_facts(self, now: int) -> None:
-        for stamp, fact in self.replica.newly_safe():
-            if isinstance(fact, records.Epoch):
-                self._begin_epoch(fact, now)
-                continue
-            if isinstance(fact, Removed):
-                self._begin_alone(now)
-                continue
-            if order := self.book.open.get(fact.name):
-                self.changed(order, now)
-            if stamp in self.grants.queue:
-                self._to_arm.append(stamp)
-        if self._to_arm:
-            self.host.line.unarmed.setdefault(self, now)
-        if self.epoch_is_due:
-            self.role.new_condition(now)
-
     def arm(self, now: int) -> None:
-        for stamp in self._to_arm:
+        for stamp in self.to_arm:
             if slot := self.grants.arm(stamp):
                 self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
-        self._to_arm.clear()
-
-    def _begin_alone(self, now: int) -> None:
-        self.replica.state, self.replica.caught_up = SERVING, True
-        self.fences.inherited.clear()  # Nobody is left to close them.
-        self.applications.caught_up(now)
-        for order in list(self.book.open.values()):
-            self.changed(order, now)
-
-    def _begin_epoch(self, epoch: records.Epoch, now: int) -> None:
-        """This is the only place where the end goes through every open order."""
-        replica, orders = self.replica, list(self.book.open.values())
-        is_new_session = replica.state is not SERVING
-        if not replica.has_merged:
-            self.fences.inherit(orders, now)
-        replica.state, replica.caught_up, replica.has_merged = SERVING, True, True
-        calibration = self.config.calibration
-        self.fidelity_loss = epoch.fidelity_loss if epoch.calibrated == calibration.fidelity else 0
-        if self.calibration != (lowered := calibration.lowered(self.fidelity_loss)):
-            self.calibration = lowered
-            self.qubits.stop_handing_over(now)  # Its bounds are not those of earlier pairs.
-        for order in orders:
-            deadlines.note(order, self.clock, now)
-        if self.hardware.generation:
-            self.grants.begin(epoch, self.qubits.held())
-            self.readout.begin(measuring_nonce(epoch.nonce))
-        self.role.new_epoch(now)
-        if is_new_session:
-            self.applications.caught_up(now)
-        self.applications.ask_again(now)
-        for order in orders:
-            if order.cancelled and not order.record.ended:
-                self.role.tell(peer.CancelOrder(order.name, order.cancelled), now)
-            if not order.record.ended:
-                self.role.tell(peer.Attendance(order.name, order.attended), now)
-            if order.record.grant and order.record.grant.stamp not in self.grants.queue:
-                self.fence(order, now)
-            self.changed(order, now)
-        self.role.new_condition(now)
+        self.to_arm.clear()

@@ -12,6 +12,7 @@ from entlink.link.host import Host
 from entlink.link.lead.lead import Lead
 from entlink.link.order import LinkOrder
 from entlink.link.removal import Removal
+from entlink.link.steps import Steps
 from entlink.model.config import LinkEnd
 from entlink.model.names import is_quote
 from entlink.model.orders import Quote
@@ -39,6 +40,7 @@ class ServedLink:
     def __init__(self, host: Host, config: LinkEnd, clients: Clients, parking: Parking) -> None:
         self.end = end = End(host, config)
         self.lead = Lead(end) if end.leads else None
+        self.steps = Steps(end)
         self.removal = Removal(end)
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
@@ -56,7 +58,7 @@ class ServedLink:
         self._parking = parking
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
-        end.join(self.lead or Follower(end), self)
+        end.join(self.lead or Follower(end), self, self.steps.handlers())
 
     # What its end tells it
 

@@ -173,7 +173,7 @@ class Node:
         for link in self._syncing if error is None else ():
             if self._links.use(link.end.link) is link:
                 try:
-                    link.end.synced(now)
+                    link.steps.synced(now)
                 except DiskError as unreadable:
                     self._fall_out_of_step(link, unreadable, now)
         if log.trouble != had_trouble:
