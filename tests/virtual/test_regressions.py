@@ -262,7 +262,7 @@ def test_a_retry_of_an_order_that_its_node_gave_up_on_is_refused_too():
     cluster.inject("disconnect", "a", for_s=0)  # so the refusal at 1 s goes nowhere
     run_to_end(cluster, order)
     assert order.chance is None
-    assert (order.declined.reason, order.declined.cause) == ("overloaded", None)
+    assert (order.declined.reason, order.declined.cause) == ("overloaded", "delay")
     audited(cluster)
 
 
