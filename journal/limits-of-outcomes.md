@@ -36,7 +36,6 @@ an old disk. The two orders stay apart, each with its own outcome, and a true re
 | A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. If it watched instead, a program that was replaced would run on for as long as the order, which can be days. It was not built. |
 | Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. It could keep only its failures, and take the rest for fulfilled. That is still a bound, and a slip would turn `unconfirmed` into a false `fulfilled`. It was not built. |
 | A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
-| With 150 unsettled runs, good pairs are reported lost | A request is bounded. We built the other way: hand the good pairs over, and hold the `ack` at the 150th run until there is room. Orders then [stood still](outcomes.md#any-number-of-lost-runs) until they failed, in 3 of 300 seeds of the draw `attrition` that otherwise pass (7200065, 7200099, 7200287). Pairs that are given up are void at the other end, and are made up. |
 
 ## These turned out not to be bugs
 

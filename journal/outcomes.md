@@ -60,7 +60,7 @@ A record listed every run that an application had lost, and so did each `ack` an
 | Forget it once its void is saved too, from the first run on | Short lists, but look-ups and clients with no cursor lose voids that they were promised. |
 | The same from 128 runs on, and fail if that comes too late (92be93f) | Changes no order that used to survive. But it still failed one whose other application was 128 runs behind. |
 | Then pause the order, or hold back the `ack`, until there is room | Can deadlock: a void is saved only with a later block, and a settlement is known safe only by a later commit. |
-| **Then extend the last run with good pairs** (e23165e) | Chosen. They are made up, so blocks and commits keep coming. It wastes pairs only while 150 runs are unsettled. |
+| **Then extend the last run with good pairs** (e23165e) | Chosen, and [later replaced](bugs/full-list-costs-good-pairs.md). They are made up, so blocks and commits keep coming. It wastes pairs only while 150 runs are unsettled. |
 
 Only the two with commits were built. `order.void` still has every void unless the application takes
 them with `forget`, since programs rely on that.

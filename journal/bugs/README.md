@@ -262,6 +262,7 @@ A link or a node is removed while it has orders, and may be added again.
 
 What nodes record and report about how an order ended.
 
+- [A full list of lost runs cost good pairs](full-list-costs-good-pairs.md)
 - [An order's acknowledgements waited for another link](acks-parked-on-other-link.md)
 - [The load generator's backlog excused a slow client on a shared CPU](backlog-excuses-slow-client.md)
 - [A confirmed cancel was forgotten](cancel-forgotten.md)

@@ -1,17 +1,19 @@
 """A measured order survives any number of lost runs, with short lists and the same pairs."""
 
 import re
+from functools import partial
 from random import Random
 
 import msgspec
 import pytest
 
+from entlink.client.stream import PairStream
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.link.history import rules
 from entlink.model import runs
 from entlink.model.names import pair_id, pair_prefix
-from entlink.model.orders import Lost
+from entlink.model.orders import Lost, Terms
 from entlink.model.time import MS, SECOND
 from entlink.wire import client_messages as wire
 from tests.support.restarts import PEER, WEEK_MS, LongOrder, shrink_bounds
@@ -26,7 +28,7 @@ ENDS = pytest.mark.parametrize("node", "ab")
 def test_both_ends_keep_the_same_pairs_through_any_restarts(seed, monkeypatch):
     rng = Random(seed)
     settle_at = rng.choice((2, 2, 3))
-    shrink_bounds(monkeypatch, settle_at, settle_at + rng.choice((0, 1, 3)))
+    shrink_bounds(monkeypatch, settle_at, settle_at + rng.choice((3, 3, 4)))
     cluster = Cluster([SLOW], seed=seed)
     for node in "ab":
         wait_ns = rng.choice((20 * MS, SECOND, 60 * SECOND))
@@ -56,37 +58,59 @@ def test_an_order_outlives_the_real_bound_and_a_taker_keeps_few_voids():
 @ENDS
 @pytest.mark.parametrize("slow_is_loser", [False, True])
 def test_runs_that_are_lost_while_an_application_saves_nothing(node, slow_is_loser, monkeypatch):
-    shrink_bounds(monkeypatch, 3, 4)
+    """The link waits for that application, so the list has room and no good pair is given up."""
+    shrink_bounds(monkeypatch, 3, 7)
     cluster = Cluster([SLOW])
     order = LongOrder(cluster, "a", key(600, WEEK_MS))
-    slow = cluster.app(node if slow_is_loser else PEER[node])
-    slow.habits = Habits(dawdle=1, dawdle_ns=10**6 * SECOND)
-    for _ in range(12):
-        order.lose_a_run(node)
-    assert not order.record().settled.position
-    slow.habits = Habits()
+    slow = node if slow_is_loser else PEER[node]
+    player, until = cluster.app(slow).player, cluster.loop.now + 220 * SECOND
+    with monkeypatch.context() as patch:
+        save = player._save
+        patch.setattr(player, "_save", lambda *what: player._put_off(partial(save, *what), until))
+        for _ in range(12):
+            cluster.app(node).disconnect(node_notices_after_ns=60 * SECOND)
+            cluster.app(node).pause()
+            cluster.run(6)
+            cluster.inject("wipe", node, for_s=0.01)
+            wiped_through = order.record(PEER[node]).committed
+            cluster.app(node).resume()
+            cluster.run(12)
+            assert order.ends[node].cursor.lost[-1].end <= wiped_through
+    assert not order.record().settled.position and len(order.ends[node].cursor.lost) >= 3
     assert len(order.finish()) == 600
-    assert order.longest_list == 4
+    assert order.longest_list <= 7
     audited(cluster)
 
 
 @ENDS
-def test_pairs_that_were_given_up_and_not_saved_are_not_void(node, monkeypatch):
-    """Their outcomes are on the node's disk, so a later client gets them after a power cut."""
-    shrink_bounds(monkeypatch, 2, 2)
-    cluster = Cluster([SLOW])
-    order = LongOrder(cluster, "a", key(300, WEEK_MS))
-    cluster.app(PEER[node]).habits = Habits(dawdle=1, dawdle_ns=10**6 * SECOND)
-    order.lose_a_run(node)
-    order.lose_a_run(node)
-    monkeypatch.setattr(cluster.app(node).player, "_save", lambda *_: None)
-    saved = order.ends[node].stream.reported
-    order.carry_on()
-    assert order.ends[node].cursor.lost[-1].end > saved == order.void(PEER[node])[-1].end
-    cluster.app(PEER[node]).habits = Habits()
-    cluster.inject("power_cut", "*", for_s=0.01)
-    cluster.inject("kill_app", node, for_s=0.01)
-    assert len(order.finish()) == 300
+@pytest.mark.parametrize("far_fault", ["pause_app", "cut", "unread"])
+def test_a_standing_order_gives_up_no_set_while_its_runs_cannot_be_settled(
+    node, far_fault, monkeypatch
+):
+    shrink_bounds(monkeypatch, 3, 9)
+    cluster, given_up = Cluster([link()]), []
+    cluster.app(node).habits = Habits(dawdle=0.4, dawdle_ns=200 * MS)
+    lose = PairStream.lose
+
+    def note_loss(stream, now):
+        given_up.append(now < stream.expires_at)
+        return lose(stream, now)
+
+    monkeypatch.setattr(PairStream, "lose", note_loss)
+    order = cluster.app("a").order("b", Terms.standing(1, 0.9, 100, 150, use_within_ms=10))
+    cluster.run(0.5)
+    if far_fault == "unread":
+        cluster.app(PEER[node]).habits = Habits(dawdle=1, dawdle_ns=10**6 * SECOND)
+    else:
+        cluster.inject(far_fault, PEER[node], for_s=10)
+    cluster.run(10)
+    served = order.stream.reported
+    for each in "ab":
+        cluster.app(each).habits = Habits()
+    cluster.run_until(lambda: order.is_over)
+    assert given_up and not any(given_up)
+    assert order.outcome.fulfilled and order.stream.reported > served + 30
+    audited(cluster)
 
 
 @ENDS

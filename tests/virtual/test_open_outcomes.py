@@ -10,7 +10,6 @@ from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
 from tests.support.raw_client import RawClient, terms
-from tests.support.scripted_node import OWN, Script, lost, measured
 from tests.support.virtual import key, link, run_to_end
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
@@ -115,13 +114,3 @@ def test_no_pair_of_a_fulfilled_order_is_reported_lost_after_a_crash_of_all(clus
     heir.send("resume", order=order.name, peer="b", through=0, claim=1)
     cluster.run(1)
     assert not (order.outcome.fulfilled and heir.of_type("lost_pairs"))
-
-
-def test_no_good_pair_is_given_up_however_many_runs_are_unsettled():
-    script = Script()
-    order = script.acknowledged(Terms("measure", 1000, 0.9, 60_000))
-    for position in range(0, 400, 2):
-        script.say(lost(OWN, position, 1), measured(OWN, position + 1, 1))
-        while script.take(order) is not None:
-            pass
-    assert sum(count for _, count, is_lost in script.reports() if not is_lost) == 200

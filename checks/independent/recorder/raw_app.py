@@ -19,7 +19,6 @@ LINE_LIMIT = 1 << 24
 REVIVAL = 30 * SECOND  # for so long, the second manual had a receiver repeat a failure
 CANCELLED_AT_ONCE = 0.03
 MANUALS = (1, 2, 3, 4, 4, 4)  # the releases whose rules a life may keep; 4 is today's
-MAX_RUNS = 150
 SLICE = 100  # of a line's measured pairs, written down before timers get a turn
 ROUNDING = 2 * MS  # by which the event loop can oversleep
 
@@ -319,7 +318,7 @@ class RawApplication(Application):
     def _report(self, order: RawOrder, event: dict, end: int) -> list[dict]:
         """Writes down those of the line's first `end` pairs that are new."""
         at, kind = now(), event["type"]
-        lost = kind == "lost_pairs" or not order.acknowledged or len(order.lost) >= MAX_RUNS
+        lost = kind == "lost_pairs" or not order.acknowledged
         lost |= kind == "stored_pairs" and (order.ended or at >= event["deliver_by"])
         pairs = []
         for i in range(max(0, order.through - event["position"]), end):

@@ -12,7 +12,7 @@ from entlink.client.live_order import LiveOrder
 from entlink.client.order import OutcomeState
 from entlink.client.stream import Cursor, Pairs, PairStream
 from entlink.model.orders import Reason
-from entlink.model.runs import reaching
+from entlink.model.runs import is_long, reaching
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
@@ -89,8 +89,10 @@ class StandingOrder(LiveOrder, eq=False):
         """Voids count as saved once the application comes back from a later block."""
         stream = self.stream
         self.voids.blocks_saved(stream.reported)
+        if self.void and is_long(reaching(self.void, stream.settled)) and not self.is_over:
+            self._send_ack(max(stream.acknowledged - 1, 0), now)  # The link may be waiting for it.
         self._catch_up(now)
-        self._report_losses(now, barred=stream.has_no_room)
+        self._report_losses(now)
         self.voids.block_given(stream.reported)
         if self._unread or stream.periods_given == stream.periods_told:
             return super().take(now)

@@ -3,7 +3,6 @@
 Three cursors move along the positions: `acknowledged <= reported <= seen`.
 """
 
-from bisect import bisect_left
 from math import exp
 from operator import attrgetter
 from typing import Any, Literal
@@ -15,7 +14,7 @@ from entlink.client.errors import ProtocolError
 from entlink.model.names import pair_id, split_pair_id
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
-from entlink.model.runs import Runs, count_between, reaching, room_in, union
+from entlink.model.runs import Runs, count_between, reaching, union
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
@@ -75,29 +74,11 @@ class PairStream(Struct, eq=False, gc=False):
     """Whether both nodes have restarted, so that its pairs may differ from an older disk's."""
     last_seen: wire.Landmark | None = None
     _last_pair: tuple[str, int] = ("", 0)  # as prefix and number, which sort as its ID does
-    _before_given_up: list[Lost] = []
-    """For each block that was given up and is not yet saved, the run that it then joined."""
 
     @property
     def saved_lost(self) -> Runs:
         """The lost runs that an acknowledgement covers."""
-        runs = self.lost and tuple(r for r in self.lost if r.position < self.acknowledged)
-        if runs and runs[-1].end > self.acknowledged and self._before_given_up:
-            return *runs[:-1], self._before_given_up[0]
-        return runs
-
-    @property
-    def has_given_up(self) -> bool:
-        """Whether there are lost blocks that the application must acknowledge itself."""
-        return bool(self._before_given_up)
-
-    @property
-    def has_no_room(self) -> bool:
-        """While there is no room to list another lost run, good pairs join the last one.
-
-        Waiting for room would not do: the nodes make it only as further blocks are saved.
-        """
-        return room_in(self.lost) <= 0 and self.lost[-1].end == self.reported
+        return self.lost and tuple(r for r in self.lost if r.position < self.acknowledged)
 
     def skip_to(
         self, position: int, lost: Runs, settled: int, last_seen: wire.Landmark | None
@@ -105,7 +86,6 @@ class PairStream(Struct, eq=False, gc=False):
         """An earlier client of this application has dealt with the pairs before `position`."""
         if position > self.seen:
             self.waiting.clear()
-            self._before_given_up.clear()
             self.expires_at = NEVER
             self.seen = self.reported = self.acknowledged = position
             self.lost = union(self.lost, lost)
@@ -166,9 +146,6 @@ class PairStream(Struct, eq=False, gc=False):
 
     def deliver(self, now: int) -> Block:
         """Hand over the next pairs in line, which must not have expired."""
-        if self.lost and type(self.waiting[0]) is wire.MeasuredPairs and self.has_no_room:
-            self._before_given_up.append(self.lost[-1])
-            return self.lose(now)
         pairs = self._report_next()
         where = pairs.order, pairs.position, pairs.prefix
         head = *where, pairs.seqs, pairs.bells, now, False, self.at_requester
@@ -193,24 +170,17 @@ class PairStream(Struct, eq=False, gc=False):
         return self.lost_block(pairs.order, pairs.position, now, pairs, in_doubt=in_doubt)
 
     def acknowledge(self, through: int) -> None:
-        """Move the saved cursor to `through`, and on over lost pairs, which need no saving.
-
-        Those that were given up do: the node still has them, and a later client could take them.
-        """
-        through, limit = max(through, self.acknowledged), self.reported
-        if unsaved := self._before_given_up:
-            del unsaved[: bisect_left(unsaved, through, key=lambda run: run.end)]
-            limit = unsaved[0].end if unsaved else limit
+        """Move the saved cursor to `through`, and on over lost pairs, which need no saving."""
+        through = max(through, self.acknowledged)
         for run in self.lost:
             if run.position <= through < run.end:
                 through = run.end
-        self.acknowledged = min(through, limit)
+        self.acknowledged = min(through, self.reported)
 
     def disown_unsaved(self) -> None:
         """Those that were handed over, and never will be saved, count as lost."""
         if count := self.reported - self.acknowledged:
             self.lost = union(self.lost, [Lost(self.acknowledged, count, "", "")])
-            self._before_given_up.clear()
             self.acknowledged = self.reported
 
     def _report_next(self) -> Pairs:

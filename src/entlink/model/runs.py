@@ -25,6 +25,11 @@ def room_in(runs: Runs) -> int:
     return MAX_LISTED - len(runs)
 
 
+def is_crowded(count: int) -> bool:
+    """Whether a list of so many runs needs the rest of its room while it is being settled."""
+    return 2 * count > SETTLE_AT + MAX_LISTED
+
+
 def union(runs: Runs, more: Iterable[Lost]) -> Runs:
     merged: list[Lost] = []
     for run in sorted([*runs, *more]):

@@ -5,9 +5,21 @@ Everything here is a pure function of its arguments, and applying a fact twice c
 
 from msgspec.structs import replace
 
+from entlink.model.limits import MAX_RECORDED_LOST_RUNS
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis
-from entlink.model.runs import Span, count_between, hull, is_long, reaching, room_in, union
+from entlink.model.runs import (
+    Runs,
+    Span,
+    count_between,
+    hull,
+    is_crowded,
+    is_long,
+    reaching,
+    room_in,
+    uncovered,
+    union,
+)
 from entlink.wire.records import (
     BOTH_SIDES,
     RECEIVER,
@@ -175,12 +187,34 @@ def has_lost_too_much(record: Record) -> bool:
     if not longest or not record.ticket.terms.is_resumable:
         return bool(longest)
     cannot_settle = any(cursor.told_at < cursor.through for cursor in record.cursors)
-    return room_in(longest) < 0 or (cannot_settle and is_long(longest))
+    return len(longest) >= MAX_RECORDED_LOST_RUNS or (cannot_settle and is_long(longest))
 
 
-def told(far: AckCursor, through: int, void_saved: int) -> int:
-    """The position before which an application needs to hear nothing more of the other's losses."""
-    return min(through, far.through, *(run.position for run in far.lost if run.end > void_saved))
+def may_lose_too_much(record: Record) -> bool:
+    """Whether an application's list of lost runs is nearly full, or soon could be.
+
+    Measured pairs are lost in restarts, so each epoch with unacknowledged ones may add a run.
+    """
+    requester, receiver = record.cursors
+    listed, commits = max(len(requester.lost), len(receiver.lost)), record.commits
+    if not is_crowded(listed + len(commits)):
+        return False
+    return is_crowded(listed + len({commit.nonce for commit in commits}))
+
+
+def can_list_a_loss(record: Record) -> bool:
+    requester, receiver = record.cursors
+    return room_in(requester.lost) > 0 < room_in(receiver.lost)
+
+
+def told(far: AckCursor, through: int, lost: Runs, void_saved: int) -> int:
+    """The position before which an application needs to hear nothing more of the other's losses.
+
+    It needs no void for the pairs that it has `lost` itself.
+    """
+    voids = (part for run in far.lost if run.end > void_saved for part in uncovered(run, lost))
+    unsaved = (max(part.start, void_saved) for part in voids if part.stop > void_saved)
+    return min(through, far.through, *unsaved)
 
 
 def settling(record: Record, acked: Acked) -> Acked:

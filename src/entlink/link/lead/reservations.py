@@ -141,6 +141,8 @@ class Reservations:
         """
         end = self._end
         end.alarms.pop((self.vacate, order), None)
+        if not rules.can_list_a_loss(order.record):
+            return None  # A standing order misses periods until its voids are saved.
         if order.standing or _opened(order) >> STAMP_BITS != end.book.epoch:
             job.delays = self.timings.delays(order.record.ticket, now, with_stalls=order.standing)
         planned = self._guarded(order, now, self.policy.grant, job, end.clock.at_least(now))

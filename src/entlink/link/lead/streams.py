@@ -48,6 +48,8 @@ class MeasuredStreams:
             rules.missing(record),
             WINDOW - record.committed + rules.acknowledged(record),
         )
+        if record.commits and rules.may_lose_too_much(record):
+            room = 0  # One batch at a time still lets both applications save their voids.
         credit = max(min(missing, room), 0) if attended else 0
         until = running.count + credit
         if running.row and credit < missing:

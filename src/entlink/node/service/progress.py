@@ -5,6 +5,7 @@ from entlink.link.history import rules
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Lost
+from entlink.model.runs import union
 from entlink.node.connection import ClientConnection
 from entlink.node.service import losses, statements
 from entlink.node.service.readers import Readers
@@ -36,8 +37,10 @@ class Progress:
         if not (order.stored or displaces) and self._is_read_by_another(order, connection):
             return order
         through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
-        if through <= order.cursor.through or ack.settled > order.cursor.through:
-            return order  # In the second case, old disks have lost runs that it no longer lists.
+        if ack.settled > order.cursor.through:
+            return order  # Old disks have lost runs that the client no longer lists.
+        if through <= order.cursor.through and not _makes_room(order, through, ack):
+            return order
         for_good = False
         if order.stored:
             taken_at = min(connection.clock.local_after(ack.now), now)
@@ -48,12 +51,15 @@ class Progress:
         else:
             cursor = _cursor(order, through, lost, ack)
             acked = rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))
-        pace = Pace.URGENT if lost else self._pace(order, acked.cursor)
+        is_pressing = lost or through == order.cursor.through
+        pace = Pace.URGENT if is_pressing else self._pace(order, acked.cursor)
         if lost:
             losses.note_reported(end, order, connection.client, lost)
         order = end.replica.publish(acked, pace) or order
         if order.record.failure or not order.attended:
             end.replica.flush()
+        if lost and order.standing and rules.may_lose_too_much(order.record):
+            end.fence(order, now)  # The next grant waits until both applications have caught up.
         end.changed(order, now)
         return order
 
@@ -91,11 +97,20 @@ class Progress:
         return Pace.URGENT if completes or unheard > WINDOW // 4 else Pace.LATER
 
 
+def _makes_room(order: LinkOrder, through: int, ack: Ack | Resume) -> bool:
+    """Whether an acknowledgement of no new pairs has saved voids that a settlement waits for."""
+    is_awaited = order.far_cursor.lost and rules.may_lose_too_much(order.record)
+    if not is_awaited or order.record.ended or through < order.cursor.through:
+        return False
+    return _cursor(order, through, (), ack).told > order.cursor.told
+
+
 def _cursor(order: LinkOrder, through: int, lost: tuple[Lost, ...], ack: Ack | Resume) -> AckCursor:
     period = ack.period if order.standing else 0
     if isinstance(ack, Resume):  # A `resume` says nothing of voids.
         return AckCursor(through, lost, 0, through, period)
     if ack.void_saved is None:
         return AckCursor(through, lost, period=period)
-    told = rules.told(order.far_cursor, through, ack.void_saved)
+    own = order.far_cursor.lost and union(order.cursor.lost, lost)
+    told = rules.told(order.far_cursor, through, own, ack.void_saved)
     return AckCursor(through, lost, told, through, period)

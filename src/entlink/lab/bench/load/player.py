@@ -150,8 +150,6 @@ class Player:
         pairs = block.prefix, block.seqs, bytes(block.bells)
         if block.lost:
             self._record(records.Lost(*about, *pairs, block.in_doubt))
-            if isinstance(block, MeasuredBlock) and order.stream.has_given_up:
-                self._save(order, block.end)
         elif isinstance(block, StoredBlock):
             self._record(records.Stored(*about, *pairs, block.fidelities, block.period))
             release_at = block.at_ns + order.terms.hold_ns

@@ -64,7 +64,7 @@ def with_attrition(rng: Random, case: Case, patience_s: float) -> Case:
         case,
         requests=(*(replace(each, patient=False) for each in case.requests), request),
         strikes=tuple(strikes),
-        listed_runs=(settle_at, settle_at + rng.choice((0, 1, 4))),
+        listed_runs=(settle_at, settle_at + rng.choice((3, 3, 4))),
     )
 
 

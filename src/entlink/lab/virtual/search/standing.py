@@ -28,7 +28,7 @@ def with_standing(rng: Random, case: Case, patience_s: float) -> Case:
         link = next(link for link in case.links if {link.a, link.b} == ends)
         requests[index] = _standing(rng, link, request, max(healed_s - request.at_s, 0), patience_s)
     settle_at = rng.choice((2, 3, 8))
-    few_runs = (settle_at, settle_at + rng.choice((0, 1, 4))) if rng.random() < 0.3 else None
+    few_runs = (settle_at, settle_at + rng.choice((3, 3, 4))) if rng.random() < 0.3 else None
     return replace(case, requests=tuple(requests), listed_runs=case.listed_runs or few_runs)
 
 
