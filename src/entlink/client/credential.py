@@ -22,6 +22,8 @@ class Credential(Struct, frozen=True):
     ca: str | None = None
     """A certificate in PEM. With one, the client speaks TLS and trusts nothing else."""
     version: Literal[1] = 1
+    standby: str | None = None
+    """The node may be on this host instead, at the same port."""
 
     def __repr__(self) -> str:
         return f"<Credential of {self.node}/{self.app} at {self.host}:{self.port}>"

@@ -79,6 +79,7 @@ class ProcessorEnd(Struct, frozen=True):
     settings: ProcessorSettings
     links: frozenset[str]
     """The devices of these links can move halves to it."""
+    parties: Parties = UNMOVED
 
 
 class ServedNode(NamedTuple):
@@ -86,6 +87,7 @@ class ServedNode(NamedTuple):
 
     address: Address
     secrets: tuple[bytes, ...]
+    parties: Parties = UNMOVED
 
 
 class NodeConfig(Struct, frozen=True):
@@ -102,6 +104,7 @@ class NodeConfig(Struct, frozen=True):
     starts_drained: bool = False
     removed_links: tuple[LinkEnd, ...] = ()
     processor: ProcessorEnd | None = None
+    incarnation: int = 0
 
 
 class StationConfig(Struct, frozen=True):

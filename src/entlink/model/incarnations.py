@@ -35,6 +35,8 @@ class LinkParties(Struct, frozen=True):
     device: Incarnation = Incarnation()
     are_founders: bool = True
     """Whether these two ends may serve with whatever history they have, even none."""
+    revived: tuple[int, int] | None = None
+    """The incarnations that this end and its peer count as, if one has returned to its disk."""
 
     @property
     def with_peer(self) -> Parties:

@@ -3,14 +3,18 @@
 import itertools
 import math
 import os
+import ssl
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from types import MappingProxyType
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
-from entlink.runtime.config import addresses, files, incarnations, placement
+from entlink.runtime.config import addresses, files, incarnations, placement, publishing, standbys
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
@@ -18,14 +22,21 @@ from entlink.runtime.config.network import (
     STATION_PREFIX,
     ApplicationEntry,
     HardwareEntry,
+    HostEntry,
     LinkEntry,
     Network,
     NodeEntry,
+    Takeover,
     check_network,
     check_unmistakable,
 )
 from entlink.runtime.config.network_file import save_network
-from entlink.runtime.config.vault import issue_secrets, save_credentials, save_keyrings
+from entlink.runtime.config.vault import (
+    SECRET_BYTES,
+    issue_secrets,
+    save_credentials,
+    save_keyrings,
+)
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
@@ -34,6 +45,44 @@ DEFAULT_RETENTION_S = 3600
 # Links that share a process share its wake-ups, but also its one core.
 STATION_PROCESSES = 8
 LINKS_PER_STATION = (4, 150)
+
+
+class TakeoverPlan(NamedTuple):
+    settings: Takeover
+    spares: Sequence[str] = ()
+    """Without any, the other hosts share a lost one's parts."""
+    capacity: int | None = None
+    tls_files: tuple[Path | None, Path | None, Path | None] = None, None, None
+    """They are copied to `Layout.etcd_tls_files`."""
+
+    def apply_to(self, network: Network) -> None:
+        self._check_tls_files()
+        network.takeover = self.settings
+        check_network(replace(network, hosts=dict.fromkeys(self.spares, HostEntry(1))))
+        standbys.assign_all(network, self.spares, self.capacity)
+
+    def write_files(self, layout: Layout) -> None:
+        given = zip(layout.etcd_tls_files, self.tls_files, strict=True)
+        contents = {target: files.read_bytes(source) for target, source in given if source}
+        if not exists(layout.hosts_key):
+            contents[layout.hosts_key] = os.urandom(SECRET_BYTES).hex().encode()
+        files.write_all(contents, files.PRIVATE)
+
+    def _check_tls_files(self) -> None:
+        (ca, certificate, key), context = self.tls_files, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if bool(certificate) != bool(key):
+            raise NetworkError("give both a certificate for etcd and its key, or neither")
+        try:
+            if ca:
+                context.load_verify_locations(ca)
+        except OSError as error:
+            raise NetworkError(f"{ca} is no authority's certificate: {error.strerror}") from None
+        try:
+            if certificate:
+                context.load_cert_chain(certificate, key, password="")
+        except OSError as error:
+            why = f"{certificate} and {key} are no certificate and its unencrypted key"
+            raise NetworkError(f"{why}: {error.strerror}") from None
 
 
 def create_network(
@@ -50,6 +99,7 @@ def create_network(
     policy: str = DEFAULT_POLICY,
     retention_s: float = DEFAULT_RETENTION_S,
     processor: ProcessorSettings = DEFAULT_PROCESSOR,
+    takeover: TakeoverPlan | None = None,
 ) -> Layout:
     """Write the network file, the secrets and the credentials.
 
@@ -71,6 +121,8 @@ def create_network(
         processor=processor,
     )
     _move_ports(network, base_port)
+    if takeover:
+        takeover.apply_to(network)
     directory.mkdir(parents=True, exist_ok=True)
     files.flush([layout.directory.parent])
     with files.locked(layout.directory):
@@ -78,11 +130,17 @@ def create_network(
             raise NetworkError(f"{directory} already holds a network")
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
-        files.remove([layout.rotation_file, layout.given_id])  # a former network's
+        files.remove(
+            [layout.rotation_file, layout.given_id, *layout.versions()]
+        )  # a former network's
         incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)
+        if takeover:
+            takeover.write_files(layout)
         save_network(layout, network)
+        if takeover:
+            publishing.publish(layout)
     return layout
 
 

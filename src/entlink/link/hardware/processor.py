@@ -50,7 +50,7 @@ class Processor:
             old and config and (old.settings, old.address) == (config.settings, config.address)
         )
         if self.channel and config and is_same:
-            self.channel.readdress(config.address, config.secrets)
+            self.channel.readdress(config.address, config.secrets, config.parties)
             self._follow_session(self.channel, now)
         elif self.channel:
             self._close(now)
@@ -67,6 +67,7 @@ class Processor:
                 decoder=_DECODER,
                 random_bytes=self._random_bytes,
                 keepalive_ns=_KEEPALIVE_NS,
+                parties=self.config.parties,
             )
             self._session, self._unready_since, self.tick_at = 0, now, now + _TICK_NS
 

@@ -16,7 +16,8 @@ class Succession:
     @property
     def paired(self) -> Paired:
         """What this end's disk records once it has the whole history."""
-        return Paired(self.config.parties.own.number, self.config.parties.peer.number)
+        parties = self.config.parties
+        return Paired(*parties.revived or (parties.own.number, parties.peer.number))
 
     def may_serve(self, *, has_whole_history: bool) -> bool:
         """A session serves if either end says so. A removed link admits no order in any case.

@@ -93,12 +93,13 @@ class Resolver:
         return self._known[host], endpoint.port
 
 
-def free_ports(host: str) -> Iterator[int]:
-    """Ports of a loopback host that are free now. No other search finds them for a minute."""
+def free_ports(*hosts: str) -> Iterator[int]:
+    """Ports that are free now on these loopback hosts. No other search finds them for a minute."""
     start = random.SystemRandom().randrange(len(FREE_PORTS))
     for port in itertools.chain(FREE_PORTS[start:], FREE_PORTS[:start]):
         try:
-            _reserve((host, port))
+            for host in hosts:
+                _reserve((host, port))
         except OSError as error:
             if error.errno != errno.EADDRINUSE:
                 raise NetworkError(f"cannot listen on {host}: {error.strerror}") from error

@@ -19,9 +19,12 @@ VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 VALID_UNTIL = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
 
 
-def self_signed(node: str, host: str, former: str | None = None) -> tuple[str, str]:
+def self_signed(
+    node: str, host: str, former: str | None = None, standby: str = ""
+) -> tuple[str, str]:
     """A new certificate and its key, as PEM. It also names the hosts of a `former` one."""
-    hosts = [_general_name(host), *(_hosts(former) if former else ())]
+    named = map(_general_name, filter(None, (host, standby)))
+    hosts = dict.fromkeys([*named, *(_hosts(former) if former else ())])
     key = ec.generate_private_key(ec.SECP256R1())
     serial = x509.random_serial_number()
     # During a rotation clients trust two certificates, which OpenSSL tells apart by subject.

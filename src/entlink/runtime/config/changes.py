@@ -21,7 +21,15 @@ from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.model.processor import ProcessorSettings
 from entlink.runtime import setup
-from entlink.runtime.config import addresses, files, incarnations, placement, upkeep
+from entlink.runtime.config import (
+    addresses,
+    files,
+    incarnations,
+    placement,
+    publishing,
+    standbys,
+    upkeep,
+)
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -71,7 +79,8 @@ def match_links(
 
     A new node gets the applications that all others have.
     """
-    before = load_network(layout)
+    with files.locked(layout.directory):
+        before = _latest(layout)
     network = copy.deepcopy(before)
     new = {}
     for ends, calibration in links.items():
@@ -195,12 +204,11 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
 
 def check_moves(network: Network, hosts: Mapping[str, str]) -> None:
     """Raise unless each part can go to its host. Real hardware stays, and so do its nodes."""
-    wired = {node for link in network.links.values() for node in link.devices}
+    wired = network.wired_parts
     for part, host in hosts.items():
-        hardware = network.hardware.get(part)
         if addresses.machine(network.parts[part].host) == addresses.machine(host):
             raise NetworkError(f"{part} is already on {host}")
-        if part in wired or (hardware and hardware.driver != DEFAULT_DRIVER):
+        if part in wired:
             raise NetworkError(
                 f"{part} works with real hardware: once that has moved, edit its `host` by hand"
             )
@@ -242,7 +250,18 @@ def follow_moves(layout: Layout) -> None:
 def follow_addresses(layout: Layout) -> list[str]:
     """After an edit by hand. Returns the nodes whose credentials were rewritten."""
     with files.locked(layout.directory):
-        return upkeep.follow_addresses(layout, load_network(layout))
+        rewritten = upkeep.follow_addresses(layout, network := load_network(layout))
+        if publishing.is_draft(layout, network):
+            publishing.publish(layout)
+        return rewritten
+
+
+def use_takeover(layout: Layout, plan: setup.TakeoverPlan) -> list[str]:
+    """Begin to use take-over, or choose the standbys afresh."""
+    with _editing(layout) as (network, left):
+        plan.apply_to(network)
+        plan.write_files(layout)
+        return _save(layout, network, left)
 
 
 @contextlib.contextmanager
@@ -256,8 +275,19 @@ def editing(layout: Layout) -> Iterator[Network]:
 def _editing(layout: Layout) -> Iterator[tuple[Network, upkeep.Purged]]:
     """The network, and what an interrupted edit had left of it."""
     with files.locked(layout.directory):
-        network = load_network(layout)
+        network = _latest(layout)
         yield network, _tidy(layout, network)
+        if network.takeover:
+            publishing.publish(layout)
+
+
+def _latest(layout: Layout) -> Network:
+    if not (network := load_network(layout)).takeover:
+        return network
+    if layout.is_exported:
+        raise NetworkError(f"{layout.directory} follows etcd: edit the network in its first folder")
+    publishing.fetch(layout)
+    return load_network(layout)
 
 
 def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
@@ -341,21 +371,13 @@ def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     check_network(network)
     before = load_network(layout)
-    _note_first_incarnations(network, before)
+    incarnations.note_founders(network, before)
     changed = left.changed + _save_secrets(layout, network, before)
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
         incarnations.renumber(layout, network, {})  # which records parts that come or go
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
-
-
-def _note_first_incarnations(network: Network, before: Network) -> None:
-    for name, link in network.links.items():
-        if name not in before.links:
-            link.founders = network.incarnations_of_ends(name)
-        if name not in before.links or before.links[name].station != link.station:
-            link.station_since = network.incarnation(link.station).number
 
 
 def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str]:
@@ -403,6 +425,8 @@ def _new_hardware(
 
 
 def _new_endpoint(network: Network, host: str) -> Endpoint:
+    if network.takeover:
+        return Endpoint(host, next(standbys.spare_ports(network, [host])))
     endpoints, machine = network.parts.values(), addresses.machine(host)
     taken = {endpoint.port for endpoint in endpoints if addresses.machine(endpoint.host) == machine}
     ports: Iterable[int] = range(min(endpoint.port for endpoint in endpoints), 65536)

@@ -3,7 +3,10 @@
 from contextlib import suppress
 from pathlib import Path
 
-from entlink.runtime.config import files, incarnations, upkeep
+from msgspec.structs import replace
+
+from entlink.runtime.config import files, incarnations, publishing, upkeep
+from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -15,31 +18,46 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     """Copy the network file, and the secrets and credentials of the parts on `host`.
 
     A host whose parts have all moved away gets only the network file, which stops them there.
+    With take-over, a host also gets the secrets of the parts for which it stands by.
     """
     with files.locked(layout.directory):
-        return _export(layout, load_network(layout), host, directory)
+        network, published = load_network(layout), None
+        if publishing.is_draft(layout, network):
+            network, published = publishing.publish(layout)
+        target = _export_secrets(layout, network, host, directory)
+        files.write(
+            target.network_file, published or layout.network_file.read_bytes(), files.PUBLIC
+        )
+        return target
 
 
-def _export(layout: Layout, network: Network, host: str, directory: Path) -> Layout:
+def _export_secrets(layout: Layout, network: Network, host: str, directory: Path) -> Layout:
     target = Layout(directory)
     if _is_anothers_first_folder(target, network):
         raise NetworkError(f"{directory} holds another network, whose files this would replace")
     upkeep.follow_addresses(layout, network)
-    is_former = host in incarnations.former_hosts(layout, network)
-    parts = network.parts_on(host) if is_former else network.placed_on(host)
+    if host not in incarnations.former_hosts(layout, network):
+        network.placed_on(host)
+    parts = network.parts_held_by(host)
     incarnations.note_export(layout, network, parts)
-    private = [layout.secrets(part) for part in parts]
+    private = [*filter(exists, (layout.hosts_key, *layout.etcd_tls_files))]
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(exists, credentials)
     copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
+    copies |= {target.secrets(part): _secrets_of(layout, network, part) for part in parts}
     directory.mkdir(0o700, parents=True, exist_ok=True)
     files.flush([directory.absolute().parent])
     if not directory.samefile(layout.directory):
         copies[target.host_mark(host)] = b""
     files.write_all(copies, files.PRIVATE)
-    files.write(target.network_file, layout.network_file.read_bytes(), files.PUBLIC)
     return target
+
+
+def _secrets_of(layout: Layout, network: Network, part: str) -> bytes:
+    if not publishing.is_draft(layout, network):
+        return layout.secrets(part).read_bytes()
+    return files.encode(replace(load_keyring(layout, part), exported_with=network.revision.number))
 
 
 def _is_anothers_first_folder(target: Layout, network: Network) -> bool:

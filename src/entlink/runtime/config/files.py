@@ -40,7 +40,11 @@ def read_bytes(path: Path, *, private: bool = False) -> bytes:
 
 
 def read(path: Path, kind: type[T], *, private: bool = False) -> T:
-    data = read_bytes(path, private=private)
+    return decode(read_bytes(path, private=private), path, kind)
+
+
+def decode(data: bytes, path: object, kind: type[T]) -> T:
+    """Errors name the `path`."""
     try:
         try:
             content = msgspec.json.decode(data, type=kind)
@@ -53,7 +57,7 @@ def read(path: Path, kind: type[T], *, private: bool = False) -> T:
     return content
 
 
-def _check_version(path: Path, version: int) -> None:
+def _check_version(path: object, version: int) -> None:
     if version != VERSION:
         raise NetworkError(f"{path} has version {version}, and this release reads {VERSION}")
 
@@ -85,8 +89,11 @@ def write_all(contents: Mapping[Path, bytes], mode: int, *, for_owner: bool = Tr
 
 
 def write_private(contents: Mapping[Path, msgspec.Struct]) -> None:
-    json = msgspec.json
-    write_all({path: json.format(json.encode(c)) + b"\n" for path, c in contents.items()}, PRIVATE)
+    write_all({path: encode(content) for path, content in contents.items()}, PRIVATE)
+
+
+def encode(content: msgspec.Struct) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(content)) + b"\n"
 
 
 def remove(paths: Iterable[Path]) -> None:

@@ -2,7 +2,7 @@
 
 The first folder numbers the incarnations. It records where each part was when it was last
 exported, so it sees a `host` that has been edited, by `entlink move` or by hand. An exported folder
-only obeys its network file.
+only obeys its network file. With take-over, a number is given out with a version in etcd instead.
 """
 
 from collections.abc import Iterable
@@ -38,6 +38,8 @@ class Whereabouts(files.Versioned):
 
 class Successor(files.Versioned):
     incarnation: int
+    revives: list[str] | None = None
+    """It is set if the node has stopped in order to return, and lists the links it never served."""
 
 
 # In the first folder. The caller holds its lock.
@@ -55,7 +57,7 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
     `earlier` has the stays of parts that may have run without being exported. A file that was put
     back never lowers a number. The network file is written first, so a repeat changes nothing more.
     """
-    if layout.is_exported:
+    if layout.is_exported or network.takeover:
         return
     known, parts = _load(layout, network), network.parts
     stays = {part: stay for part, stay in known.stays.items() if part in parts}
@@ -76,6 +78,15 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
         save_network(layout, network)
     if moved or stays != known.stays:
         files.write_private({layout.whereabouts: Whereabouts(stays, former_hosts)})
+
+
+def note_founders(network: Network, before: Network) -> None:
+    """Record the incarnations with which each new link, or a link's new station, begins."""
+    for name, link in network.links.items():
+        if name not in before.links:
+            link.founders = network.incarnations_of_ends(name)
+        if name not in before.links or before.links[name].station != link.station:
+            link.station_since = network.incarnation(link.station).number
 
 
 def note_export(layout: Layout, network: Network, parts: list[str]) -> None:
@@ -150,9 +161,13 @@ def check_is_current(layout: Layout, network: Network, part: str, old: Network |
 def why_replaced(layout: Layout, network: Network, part: str) -> str | None:
     """What keeps a part that has moved away from running from this folder, and what to do."""
     number, host = network.incarnation(part).number, network.parts[part].host
+    if network.takeover and layout.memory is None:
+        return f"with take-over, {part} runs only under `entlink up --host {host}`"
     if number and not layout.is_for(host):
         return f"{part} has moved to {host}, and no longer runs from this folder"
-    if number < _successor(layout, part):
+    if number < (successor := load_successor(layout, part)).incarnation:
+        if successor.revives is not None:
+            return f"{part} is returning to its former host"
         return (
             f"{part} has been replaced on another host, as a neighbour told it: "
             "export this host's files again, and reload"
@@ -160,12 +175,14 @@ def why_replaced(layout: Layout, network: Network, part: str) -> str | None:
     return None
 
 
-def note_successor(layout: Layout, part: str, incarnation: int) -> None:
+def note_successor(
+    layout: Layout, part: str, incarnation: int, revives: list[str] | None = None
+) -> None:
     """The part then stays stopped across restarts, until its files are as new as that."""
-    if incarnation > _successor(layout, part):
-        files.write_private({layout.successor(part): Successor(incarnation)})
+    if incarnation > load_successor(layout, part).incarnation:
+        files.write_private({layout.successor(part): Successor(incarnation, revives)})
 
 
-def _successor(layout: Layout, part: str) -> int:
+def load_successor(layout: Layout, part: str) -> Successor:
     path = layout.successor(part)
-    return files.read(path, Successor).incarnation if exists(path) else 0
+    return files.read(path, Successor) if exists(path) else Successor(0)

@@ -1,8 +1,9 @@
 """One part's secrets, and the configuration that they make together with the network file."""
 
+import hmac
 from collections.abc import Callable, Iterator
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from entlink.model.config import (
@@ -43,6 +44,12 @@ class Keyring(files.Versioned):
     token_digests: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012
     """By application."""
     identities: tuple[Identity, ...] = ()
+    exported_with: int | UnsetType = UNSET
+    """With take-over, it is the version of the network file that these secrets belong to."""
+
+    @property
+    def exported_at(self) -> int:
+        return 0 if self.exported_with is UNSET else self.exported_with
 
 
 def peer_key(link: str) -> str:
@@ -122,7 +129,13 @@ def node_config(
     removed = tuple(_removed_links(network, name, keyring, locate))
     processor = processor_end(network, name, keyring.shared, locate)
     return NodeConfig(
-        name, tuple(links), applications, *settings, removed_links=removed, processor=processor
+        name,
+        tuple(links),
+        applications,
+        *settings,
+        removed_links=removed,
+        processor=processor,
+        incarnation=network.incarnation(name).number,
     )
 
 
@@ -133,22 +146,36 @@ def _removed_links(
         (peer,), removals = {*ends_of(link)} - {name}, network.removals[link]
         if link in network.links:
             continue
-        if peer in network.nodes and (secrets := keyring.shared.get(removed_key(link))):
+        if peer in network.nodes and (secrets := _secrets_after_removal(network, keyring, link)):
             end = LinkEnd.removed(peer, removals, locate(network.nodes[peer]), secrets)
             yield replace(end, parties=link_parties(network, link, name))
         else:
             yield LinkEnd.removed(peer, removals)
 
 
+def _secrets_after_removal(network: Network, keyring: Keyring, link: str) -> tuple[bytes, ...]:
+    """With take-over, the ends hear of a removal before they are given its secret."""
+    if (secrets := keyring.shared.get(removed_key(link), ())) or not network.takeover:
+        return secrets
+    return derived_for_removal(keyring, link)
+
+
+def derived_for_removal(keyring: Keyring, link: str) -> tuple[bytes, ...]:
+    former = keyring.shared.get(peer_key(link), ())
+    return tuple(hmac.digest(secret, b"removed", "sha256") for secret in former)
+
+
 def link_parties(network: Network, link: str, node: str) -> LinkParties:
     (peer,) = {*ends_of(link)} - {node}
     ends = network.incarnation(node), network.incarnation(peer)
+    lead, follower = network.incarnations_of_ends(link)
+    counted = (lead, follower) if node < peer else (follower, lead)
+    revived = None if counted == (ends[0].number, ends[1].number) else counted
     if (entry := network.links.get(link)) is None:
-        return LinkParties(*ends)
+        return LinkParties(*ends, revived=revived)
     station = network.incarnation(entry.station)
     device = network.incarnation(entry.devices.get(node, entry.station))
-    are_founders = entry.founders == network.incarnations_of_ends(link)
-    return LinkParties(*ends, station, device, are_founders)
+    return LinkParties(*ends, station, device, entry.founders == (lead, follower), revived)
 
 
 def station_configs(

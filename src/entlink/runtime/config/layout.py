@@ -4,7 +4,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from entlink.runtime.config.memory import VersionMemory
 from entlink.system.paths import exists, matching
+
+Hold = Literal["drained", "stopped"]
+HOLDS: tuple[Hold, ...] = "drained", "stopped"
 
 
 @dataclass(frozen=True)
@@ -12,6 +16,13 @@ class Layout:
     """A network's folder. A part is the process of a node, station or device. No names clash."""
 
     directory: Path
+    memory: VersionMemory | None = None
+    """With take-over, a supervisor and its parts read the network file from this."""
+
+    @property
+    def awaits_version(self) -> bool:
+        """Whether no part may start yet, as the folder's network file may be out of date."""
+        return self.memory is not None and self.memory.is_empty
 
     @property
     def network_file(self) -> Path:
@@ -47,6 +58,24 @@ class Layout:
     def successors(self) -> list[Path]:
         return matching(self.directory, "replaced/*.json")
 
+    def version(self, number: int) -> Path:
+        """A version of the network file, as it was in etcd."""
+        return self.directory / "versions" / f"{number:010}.json"
+
+    def versions(self) -> list[Path]:
+        return matching(self.directory, "versions/[0-9]*.json")
+
+    @property
+    def hosts_key(self) -> Path:
+        """The secret with which hosts sign their probes, and all that they put in etcd."""
+        return self.directory / "takeover" / "hosts.key"
+
+    @property
+    def etcd_tls_files(self) -> tuple[Path, ...]:
+        """The authority of etcd's certificate, and a client's certificate and key."""
+        names = "etcd-ca.pem", "etcd-client.pem", "etcd-client.key"
+        return tuple(self.directory / "takeover" / name for name in names)
+
     def secrets(self, part: str) -> Path:
         return self.directory / "secrets" / f"{part}.json"
 
@@ -71,7 +100,7 @@ class Layout:
     def node_disk(self, node: str) -> Path:
         return self.directory / "data" / node
 
-    def hold(self, node: str, state: Literal["drained", "stopped"]) -> Path:
+    def hold(self, node: str, state: Hold) -> Path:
         """While this file exists, the node stays so across restarts."""
         return self.directory / "holds" / f"{node}.{state}"
 

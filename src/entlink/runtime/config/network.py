@@ -1,9 +1,11 @@
 """A network: what runs where. It holds no secrets, and every machine has a copy."""
 
+import os
 import re
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Annotated, Any
+from urllib.parse import urlsplit
 
 from msgspec import Meta, Struct
 
@@ -21,6 +23,7 @@ from entlink.runtime.config.addresses import (
     is_loopback,
     needs_interface,
 )
+from entlink.runtime.config.layout import Hold
 from entlink.runtime.errors import NetworkError, listed
 
 OPERATOR = "operator"
@@ -33,15 +36,29 @@ DEFAULT_DRIVER = "simulator"
 UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
 
+_ANCESTORS_NAMED = 63
+
 Count = Annotated[int, Meta(ge=0, le=1 << 31)]
 
 
 class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     weight: Annotated[float, Meta(gt=0)] = 1.0
     operator: bool = False
+    since: Count = 0
+    """With take-over, it is the version of the file that gave the application its token."""
 
 
-class NodeEntry(Endpoint, omit_defaults=True):
+class PartEntry(Endpoint, kw_only=True, omit_defaults=True):
+    standby: str = ""
+    """The host that takes the part over if its own is lost. The two then change places."""
+
+    @property
+    def hosts(self) -> list[str]:
+        """The hosts that hold its secrets."""
+        return [self.host, self.standby] if self.standby else [self.host]
+
+
+class NodeEntry(PartEntry, omit_defaults=True):
     tls: bool
     applications: dict[str, ApplicationEntry]
     workers: int | None = None
@@ -51,7 +68,7 @@ class NodeEntry(Endpoint, omit_defaults=True):
     """Without one, its processor is simulated."""
 
 
-class HardwareEntry(Endpoint, omit_defaults=True):
+class HardwareEntry(PartEntry, omit_defaults=True):
     """A station's process, a device's or a processor's."""
 
     driver: str = DEFAULT_DRIVER
@@ -68,6 +85,61 @@ class LinkEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
     """The incarnations of its lead and its follower that may serve with any history, even none."""
     station_since: Count = 0
     """The incarnation that its station had when it got this link."""
+    since: Count = 0
+    """With take-over, it is the version of the file that gave the link its secrets."""
+
+
+class Takeover(Struct, frozen=True, forbid_unknown_fields=True):
+    etcd: Annotated[tuple[str, ...], Meta(min_length=1)]
+    """The URLs of its members."""
+    lease_s: Annotated[int, Meta(ge=2, le=3600)] = 2
+    """A host that is silent for this long counts as lost."""
+    rest_s: Annotated[int, Meta(ge=2, le=86_400)] = 60
+    """A part stays where it is for this long after a take-over, or a clean stop of its host."""
+
+
+class HostEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
+    port: Annotated[int, Meta(ge=1, le=65535)]
+    """The UDP port at which the host answers probes."""
+    is_spare: bool = False
+    """Whether new parts get this host as their standby."""
+    capacity: Count | None = None
+    """A take-over leaves it with at most so many nodes."""
+    secrets: str = ""
+    """The fingerprint of the secrets that it should have."""
+
+
+class Arrival(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """How a node came to its present host, if no operator moved it there."""
+
+    taken_from: str = ""
+    """The host that was lost. Without one, the node has returned to that host."""
+    holds: tuple[Hold, ...] = ()
+    revived: dict[str, Count] = {}
+    """The earlier incarnation that it counts as on each link whose disk it has come back to."""
+    revived_before: dict[str, Count] = {}
+    """The same for the incarnation that was taken over."""
+
+
+class Revision(Struct, frozen=True, forbid_unknown_fields=True):
+    """The place of one version of the file in the sequence that etcd keeps."""
+
+    number: Count = 0
+    tags: str = ""
+    """A random word for this version, followed by those of its latest ancestors."""
+
+    def next(self) -> "Revision":
+        tags = os.urandom(4).hex(), *self.tags.split()[:_ANCESTORS_NAMED]
+        return Revision(self.number + 1, " ".join(tags))
+
+    def without_ancestors(self) -> "Revision":
+        return Revision(self.number, self.tags.partition(" ")[0])
+
+    def descends_from(self, other: "Revision") -> bool:
+        """A version descends from itself. One that is too old to be named goes by its number."""
+        back = self.number - other.number
+        named = self.tags.split()[back : back + 1]
+        return back >= 0 and named in ([], other.tags.split()[:1])
 
 
 class NetworkSettings(files.Versioned, kw_only=True):
@@ -85,13 +157,22 @@ class NetworkSettings(files.Versioned, kw_only=True):
     """How often each link has been removed. By this a node that was down, or is restored, knows."""
     incarnations: dict[str, Count] = {}  # noqa: RUF012
     """Of each part that has changed hosts. A number outlasts its part, as the name may return."""
+    takeover: Takeover | None = None
+    """The remaining fields are used only with this."""
+    hosts: dict[str, HostEntry] = {}  # noqa: RUF012
+    arrivals: dict[str, Arrival] = {}  # noqa: RUF012
+    revision: Revision = Revision()
 
     def incarnation(self, part: str) -> Incarnation:
         return Incarnation(self.incarnations.get(part, 0), part)
 
     def incarnations_of_ends(self, link: str) -> tuple[int, int]:
-        lead, follower = ends_of(link)
-        return self.incarnation(lead).number, self.incarnation(follower).number
+        """As they count for the link's history. A node that has returned may count as its past."""
+        lead, follower = (
+            self.arrivals.get(end, Arrival()).revived.get(link, self.incarnation(end).number)
+            for end in ends_of(link)
+        )
+        return lead, follower
 
     @property
     def simulated_processors(self) -> str | None:
@@ -111,7 +192,7 @@ class Network(NetworkSettings, kw_only=True):
         return self.stations | self.devices | self.processors
 
     @property
-    def parts(self) -> dict[str, Endpoint]:
+    def parts(self) -> dict[str, PartEntry]:
         return {**self.hardware, **self.nodes}
 
     @property
@@ -120,14 +201,25 @@ class Network(NetworkSettings, kw_only=True):
         gone = (link for link in self.removals if link not in self.links)
         return [link for link in gone if all(end in self.nodes for end in ends_of(link))]
 
+    @property
+    def wired_parts(self) -> set[str]:
+        """Real hardware, and the nodes that are wired to it."""
+        wired = {node for link in self.links.values() for node in link.devices}
+        wired |= {name for name, node in self.nodes.items() if node.processor_part}
+        return wired | {name for name, at in self.hardware.items() if at.driver != DEFAULT_DRIVER}
+
+    def parts_held_by(self, host: str) -> list[str]:
+        """The parts whose secrets a host has: its own, and those for which it stands by."""
+        return [name for name, part in self.parts.items() if host in part.hosts]
+
     def parts_on(self, host: str | None) -> list[str]:
         """The parts on one host, or with None all of them. Stations come first."""
         return [name for name, endpoint in self.parts.items() if host in (None, endpoint.host)]
 
     def placed_on(self, host: str | None) -> list[str]:
-        """The same, but a host with no parts is an error."""
-        if not (parts := self.parts_on(host)):
-            hosts = ", ".join(sorted({endpoint.host for endpoint in self.parts.values()}))
+        """The same, but a host that has no parts and is no standby is an error."""
+        if not ((parts := self.parts_on(host)) or host in self.hosts):
+            hosts = ", ".join(sorted({*self.hosts, *(part.host for part in self.parts.values())}))
             raise NetworkError(f"nothing is placed on {host!r}; the network's hosts are {hosts}")
         return parts
 
@@ -193,7 +285,23 @@ def check_network(network: Network) -> None:
 def _check_settings(network: Network, policy: str) -> None:
     if policy not in policies.NAMES:
         raise NetworkError(f"the policy {policy!r} is not one of {', '.join(policies.NAMES)}")
-    _check_hosts({endpoint.host for endpoint in network.parts.values()})
+    _check_hosts({*network.hosts, *(host for at in network.parts.values() for host in at.hosts)})
+    if network.revision.number and not network.takeover:
+        raise NetworkError("`takeover` cannot be removed, as the hosts may still follow etcd")
+    for url in network.takeover.etcd if network.takeover else ():
+        _check_etcd(url)
+
+
+def _check_etcd(url: str) -> None:
+    try:
+        place = urlsplit(url)
+        is_url = place.scheme in ("http", "https") and place.port != 0
+    except ValueError:
+        is_url = False
+    if not (is_url and place.hostname and url.rstrip("/").endswith(place.netloc)) or "@" in url:
+        raise NetworkError(f"{url!r} is not the URL of an etcd member, like https://10.0.0.9:2379")
+    if place.scheme == "http" and not is_loopback(place.hostname):
+        raise NetworkError(f"etcd is reached beyond loopback only with TLS, so {url} needs https")
 
 
 def _check_node(network: Network, name: str) -> None:

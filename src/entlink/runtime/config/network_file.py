@@ -12,6 +12,7 @@ from msgspec import Raw, Struct
 from entlink.model.names import ends_of, links_at
 from entlink.model.physics import Calibration
 from entlink.runtime.config import files
+from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     LinkEntry,
@@ -43,78 +44,106 @@ class _StrictLink(Struct):
 
 
 def load_network(layout: Layout) -> Network:
-    whole = files.read(layout.network_file, _Unparsed)
-    _refuse_repeated_keys(layout)
-    return _checked(layout, whole, whole.nodes, _parse(layout, whole.links, whole.links, LinkEntry))
+    return parse_network(_read(layout), layout.network_file)
+
+
+def parse_network(data: bytes, source: object) -> Network:
+    """Errors name the `source`."""
+    whole = files.decode(data, source, _Unparsed)
+    _refuse_repeated_keys(data, source)
+    return _checked(source, whole, whole.nodes, _parse(source, whole.links, whole.links, LinkEntry))
 
 
 def load_neighbourhood(layout: Layout, part: str) -> Network:
     """Only one part's links and their ends. The other entries are skipped, not parsed."""
-    whole = files.read(layout.network_file, _Unparsed)
+    source = layout.network_file
+    whole = files.decode(_read(layout), source, _Unparsed)
     if not any(part in entries for entries in (whole.nodes, whole.stations, whole.devices)):
-        raise NetworkError(f"{layout.network_file} has no node, station or device {part!r}")
+        raise NetworkError(f"{source} has no node, station or device {part!r}")
     if is_hardware(part):
-        links = _parse(layout, whole.links, whole.links, LinkEntry)
+        links = _parse(source, whole.links, whole.links, LinkEntry)
         links = {
             n: link for n, link in links.items() if part in (link.station, *link.devices.values())
         }
     else:
-        links = _parse(layout, whole.links, links_at(part, whole.links), LinkEntry)
+        links = _parse(source, whole.links, links_at(part, whole.links), LinkEntry)
     near = [
         part,
         *(end for name in (*links, *links_at(part, whole.removals)) for end in ends_of(name)),
     ]
-    return _checked(layout, whole, (name for name in near if name in whole.nodes), links)
+    network = _checked(source, whole, (name for name in near if name in whole.nodes), links)
+    if network.takeover:
+        _leave_out_later(network, load_keyring(layout, part).exported_at)
+    return network
 
 
-def _refuse_repeated_keys(layout: Layout) -> None:
+def _read(layout: Layout) -> bytes:
+    if layout.memory is None or layout.memory.is_empty:
+        return files.read_bytes(layout.network_file)
+    return layout.memory.read()
+
+
+def _leave_out_later(network: Network, number: int) -> None:
+    """A version reaches a host before its secrets do. The part serves on with those that it has."""
+    network.links = {name: link for name, link in network.links.items() if link.since <= number}
+    for node in network.nodes.values():
+        node.applications = {app: at for app, at in node.applications.items() if at.since <= number}
+
+
+def _refuse_repeated_keys(data: bytes, source: object) -> None:
     """Only the last would count, so an entry that was copied by hand could hide another."""
 
     def check(pairs: list[tuple[str, object]]) -> None:
         if len(dict(pairs)) < len(pairs):
             ((key, _),) = Counter(key for key, _ in pairs).most_common(1)
-            raise NetworkError(f"{layout.network_file}: {key!r} appears twice in one object")
+            raise NetworkError(f"{source}: {key!r} appears twice in one object")
 
-    with suppress(ValueError):  # It has just been replaced.
-        json.loads(files.read_bytes(layout.network_file), object_pairs_hook=check)
+    with suppress(ValueError):  # The entry's own parser will name the mistake.
+        json.loads(data, object_pairs_hook=check)
 
 
 def _parse(
-    layout: Layout, entries: Mapping[str, Raw], names: Iterable[str], kind: type[T]
+    source: object, entries: Mapping[str, Raw], names: Iterable[str], kind: type[T]
 ) -> dict[str, T]:
     parsed = {}
     for name in names:
         try:
             parsed[name] = msgspec.json.decode(entries[name], type=kind)
         except msgspec.DecodeError as error:
-            raise NetworkError(f"{layout.network_file}: entry {name!r}: {error}") from error
+            raise NetworkError(f"{source}: entry {name!r}: {error}") from error
     return parsed
 
 
 def _checked(
-    layout: Layout, whole: _Unparsed, nodes: Iterable[str], links: dict[str, LinkEntry]
+    source: object, whole: _Unparsed, nodes: Iterable[str], links: dict[str, LinkEntry]
 ) -> Network:
-    _parse(layout, whole.links, links, _StrictLink)
+    _parse(source, whole.links, links, _StrictLink)
     settings = {field: getattr(whole, field) for field in NetworkSettings.__struct_fields__}
     settings["policy"] = _SUCCESSORS.get(whole.policy, whole.policy)
-    network = Network(**settings, nodes=_parse(layout, whole.nodes, nodes, NodeEntry), links=links)
+    network = Network(**settings, nodes=_parse(source, whole.nodes, nodes, NodeEntry), links=links)
     try:
         check_network(network)
     except NetworkError as error:
-        raise NetworkError(f"{layout.network_file}: {error}") from None
+        raise NetworkError(f"{source}: {error}") from None
     return network
 
 
 def save_network(layout: Layout, network: Network) -> None:
+    files.write(layout.network_file, encode_network(network), files.PUBLIC)
+
+
+def encode_network(network: Network) -> bytes:
     """One entry a line, so that the file is easy to search, edit and compare."""
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
         if field in ("devices", "processors", "id", "removals", "incarnations") and not value:
             continue  # An earlier release can then read the file.
+        if field in ("takeover", "hosts", "arrivals", "revision") and not network.takeover:
+            continue
         if isinstance(value, dict):
             entries = b",".join(b"\n  %s: %s" % (encode(k), encode(v)) for k, v in value.items())
             fields.append(b" %s: {%s\n }" % (encode(field), entries))
         else:
             fields.append(b" %s: %s" % (encode(field), encode(value)))
-    files.write(layout.network_file, b"{\n%s\n}\n" % b",\n".join(fields), files.PUBLIC)
+    return b"{\n%s\n}\n" % b",\n".join(fields)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 
 from entlink.model.config import Address, ProcessorEnd, ServedNode
+from entlink.model.incarnations import Parties
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.network import DEFAULT_DRIVER, Network
@@ -66,14 +67,19 @@ def processor_end(
         each for each in links_at(node, network.links) if can_move(network, each, node)
     )
     address = locate(network.processors[part])
-    return ProcessorEnd(address, secrets, network.nodes[node].processor, links)
+    parties = Parties(network.incarnation(node), network.incarnation(part))
+    return ProcessorEnd(address, secrets, network.nodes[node].processor, links, parties)
 
 
 def served_by(
     network: Network, part: str, shared: Shared, locate: Callable[[Endpoint], Address]
 ) -> dict[str, ServedNode]:
     return {
-        node: ServedNode(locate(entry), shared.get(processor_key(node), ()))
+        node: ServedNode(
+            locate(entry),
+            shared.get(processor_key(node), ()),
+            Parties(network.incarnation(part), network.incarnation(node)),
+        )
         for node, entry in network.nodes.items()
         if processor_of(network, node) == part
     }

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import Identity, Keyring, load_keyring
-from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.layout import HOLDS, Layout
 from entlink.runtime.config.network import Network, is_hardware
 from entlink.runtime.config.vault import (
     Vault,
@@ -57,7 +57,7 @@ def purge(layout: Layout, network: Network) -> Purged:
     _purge_rotation(layout, network, {key for _, key in keys}, apps)
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
-    files.remove(layout.hold(part, state) for part in parts for state in ("drained", "stopped"))
+    files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
     for folder in ("", "secrets/", "credentials/*/"):
@@ -100,14 +100,15 @@ def follow_addresses(layout: Layout, network: Network) -> list[str]:
     vault = Vault({}, {})
     for node, entry in network.nodes.items():
         with suppress(NetworkError):  # It is another machine's, or will complain itself.
-            if layout.is_for(entry.host):
+            if any(map(layout.is_for, entry.hosts)):
                 vault.keyrings[node] = load_keyring(layout, node)
     here = vault.keyrings.keys()
     renamed = {node for node in here if _rename_host(layout, network, node, vault.keyrings[node])}
     for each in load_credentials(layout):
         if each.node in here:
             entry = network.nodes[each.node]
-            if each.node in renamed or (each.host, each.port) != (entry.host, entry.port):
+            place = entry.host, entry.port, entry.standby or None
+            if each.node in renamed or (each.host, each.port, each.standby) != place:
                 vault.tokens.setdefault(each.node, {})[each.app] = each.token
     save_credentials(layout, network, vault)
     return sorted(vault.tokens)
@@ -115,13 +116,13 @@ def follow_addresses(layout: Layout, network: Network) -> list[str]:
 
 def _rename_host(layout: Layout, network: Network, node: str, keyring: Keyring) -> bool:
     """The new certificates name the former host too, where the node stays until its restart."""
-    host = network.nodes[node].host
+    entry = network.nodes[node]
     successors = {
-        each: Identity(*self_signed(node, host, each.certificate))
+        each: Identity(*self_signed(node, entry.host, each.certificate, entry.standby))
         for each in keyring.identities
-        if not names_host(each.certificate, host)
+        if not all(names_host(each.certificate, host) for host in entry.hosts)
     }
-    if not successors:
+    if not successors or (network.takeover and layout.is_exported):  # Both hosts need the same.
         return False
     if (rotation := load_rotation(layout)) and (fresh := rotation.fresh.keyrings.get(node)):
         fresh.identities = tuple(successors.get(each, each) for each in fresh.identities)

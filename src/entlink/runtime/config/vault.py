@@ -17,6 +17,7 @@ from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.keyring import (
     Identity,
     Keyring,
+    derived_for_removal,
     device_key,
     load_keyring,
     peer_key,
@@ -76,8 +77,13 @@ def issue_secrets(
     had = defaultdict(Keyring, old or {})
     vault = Vault({part: Keyring() for part in network.parts}, {node: {} for node in network.nodes})
 
+    derived = {
+        removed_key(link): derived_for_removal(had[ends_of(link)[0]], link)
+        for link in network.removed_links
+        if network.takeover
+    }
     for key, end, other in shared_keys(network):
-        secrets = had[end].shared.get(key) or (random_bytes(SECRET_BYTES),)
+        secrets = had[end].shared.get(key) or derived.get(key) or (random_bytes(SECRET_BYTES),)
         vault.keyrings[end].shared[key] = vault.keyrings[other].shared[key] = secrets
 
     for name, node in network.nodes.items():
@@ -90,7 +96,9 @@ def issue_secrets(
                 digests = (hashlib.sha256(token).digest(),)
             keyring.token_digests[app] = digests
         if node.tls:
-            keyring.identities = had[name].identities or (Identity(*self_signed(name, node.host)),)
+            keyring.identities = had[name].identities or (
+                Identity(*self_signed(name, node.host, standby=node.standby)),
+            )
     return vault
 
 
@@ -113,7 +121,15 @@ def save_credentials(layout: Layout, network: Network, vault: Vault) -> None:
         entry = network.nodes[node]
         trusted = "".join(identity.certificate for identity in vault.keyrings[node].identities)
         for app, token in tokens.items():
-            credential = Credential(app, node, entry.host, entry.port, token, trusted or None)
+            credential = Credential(
+                app,
+                node,
+                entry.host,
+                entry.port,
+                token,
+                trusted or None,
+                standby=entry.standby or None,
+            )
             credentials[layout.credential(node, app)] = credential
     files.write_private(credentials)
 

@@ -71,6 +71,7 @@ class Processors:
             dials=False,
             decoder=_COMMANDS,
             random_bytes=self._random_bytes,
+            parties=seat.served.parties,
         )
         seat.abandoned_at, self._due[seat] = now + ABANDONED_NS, 0
         for command in seat.channel.receive(data, now):

@@ -1,0 +1,130 @@
+"""Keeps the first folder of a network with take-over in step with etcd.
+
+Hosts add versions of their own when they take parts over, so the first folder's file is only a
+draft. It names the version that it stems from, and whatever differs from that is the operator's
+edit. The caller holds the folder's lock.
+"""
+
+import copy
+from typing import Any
+
+import msgspec
+
+from entlink.runtime.config import incarnations, standbys, upkeep, versions
+from entlink.runtime.config.board import COMMAND_TIMEOUT_S, LOST_VERSIONS, Board, Version
+from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network, Revision, check_network
+from entlink.runtime.config.network_file import encode_network, load_network, save_network
+from entlink.runtime.config.vault import load_keyrings
+from entlink.runtime.errors import NetworkError
+
+_NOT_FOR_EDITING = ("revision", "incarnations", "arrivals")
+_ABSENT = object()
+
+
+def is_draft(layout: Layout, network: Network) -> bool:
+    return network.takeover is not None and not layout.is_exported
+
+
+def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | None:
+    """Carry the operator's edits over to the latest version, and return that."""
+    draft = load_network(layout)
+    board = Board(layout, draft, timeout_s)
+    if board.notices().has_lost(draft.revision):
+        raise NetworkError(LOST_VERSIONS)
+    latest, base = board.latest(), versions.kept(layout, draft.revision)
+    if latest and latest.revision != draft.revision:
+        merged = rebased(draft, base.network if base else draft, latest.network)
+        versions.keep(layout, latest, encode_network(merged))
+    return latest
+
+
+def publish(layout: Layout) -> Version:
+    """Add the operator's edits as a new version. If there are none, etcd may be down."""
+    while True:
+        try:
+            latest = fetch(layout)
+        except EtcdDown as error:
+            known = versions.kept(layout, load_network(layout).revision)
+            if known and _successor(layout, known.network) == known.network:
+                return known
+            raise EtcdDown(
+                f"{error}. The change is saved in {layout.directory}: "
+                "run `entlink reload` there once etcd answers"
+            ) from None
+        network = _successor(layout, latest.network if latest else None)
+        if latest and network == latest.network:
+            return latest
+        head = latest.revision if latest else Revision()
+        network.revision = head.next()
+        if Board(layout, network).append(version := Version.of(network), head):
+            versions.keep(layout, version, version.data)
+            return version
+
+
+def rebased(draft: Network, base: Network, latest: Network) -> Network:
+    """`latest` with the edits that lead from `base` to `draft`. The operator wins a conflict."""
+    merged = msgspec.convert(_merged(*map(msgspec.to_builtins, (draft, base, latest))), Network)
+    _take_records(merged, latest)
+    return merged
+
+
+def _merged(draft: Any, base: Any, latest: Any) -> Any:
+    if draft == base:
+        return latest
+    if not (isinstance(draft, dict) and isinstance(latest, dict)):
+        return draft
+    sides = draft, base if isinstance(base, dict) else {}, latest
+    merged = {key: _merged(*(side.get(key, _ABSENT) for side in sides)) for key in draft | latest}
+    return {key: value for key, value in merged.items() if value is not _ABSENT}
+
+
+def _take_records(network: Network, latest: Network) -> None:
+    for field in _NOT_FOR_EDITING:
+        setattr(network, field, copy.copy(getattr(latest, field)))
+
+
+def _successor(layout: Layout, latest: Network | None) -> Network:
+    """The draft with all that follows from its edits, but for a new revision."""
+    network = load_network(layout)
+    draft = encode_network(network)
+    if latest:
+        _take_records(network, latest)
+        _number_moves(network, latest, incarnations.parts_that_may_have_run(layout, network))
+        incarnations.note_founders(network, latest)
+        _date_secrets(network, latest)
+    standbys.settle(network)
+    check_network(network)
+    if encode_network(network) != draft:
+        save_network(layout, network)
+    upkeep.follow_addresses(layout, network)
+    keyrings = load_keyrings(layout, network)
+    for host, entry in network.hosts.items():
+        entry.secrets = versions.fingerprint(network, host, keyrings)
+    return network
+
+
+def _number_moves(network: Network, latest: Network, have_run: set[str]) -> None:
+    before = latest.parts
+    for name, part in network.parts.items():
+        if name in before and part.host != before[name].host:
+            if part.standby == part.host:
+                part.standby = before[name].host
+            if name in have_run:
+                network.incarnations[name] = latest.incarnation(name).number + 1
+            network.arrivals.pop(name, None)
+    network.arrivals = {name: at for name, at in network.arrivals.items() if name in network.nodes}
+
+
+def _date_secrets(network: Network, latest: Network) -> None:
+    """Mark what has new secrets, so that no host uses earlier ones of the same name."""
+    number = latest.revision.number + 1
+    for name, link in network.links.items():
+        known = latest.links.get(name)
+        link.since = known.since if known and known.devices == link.devices else number
+    for name, node in network.nodes.items():
+        apps = latest.nodes[name].applications if name in latest.nodes else {}
+        for app, entry in node.applications.items():
+            since = apps[app].since if app in apps else number
+            node.applications[app] = msgspec.structs.replace(entry, since=since)

@@ -1,0 +1,46 @@
+"""The versions of the network file that a folder has had from etcd, and the secrets of each."""
+
+import hashlib
+from collections.abc import Mapping
+
+import msgspec
+
+from entlink.runtime.config import files
+from entlink.runtime.config.board import Version
+from entlink.runtime.config.keyring import Keyring
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network, Revision
+from entlink.system.paths import exists
+
+_KEPT = 16
+
+
+def keep(layout: Layout, version: Version, network_file: bytes) -> None:
+    """Save a version, and the network file that stems from it."""
+    contents = {layout.version(version.revision.number): version.data}
+    files.write_all(contents | {layout.network_file: network_file}, files.PUBLIC)
+    files.remove(layout.versions()[:-_KEPT])
+
+
+def kept(layout: Layout, revision: Revision) -> Version | None:
+    if exists(path := layout.version(revision.number)):
+        version = Version.parse(files.read_bytes(path), path)
+        return version if version.revision == revision else None
+    return None
+
+
+def newest(layout: Layout) -> Version:
+    """An export can be older than what its host has had since, or newer."""
+    paths = [*layout.versions()[-1:], layout.network_file]
+    found = (Version.parse(files.read_bytes(path), path) for path in paths)
+    return max(found, key=lambda version: version.revision.number)
+
+
+def fingerprint(network: Network, host: str, keyrings: Mapping[str, Keyring]) -> str:
+    """It shows whether a host has the right secrets, and gives none of them away."""
+    held = [
+        (part, keyring.shared, keyring.token_digests, keyring.identities)
+        for part in sorted(network.parts_held_by(host))
+        if (keyring := keyrings.get(part))
+    ]
+    return hashlib.sha256(msgspec.json.encode(held, order="sorted")).hexdigest()[:16]

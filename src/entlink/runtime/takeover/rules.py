@@ -1,0 +1,155 @@
+"""When a part changes hosts by itself, and when a host may start without etcd.
+
+These are pure functions. Only the rule for starting bears on safety: a take-over by mistake costs
+time and unsaved outcomes, but the incarnations still let just one pair of ends serve a link.
+"""
+
+import copy
+from collections import Counter
+from collections.abc import Mapping
+
+from entlink.model.names import ends_of
+from entlink.runtime.config.board import HostReport, Notices
+from entlink.runtime.config.layout import Hold
+from entlink.runtime.config.network import Arrival, Network, Revision
+
+
+def lapsed_hosts(network: Network, notices: Notices) -> set[str]:
+    """The hosts that have parts to lose and no lease, and were not stopped cleanly just now."""
+    if not (absent := network.hosts.keys() - notices.leased - notices.resting):
+        return absent
+    return absent & {part.host for part in network.parts.values() if part.standby}
+
+
+def current_reports(network: Network, notices: Notices) -> dict[str, HostReport]:
+    """The reports of the hosts that have a lease and this version."""
+    revision = network.revision.without_ancestors()
+    return {
+        host: report
+        for host, report in notices.reports.items()
+        if host in notices.leased and host in network.hosts and report.revision == revision
+    }
+
+
+def links_at_stake(network: Network, lapsed: set[str]) -> list[str]:
+    parts = network.parts
+    return [
+        name
+        for name, link in network.links.items()
+        if any(parts[part].host in lapsed for part in (*ends_of(name), link.station))
+    ]
+
+
+def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
+    """What keeps each part of a lapsed host from being taken over, or None if nothing does."""
+    lapsed, reports = lapsed_hosts(network, notices), current_reports(network, notices)
+    parts = {name: part for name, part in network.parts.items() if part.host in lapsed}
+    if 2 * len(notices.leased & network.hosts.keys()) < len(network.hosts):
+        return dict.fromkeys(parts, "most hosts have no lease")
+    witnessed = _witnessed_parts(network, reports)
+    load = Counter(node.host for node in network.nodes.values())
+    found: dict[str, str | None] = {}
+    for name, part in parts.items():
+        standby, is_node = part.standby, name in network.nodes
+        if not standby:
+            found[name] = "real hardware cannot move"
+        elif (report := reports.get(standby)) is None:
+            found[name] = f"the standby {standby} is down or lacks this version"
+        elif part.host not in report.silent:
+            found[name] = f"it still answers the probes of {standby}"
+        elif name in report.lacks:
+            found[name] = f"the standby {standby} lacks the secrets"
+        elif name in notices.cooling:
+            found[name] = "the last take-over was too recent"
+        elif name not in witnessed:
+            found[name] = "no neighbour runs with a link's whole history"
+        elif is_node and not _has_room(network, standby, load[standby]):
+            found[name] = f"the standby {standby} is full"
+        else:
+            found[name] = None
+            load[standby] += is_node
+    return found
+
+
+def _has_room(network: Network, host: str, nodes: int) -> bool:
+    return (capacity := network.hosts[host].capacity) is None or nodes < capacity
+
+
+def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set[str]:
+    """The parts of every link whose whole history a running node has.
+
+    After a power cut there are none, so a host that boots slowly keeps its parts. The processors
+    have no link, and go with any other part of their host.
+    """
+    parts, witnessed = network.parts, set[str]()
+    for host, report in reports.items():
+        for node, links in report.whole.items():
+            if node in network.nodes and parts[node].host == host:
+                for link in network.links.keys() & links:
+                    witnessed |= {*ends_of(link), network.links[link].station}
+    hosts = {parts[name].host for name in witnessed}
+    busy = {part.host for name, part in parts.items() if name not in network.processors}
+    return witnessed | {n for n, at in network.processors.items() if at.host not in busy - hosts}
+
+
+def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Network:
+    after = _with_hosts_swapped(network, parts)
+    for node in filter(network.nodes.__contains__, parts):
+        report = notices.reports.get(lost := network.nodes[node].host)
+        after.arrivals[node] = Arrival(
+            taken_from=lost,
+            holds=report.holds.get(node, ()) if report else (),
+            revived_before=network.arrivals.get(node, Arrival()).revived,
+        )
+    return after
+
+
+def may_return(network: Network, notices: Notices, host: str) -> list[str]:
+    """The nodes that `host` has taken over, and whose former hosts are back."""
+    reports = current_reports(network, notices)
+    return [
+        node
+        for node, arrival in network.arrivals.items()
+        if (entry := network.nodes[node]).host == host
+        and entry.standby == arrival.taken_from
+        and entry.standby in reports
+        and node not in reports[entry.standby].lacks
+    ]
+
+
+def after_return(
+    network: Network, unserved: Mapping[str, list[str]], holds: Mapping[str, tuple[Hold, ...]]
+) -> Network:
+    """Each node goes back to the disk that it left, which counts again on its `unserved` links."""
+    after = _with_hosts_swapped(network, list(unserved))
+    for node, links in unserved.items():
+        left, before = network.incarnation(node).number - 1, network.arrivals[node].revived_before
+        revived = {link: before.get(link, left) for link in links}
+        after.arrivals[node] = Arrival(holds=holds.get(node, ()), revived=revived)
+    return after
+
+
+def _with_hosts_swapped(network: Network, names: list[str]) -> Network:
+    after = copy.copy(network)
+    for table in ("nodes", "stations", "processors", "incarnations", "arrivals"):
+        setattr(after, table, {key: copy.copy(at) for key, at in getattr(network, table).items()})
+    after.revision, parts = network.revision.next(), after.parts
+    for name in names:
+        part = parts[name]
+        assert part.standby
+        part.host, part.standby = part.standby, part.host
+        after.incarnations[name] = network.incarnation(name).number + 1
+    return after
+
+
+def guarantors(network: Network, host: str) -> set[str]:
+    """The hosts that would know if a part of `host`, or a neighbour of one, had been taken over."""
+    own, parts = set(network.parts_on(host)), network.parts
+    near = {end for ends in map(ends_of, network.links) if own.intersection(ends) for end in ends}
+    return {parts[name].standby for name in own | near} - {host, ""}
+
+
+def may_start_without_etcd(network: Network, host: str, heard: Mapping[str, Revision]) -> bool:
+    """`heard` has the version of each host that has answered a probe since `host` started."""
+    is_newest = all(map(network.revision.descends_from, heard.values()))
+    return is_newest and guarantors(network, host) <= heard.keys()
