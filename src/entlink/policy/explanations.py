@@ -1,6 +1,7 @@
 """A refusal's true cause, when to try again, and nearby orders that would get in."""
 
 import math
+from bisect import bisect
 from collections.abc import Callable, Iterator
 from functools import lru_cache
 
@@ -276,7 +277,7 @@ def _nearby(
     most = min(terms.pairs - 1, int(made - math.sqrt(max(made, 0))))
     if plan.kept_ns > SECOND:
         most = min(most, int((1 - reserve) * link.qubits))
-    yield (replace(terms, pairs=pairs) for pairs in counting_down(most))
+    yield _fewer(link, reserve, terms, delays, most)
     if terms.mode == "keep" and terms.together and terms.pairs > 1:
         yield iter([replace(terms, together=False)])
         age_ns = terms.deadline_ns + (terms.use_within_ms or 0) * MS
@@ -285,6 +286,15 @@ def _nearby(
             yield iter([replace(terms, min_fidelity=fidelity)])
     if needs_ms / terms.deadline_ms > _FAR_LATER and not (terms.together and terms.pairs > 1):
         yield later
+
+
+def _fewer(
+    link: Calibration, reserve: float, terms: Terms, delays: Delays, most: int
+) -> Iterator[Terms]:
+    """The terms with at most so many pairs, from the first that fits. Each try costs a plan."""
+    fewer = [replace(terms, pairs=pairs) for pairs in counting_down(most)]
+    first = bisect(fewer, False, key=lambda t: fits_an_idle_link(link, reserve, t, delays) > 0)
+    return iter(fewer[first:])
 
 
 def counting_down(count: int) -> Iterator[int]:

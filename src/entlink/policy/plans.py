@@ -43,6 +43,8 @@ GRANT_PAIRS = 256
 """A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
 BATCH_WAIT_NS = 30 * MS
 """On a calm link, one-by-one pairs wait this long to share a herald."""
+_HERALD_GAP_NS, _WORTH_SHARING = 3 * MS, 4
+"""On any link they wait this long, if so many come meanwhile. A herald for each would swamp it."""
 LONGEST_LIFE_NS = 60 * SECOND
 FRESH_DECAYS = 1 / 8
 """Pairs are not used past this part of the decay time, unless the order needs them to be."""
@@ -56,6 +58,7 @@ BRIEF_HOLD_NS = 100 * MS
 _EITHER = 0.15
 """The chance that either end is slow, if each is slow one time in ten."""
 _LOW_SETTING = 0.7
+_NEGLIGIBLE = 1e-4
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -327,13 +330,20 @@ def _plan(
         margin_ns = max(
             margin_ns, min(ample_ns, unneeded_ns, life_ns / (2 if worth == EASY else 8))
         )
+    grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
+    grant = terms.pairs if is_set else grant
+    grants = math.ceil(terms.pairs / grant)
+    if grants > 1:  # Pairs grow old in each pause, and so long an order can do without those.
+        margin_ns = max(margin_ns, life_ns / 2)
     # However wide the margin, the station must have time to gather the pairs and to see them.
     seeing_ns = life_ns if delays.is_cpu_short else delays.herald.slow_ns
     window_ns = link.herald_delay_ns + max(int(_filling(source, at_once)[0]), seeing_ns)
     most_ns = min(max(life_ns // 2, life_ns - window_ns), HANDOVER_LIMIT_NS)
     margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), most_ns)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
-    patience_ns = life_ns if is_set else min(BATCH_WAIT_NS, usable_ns // 2) * (worth > TIGHT)
+    spare_ns = life_ns - int(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs))
+    patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * (worth > TIGHT), least_patience_ns(source))
+    patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
     fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
     grace_ns = delays.grace_ns
     # An order with a short use shares the plain orders' cut-off. Rounds can share none.
@@ -354,17 +364,17 @@ def _plan(
     age_ns = min(_filling(source, at_once)[0], usable_ns * (1 - 1 / at_once))
     miss = max(miss, hand_over.later_than(life_ns - age_ns) - hand_over.later_than(life_ns))
     late = hand_over.later_than(min(life_ns - (0 if is_set else patience_ns), HANDOVER_LIMIT_NS))
-    grant = min(GRANT_PAIRS, max(int(2 * SECOND * source.rate_beside(0)), 16))
+    heralds = 1.0 if is_set else _heralds(source, terms.pairs, batch, patience_ns)
     return Plan(
         source,
         terms.pairs,
         recipe,
         is_set,
-        min(miss + late * (1 if is_set else terms.pairs), 1.0),
+        min(miss * grants + late * heralds, 1.0),
         held_ns,
         opening_ns,
         closing_ns,
-        terms.pairs if is_set else grant,
+        grant,
         opening_ns + closing_ns + min(terms.hold_ns, _ACK_RIDES_NS),
         link.herald_delay_ns,
         spread_ns**2 * terms.pairs / link.qubits,
@@ -374,6 +384,17 @@ def _plan(
         hand_over_ns=delays.hand_over_ns,
         worth=worth,
     )
+
+
+def least_patience_ns(source: Emitters) -> int:
+    """How long lone pairs wait for each other even where qubits or time are short."""
+    return _HERALD_GAP_NS * (source.rate_beside(0) * _HERALD_GAP_NS >= _WORTH_SHARING)
+
+
+def _heralds(source: Emitters, pairs: int, batch: int, patience_ns: int) -> float:
+    """About how many heralds bring so many lone pairs, if half of the memory is free for them."""
+    each = min(1 + source.rate_beside(source.qubits / 2) * patience_ns, batch)
+    return max(pairs / each, 1)
 
 
 def kept_ns(terms: Terms, delays: Delays) -> int:

@@ -26,6 +26,7 @@ from entlink.policy.plans import (
     TIGHT,
     Plan,
     kept_ns,
+    least_patience_ns,
     plan_for,
     rationed,
 )
@@ -241,7 +242,8 @@ class Schedule(ABC):
         if count:
             queue.warm_for(recipe.warmth, now)
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
-            recipe = replace(recipe, batch=1)
+            patience_ns = min(recipe.patience_ns, least_patience_ns(plan.source))
+            recipe = replace(recipe, patience_ns=patience_ns)
         return count, Slot(entry.rank, entry.expires, recipe, self.discards)
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:

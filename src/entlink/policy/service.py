@@ -2,7 +2,8 @@
 
 import math
 from bisect import insort
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from entlink.model.slot import Ramp
@@ -12,6 +13,9 @@ from entlink.policy.tuning import Rounds
 
 Holds = list[tuple[float, int]]
 """When qubits are free again, and how many: soonest first."""
+
+_EXACT_UP_TO = 20
+"""So many qubits are reckoned with one by one. A larger memory takes little longer, in lots."""
 
 
 class Emitters(NamedTuple):
@@ -47,11 +51,29 @@ class Work(NamedTuple):
         return self.gathering.risk(limit) if self.gathering else risk(*self.time, limit)
 
 
+@lru_cache(maxsize=64)
+def _rates(source: Emitters) -> list[float]:
+    """The link's rate beside each number of taken qubits."""
+    few = min(source.emitters, source.qubits)
+    most = [few * source.rate] * (source.qubits - few)
+    return most + [free * source.rate for free in range(few, 0, -1)]
+
+
+def _interpolated(function: Callable[[int], float], free: int, most: int) -> float:
+    """A dear function of the free qubits, worked out at only four counts for each doubling."""
+    if free <= _EXACT_UP_TO or free == most:
+        return function(free)
+    step = 1 << free.bit_length() - 3
+    low = free - free % step
+    high, at_low = min(low + step, most), function(low)
+    return at_low + (function(high) - at_low) * (free - low) / (high - low)
+
+
 @lru_cache(maxsize=256)
 def gathering(
     source: Emitters, held: int, pairs: int, usable_ns: int, cutoff_ns: int
 ) -> Gathering | Rounds:
-    rates = [source.rate_beside(busy) for busy in range(held, source.qubits)]
+    rates = _rates(source)[held:]
     if source.rise and usable_ns > 0:
         ramp = Ramp(1, 1 + source.rise * usable_ns, usable_ns, pairs)
         return Rounds(rates[:pairs], ramp, cutoff_ns - usable_ns)
@@ -65,12 +87,17 @@ def set_work(
     alone = gathering(source, 0, pairs, usable_ns, cutoff_ns)
     mean, variance, third = alone.left()
     held, at, left, speed = sum([count for _, count in holds]), 0.0, mean, 1.0
+    most = source.qubits - pairs
+
+    def speed_with(spare: int) -> float:
+        return mean / gathering(source, most - spare, pairs, usable_ns, cutoff_ns).left()[0]
+
     for free_at, count in holds:
         if 2 * free_at < min(mean, usable_ns):  # The set has just begun, and needs few qubits.
             made = min(source.rate_beside(0) * free_at, pairs) / 2
             speed = source.rate_beside(held + made) / source.rate_beside(made)
-        elif source.qubits - held >= pairs:
-            speed = mean / gathering(source, held, pairs, usable_ns, cutoff_ns).left()[0]
+        elif held <= most:
+            speed = _interpolated(speed_with, most - held, most)
         else:
             speed = 0.0
         if speed * (free_at - at) > left:
@@ -97,7 +124,8 @@ def one_by_one_work(source: Emitters, pairs: int, kept_ns: float, holds: Holds) 
     work = _following(source, pairs, kept_ns, holds)
     if pairs <= source.qubits:
         return work
-    (mean, variance, third), part = work.time, _left_to_chance(source, pairs, kept_ns)
+    in_lots = pairs + -pairs % source.qubits % _lot(source.qubits)
+    (mean, variance, third), part = work.time, _left_to_chance(source, in_lots, kept_ns)
     # A pair that waits both for a qubit and for luck comes later than either would on average.
     # With few emitters that is most so where the two waits are alike. The factors are fitted.
     load, shared = (
@@ -118,34 +146,42 @@ def _left_to_chance(source: Emitters, pairs: int, kept_ns: float) -> float:
     return min(1.2 * attempting_ns / source.rate_beside(0) / variance, 1)
 
 
+def _lot(count: int) -> int:
+    """How many of so many pairs or qubits are reckoned with at once."""
+    return 1 if count <= _EXACT_UP_TO else 2 * count // _EXACT_UP_TO
+
+
 def _following(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Work:
-    """The first pairs are followed one by one. Later rounds of the whole memory are alike."""
-    busy, held = [(free_at, count, False) for free_at, count in holds], sum(c for _, c in holds)
-    followed = min(pairs, source.qubits + (pairs - 1) % source.qubits + 1)
-    at = variance = third = 0.0
-    for _ in range(followed):
-        left = 1.0
-        while busy and (made := source.rate_beside(held) * (busy[0][0] - at)) <= left:
+    """The first pairs are followed lot by lot. Later rounds of the whole memory are alike."""
+    qubits, rate_beside = source.qubits, source.rate_beside
+    busy, held = [(free_at, count, False) for free_at, count in holds], sum([c for _, c in holds])
+    followed = to_go = min(pairs, qubits + (pairs - 1) % qubits + 1)
+    largest, lot = _lot(min(pairs, qubits)), 1
+    at = variance = third = begun = 0.0
+    while to_go:
+        while held >= qubits:
+            at, held = max(busy[0][0], at), held - busy.pop(0)[1]
+        if largest > 1:  # Lots shrink where the rate falls steeply, and towards the order's end.
+            free = qubits - held
+            lot = min(largest, max(free - source.emitters, free // 2, 1), (to_go + 1) // 2)
+            begun = min((lot - 1) / 2, rate_beside(held) * kept_ns)  # the lot's own, on average
+        left = float(lot)
+        while busy and (made := rate_beside(held + begun) * (busy[0][0] - at)) <= left:
             at, left, held = max(busy[0][0], at), left - max(made, 0), held - busy.pop(0)[1]
-        wait = 1 / source.rate_beside(held)
-        at, variance, third = at + left * wait, variance + wait**2, third + 2 * wait**3
-        insort(busy, (at + kept_ns, 1, True))
-        held += 1
-    leaves = [(free_at - at, 1) for free_at, _, own in busy if own]
+        wait = 1 / rate_beside(held + begun)
+        at, variance, third = at + left * wait, variance + lot * wait**2, third + 2 * lot * wait**3
+        insort(busy, (at + kept_ns - (lot - 1) / 2 * wait, lot, True))
+        held, to_go = held + lot, to_go - lot
+    leaves = [(free_at - at, count) for free_at, count, own in busy if own]
     if rest := pairs - followed:
         others = [(free_at - at, count) for free_at, count, own in busy if not own]
-        wait = _steady_wait(source, 0, kept_ns)
-        lost = sum(
-            (1 - wait / _steady_wait(source, sum(c for _, c in others[i:]), kept_ns)) * (t - since)
-            for i, (since, t) in enumerate(
-                zip([0, *(t for t, _ in others)], (t for t, _ in others), strict=False)
-            )
-        )
-        at, variance, third = (
-            at + rest * wait + lost,
-            variance + rest * wait**2,
-            third + 2 * rest * wait**3,
-        )
+        steady_rate = partial(_steady_rate, source, kept_ns)
+        wait, free, since = 1 / steady_rate(qubits), qubits - sum([c for _, c in others]), 0.0
+        for free_at, count in others:
+            at += (1 - wait * _interpolated(steady_rate, free, qubits)) * (free_at - since)
+            free, since = free + count, free_at
+        at += rest * wait
+        variance, third = variance + rest * wait**2, third + 2 * rest * wait**3
     return Work((at, variance, third), leaves)
 
 
@@ -169,15 +205,24 @@ def measured_work(source: Emitters, pairs: float, holds: Holds) -> Work:
 
 
 @lru_cache(maxsize=256)
-def _steady_wait(source: Emitters, held: int, kept_ns: float) -> float:
-    """The mean time between pairs once as many qubits come back as are taken: Engset's system."""
-    rate, fullest = source.rate_beside(held), 1.0
+def _steady_rate(source: Emitters, kept_ns: float, free: int) -> float:
+    """The rate of `free` qubits once as many come back as are taken: Engset's system.
+
+    Only the numbers of taken qubits that are near the likeliest need to be visited.
+    """
+    held, load = source.qubits - free, source.rate * kept_ns
+    if source.emitters >= free:
+        return max(free * source.rate / (1 + load), 1 / FOREVER)
+    likeliest = min(source.emitters * load, free * load / (1 + load))
+    reach = _EXACT_UP_TO + 3 * math.sqrt(likeliest)
+    fewest = max(int(likeliest - reach), 0)
+    rate, fullest = source.rate_beside(held + fewest), 1.0
     mean_rate = rate
-    for taken in range(1, source.qubits - held + 1):
+    for taken in range(fewest + 1, min(int(likeliest + reach), free) + 1):
         weight = fullest * rate * kept_ns / taken
         rate, fullest = source.rate_beside(held + taken), weight / (1 + weight)
         mean_rate += (rate - mean_rate) * fullest
-    return 1 / mean_rate if mean_rate > 0 else FOREVER
+    return max(mean_rate, 1 / FOREVER)
 
 
 def power_of_two(ns: float) -> int:
