@@ -470,6 +470,8 @@ A node is short of CPU, or one client costs it too much.
 - [A crowd's redials made outcomes late](redialling-crowd-makes-outcomes-late.md)
 - [Refusals for one link broke the connection for all](refusals-break-connection.md)
 - [Refusals for one link slowed the others](refusals-slow-other-links.md)
+- [An idle network that once fell behind stayed at full CPU](idle-network-never-calms-down.md)
+- [A process that stalled for 100 ms had its link called down](stall-called-link-down.md)
 - [A slow disk was blamed on the CPU](slow-disk-blamed-on-cpu.md)
 - [`status` and the log said nothing of a slow disk](slow-disk-is-not-named.md)
 - [A slow disk was reported as a link that is down](slow-disk-wrong-reason.md)
