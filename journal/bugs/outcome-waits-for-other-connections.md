@@ -21,6 +21,21 @@ a millisecond or two, so on a starved machine the audit can still blame the clie
 
 **Test.** tests/client/test_timer.py.
 
+## It came back
+
+One of six runs of `tidewater --load 10` still had a `late_outcome`. Twenty-three runs of a tenth or a fifth of that metro on three cores had none, even with dark
+fibres, paused nodes or busy loops. So a full machine was not the cause. Six runs of the whole metro then met a host that withheld 190 to 740 CPU-seconds a run, and five
+failed, with 1 to 265 late outcomes.
+
+- **The generator took the host's stops for its own work.** Around each of the worst outcomes its process had recorded nothing and handled no alarm for up to 440 ms.
+  The kernel counted up to 130 ms of that as CPU time, and anything over 20 ms was taken for a long call into C. But such a call is found running by the kernel's timer ticks, and
+  a stopped CPU has none. So the generator now reads the count of its ticks too. A long stretch with at most 10 ms of them is `doubtful`, and its outcomes are
+  unverified, never passed. The audit is unchanged, and a long call into C still fails it. A kernel that counts CPU time without ticks behaves as before.
+- **The generator's own work went before outcomes.** In the near misses, a thawed process first made every overdue release, and only then told an outcome.
+  It now tells the outcomes that are due after each release and each submission.
+
+tests/bench/test_freezes.py has a test of each.
+
 ## A modest application at the start of `uneven`
 
 The audit once reported `share_denied` in a run's first 3 s. In the one such run that we caught, a link whose pairs last 30 ms refused

@@ -32,6 +32,12 @@ def test_a_stopped_process_is():
     assert frozen_s > 0.9 * HOLD_UP_S
 
 
+def test_so_is_one_whose_virtual_machine_was_stopped_unseen():
+    with ProcessPoolExecutor(1, get_context("spawn")) as process:
+        frozen_s, _ = process.submit(hold_ups.watch_an_unseen_stop).result()
+    assert frozen_s > 0.9 * HOLD_UP_S
+
+
 @pytest.mark.parametrize(
     "run_generator",
     [
@@ -58,5 +64,18 @@ def test_thawed_applications_that_wait_for_each_other_are_not_held_to_be_late(
     link = Link("a", "b", 8, 8, 5, 100_000, 5e-4, 0.98, 5000)
     orders = [Order(0.2, f"app{n}", "a", "b", "keep", 2, 0.9, 300, True, 2) for n in range(20)]
     write_scenario(Scenario([link], orders, [Fault(0, "pause", "a", 1.5)]), tmp_path / "in")
+    out = tmp_path / "out"
+    assert main(["bench", str(tmp_path / "in"), "--out", str(out), "--generators", "1"]) == 0
+
+
+def test_an_outcome_does_not_wait_for_the_generators_releases(tmp_path, monkeypatch):
+    """Forty releases take 0.4 s across the deadline of an order whose margin is 40 ms."""
+    monkeypatch.setattr(pool, "run_generator", hold_ups.run_generator_whose_releases_are_slow)
+    links = [Link("a", b, 100, 100, 5, 100_000, 5e-4, 0.98, 5000) for b in "bc"]
+    orders = [Order(0, "late", "a", "c", "measure", 5000, 0.9, 2000, False, 0)]
+    orders += [
+        Order(n / 500, f"app{n}", "a", "b", "keep", 1, 0.9, 900, True, 1800) for n in range(40)
+    ]
+    write_scenario(Scenario(links, orders, [Fault(0.5, "pause", "a", 2)]), tmp_path / "in")
     out = tmp_path / "out"
     assert main(["bench", str(tmp_path / "in"), "--out", str(out), "--generators", "1"]) == 0

@@ -41,6 +41,12 @@ def busy_loop_on_a_shared_cpu():
         busy_loop(HOLD_UP_S / 50)
 
 
+def watch_an_unseen_stop():
+    """As `watch`, on a machine whose kernel counts the stop as the process's CPU time."""
+    time.thread_time_ns = time.monotonic_ns
+    return watch(stopped)
+
+
 def watch(hold_up):
     """The seconds that are recorded as frozen, and those that the kernel saw it wait for a CPU."""
     freezes = []
@@ -63,6 +69,17 @@ def run_generator_that_is_stopped_once_it_has_ordered(assignment, *arguments):
 
     Player.submit = submit_and_stop
     run_generator_with_a_busy_client(assignment, *arguments, hold_up=lambda: busy_loop(0.002))
+
+
+def run_generator_whose_releases_are_slow(*arguments):
+    release_until = Player.release_until
+
+    def slowly(player, at):
+        release_until(player, at)
+        time.sleep(0.01)
+
+    Player.release_until = slowly
+    run_generator(*arguments)
 
 
 def run_generator_with_a_busy_client_on_a_shared_cpu(*arguments):

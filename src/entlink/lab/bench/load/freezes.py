@@ -23,7 +23,10 @@ BACKLOG_AFTER_NS = 100 * MS
 """A shorter freeze leaves little backlog, and on a shared CPU many would excuse a slow client."""
 LONGEST_DOUBTFUL_NS = 20 * MS
 """A virtual machine's host can stop it unseen, and the kernel then counts that as CPU time. A call
-into C looks the same. Such stops have been seen to last 9 ms."""
+into C looks the same, unless it is long enough for the kernel's timer ticks to find it running."""
+LONGEST_TICK_NS = 10 * MS
+USER_TICKS_CLOCK = -3
+"""This clock of Linux adds up the ticks that have found the thread running its own code."""
 
 
 class FreezeWatch:
@@ -34,8 +37,8 @@ class FreezeWatch:
         self.loop: asyncio.AbstractEventLoop | None = None
         """The one that its applications share."""
         self._record = record
-        self._since = NEVER, 0
-        """From when the process should be running, and the CPU time that it had used before."""
+        self._since = NEVER, 0, 0
+        """From when the process should be running, and its CPU time and ticks until then."""
 
     def __enter__(self) -> Self:
         signal.signal(signal.SIGALRM, self._on_alarm)
@@ -47,18 +50,20 @@ class FreezeWatch:
     def expect(self, at: int, now: int) -> None:
         """The loop will call this again by `at`, unless something holds it up."""
         wait_ns = max(at - now, 0)
-        self._since = now + wait_ns, time.thread_time_ns()
+        self._since = now + wait_ns, time.thread_time_ns(), time.clock_gettime_ns(USER_TICKS_CLOCK)
         first_s, every_s = (wait_ns + ALARM_EVERY_NS) / SECOND, ALARM_EVERY_NS / SECOND
         signal.setitimer(signal.ITIMER_REAL, first_s, every_s)
 
     def _on_alarm(self, *_: object) -> None:
         now, cpu_ns = linux.now_ns(), time.thread_time_ns()
-        since, cpu_before_ns = self._since
+        since, cpu_before_ns, ticks_before_ns = self._since
         if now < since:
             return
-        self._since = now, cpu_ns
+        ticks_ns = time.clock_gettime_ns(USER_TICKS_CLOCK)
+        self._since = now, cpu_ns, ticks_ns
         ran_until = min(since + cpu_ns - cpu_before_ns, now)
-        if SHORTEST_NS < ran_until - since <= LONGEST_DOUBTFUL_NS:
+        was_seen_running = ticks_ns - ticks_before_ns > LONGEST_TICK_NS
+        if SHORTEST_NS < ran_until - since <= (LONGEST_DOUBTFUL_NS if was_seen_running else NEVER):
             self._record(Frozen(since, "*", "*", ran_until, doubtful=True))
         if now - ran_until > SHORTEST_NS:
             self._record(Frozen(ran_until, "*", "*", now))

@@ -18,6 +18,7 @@ from msgspec import Struct
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.client.events import Event, Rejected
+from entlink.client.timer import Timer
 from entlink.lab.audit.records import VERSION, Header
 from entlink.lab.bench.load.freezes import FreezeWatch
 from entlink.lab.bench.load.player import Player
@@ -152,6 +153,7 @@ class _Generator:
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
         self._timer, self._timer_at = TimerFd(), NEVER
         asyncio.get_running_loop().add_reader(self._timer.fd, self._wake)
+        self._keep_deadlines = Timer(asyncio.get_running_loop(), self._wake).ring_overdue
         self._applications: dict[Seat, _Application] = {}
         self._not_yet_accepting = assignment.seats
 
@@ -216,11 +218,13 @@ class _Generator:
                 self._release(application, max(at, now))
                 self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
+                self._keep_deadlines()
         if due and due[-1][0] <= now:  # One at a time, so that decaying pairs need not wait.
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
             application.player.submit(row, order)
             application.connection.flush()
+            self._keep_deadlines()
         next_order = due[-1][0] if due else NEVER
         next_release = releases[0][0] - self._ahead_ns if releases else NEVER
         self._set_timer(min(next_order, next_release, now + self._watch_every_ns))
