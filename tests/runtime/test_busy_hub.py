@@ -6,9 +6,9 @@ from contextlib import ExitStack, closing
 
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts.control import PartOptions
-from entlink.runtime.parts.node_host import NodeHost
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import fleet
+from entlink.runtime.workers.start import start_node
 from tests.support.cluster import CHAIN, FAST
 
 
@@ -28,7 +28,8 @@ def test_only_its_neighbours_lose_their_priority(tmp_path, monkeypatch):
 
 def test_datagrams_are_read_in_every_turn_however_many_clients_are_ready(tmp_path, monkeypatch):
     with closing(Loop()) as loop, ExitStack() as stack:
-        host, reads = NodeHost(loop, create_network(tmp_path, CHAIN), "a", None), []
+        layout = create_network(tmp_path, CHAIN)
+        host, reads = start_node(loop, layout, "a", PartOptions(), is_supervised=False), []
         stack.callback(host.stop)
         monkeypatch.setattr(host.udp, "read", lambda: reads.append(loop.turns), raising=False)
         for _ in range(200):

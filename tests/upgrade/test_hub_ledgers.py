@@ -12,7 +12,6 @@ from entlink.model.time import SECOND
 from entlink.storage import directory
 from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
-from entlink.upgrade import folder
 from entlink.upgrade.folder import convert_folder
 from entlink.wire.records import Marks
 from tests.upgrade.test_interruptions import contents
@@ -27,7 +26,7 @@ FILED = {
 @pytest.fixture
 def disk(tmp_path, monkeypatch):
     """On each link, one forgotten order, seven in the archive and one record in the log."""
-    monkeypatch.setattr(folder, "_BATCH", 3)
+    monkeypatch.setattr("entlink.upgrade.copying._BATCH", 3)
     for number, links in enumerate((LINKS[:1], LINKS[1:])):
         with closing(open_ledger(tmp_path / "a" / "workers-2" / str(number), 1)) as ledger:
             for name in links:

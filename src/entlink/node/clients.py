@@ -35,7 +35,7 @@ def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
         and terms.pairs <= limits.max_pairs
         and (terms.periods is None or takes_periods(connection, terms))
         and terms.hold_ms <= limits.max_hold_ms
-        and len(connection.incoming) < limits.max_open
+        and len(connection.incoming) + connection.incoming_elsewhere() < limits.max_open
     )
 
 

@@ -1,7 +1,7 @@
 """One client's connection: its lines, its limits, and what this node knows of its clock."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
@@ -61,6 +61,8 @@ class ClientConnection:
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
         """The orders that the client receives, and that have not ended or been read in full."""
+        self.incoming_elsewhere: Callable[[], int] = int
+        """It counts those that the node's other workers have, if there are any."""
         self.wildcards = 0
         """How many `*` the client's `acceptance` has."""
         self._named: dict[str, list[str]] = {}

@@ -66,8 +66,8 @@ class Node:
         self._rounds = NewsRounds(self._links)
         load.announce = clients.lags.announce = self._rounds.want
         console = Console(self._links, clients, self._host, now)
-        programs = Programs(processor, self._links, clients)
-        self._requests = Requests(self._links, clients, console, programs)
+        self._programs = Programs(processor, self._links, clients)
+        self._requests = Requests(self._links, clients, console, self._programs)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
         self._timers_at = self._timers_set_at = now
         self._syncing: list[ServedLink] = []

@@ -4,6 +4,7 @@ import ctypes
 import math
 import os
 import resource
+import select
 import signal
 import sys
 import time
@@ -103,12 +104,29 @@ def set_affinity(pid: int, cpus: Iterable[int]) -> None:
                 os.sched_setaffinity(thread, new)
 
 
-def close_files_except(kept: int) -> None:
+def close_files_except(*kept: int) -> None:
     """And the standard three. Before Linux 5.9, `os.closerange` tries every possible descriptor."""
     for fd in map(int, os.listdir("/proc/self/fd")):
-        if fd > 2 and fd != kept:
+        if fd > 2 and fd not in kept:
             with suppress(OSError):  # The listing's own is closed already.
                 os.close(fd)
+
+
+def children(pid: int) -> list[int]:
+    """Those that a process's first thread has forked."""
+    return list(map(int, _read_proc(pid, f"task/{pid}/children").split()))
+
+
+def kill_after(pids: Iterable[int], grace_s: float) -> None:
+    """Return once they have ended. Nobody else may reap them meanwhile."""
+    deadline_s = time.monotonic() + grace_s
+    for pid in pids:
+        poller = select.poll()
+        poller.register(ended := pidfd_open(pid), select.POLLIN)
+        if not poller.poll(max(deadline_s - time.monotonic(), 0) * 1000):
+            os.kill(pid, signal.SIGKILL)
+            poller.poll()
+        os.close(ended)
 
 
 def stands_still(pid: int) -> bool:

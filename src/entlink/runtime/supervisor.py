@@ -191,8 +191,11 @@ class Supervisor:
 
     def memory_mb(self) -> float:
         """The proportional set size of all parts and their launcher."""
-        pids = self.pids().values()
-        return sum(map(linux.pss_bytes, [self._launcher.pid, *pids])) / 1e6
+        return linux.pss_bytes(self._launcher.pid) / 1e6 + sum(self.memory_mb_by_part().values())
+
+    def memory_mb_by_part(self) -> dict[str, float]:
+        families = self._call(Fleet.families)
+        return {part: sum(map(linux.pss_bytes, pids)) / 1e6 for part, pids in families.items()}
 
     def deaths(self) -> list[Death]:
         return self._call(Fleet.deaths)

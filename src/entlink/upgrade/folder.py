@@ -10,19 +10,16 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 
-from msgspec import msgpack
-
 from entlink.storage.directory import DATABASE, flush_path, ledger_files
 from entlink.storage.interface import Ledger
 from entlink.storage.ledger import open_ledger
 from entlink.system.paths import exists, matching
+from entlink.upgrade.copying import copy_links
 from entlink.upgrade.ledger import convert_ledger
-from entlink.wire.records import Marks
 
 _SCRATCH = "moving"
 _MARKER_FORMAT, _FORMAT_OFFSET = 1000, 60
 """The marker's `user_version`, and where an SQLite file has that."""
-_BATCH = 4096
 _RETENTION_S = 1
 """No time passes during a merge, so no order expires."""
 
@@ -70,20 +67,7 @@ def _merge(folder: Path, homes: list[Path]) -> None:
 
 
 def _copy(source: Ledger, target: Ledger) -> list[bytes]:
-    """Files the source's archive in the target, and returns the records for the target's log.
-
-    A link with damaged entries is left out, and so is fetched whole from its peer.
-    """
-    records, recovered, damaged = [], source.recover(), set(source.lacking)
-    for link in sorted(set(source.links) - damaged):
-        position = -1
-        while len(entries := source.filed_after(link, position, _BATCH)) == _BATCH:
-            position = entries[-1].position - 1  # The next batch may have more at that position.
-            for entry in entries:
-                target.file(entry)
-            target.checkpoint([], now=0)
-        for entry in entries:
-            target.file(entry)
-        if forgotten := source.forgotten_through(link):
-            records.append(msgpack.encode((link, Marks(0, 0, forgotten))))
-    return records + [record for record in recovered if msgpack.decode(record)[0] not in damaged]
+    """A link with damaged entries is left out, and so is fetched whole from its peer."""
+    damaged = set(source.lacking)
+    copied = copy_links(source, lambda link: None if link in damaged else target)
+    return [record for _, record in copied]

@@ -5,6 +5,8 @@ from hashlib import sha256
 
 VERSION = 4
 ID_BYTES = 8
+TAG_BYTES = 4
+TAGS = 1 << 8 * TAG_BYTES
 
 HEADER = struct.Struct(f"!{1 + ID_BYTES}sQ")
 """The channel's prefix (version and ID), then the number."""
@@ -64,8 +66,15 @@ class FromReplaced(OtherFiles):
         """A greeting for the sender's own address, as the channel leads to its successor."""
 
 
+def tag_of(subject: str) -> int:
+    """The number that starts the IDs of a link's channels, or of a node's to its processor."""
+    return int.from_bytes(sha256(subject.encode()).digest()[:TAG_BYTES])
+
+
 def channel_prefix(name: str) -> bytes:
-    return bytes([VERSION]) + sha256(name.encode()).digest()[:ID_BYTES]
+    """A channel's name is its kind, its subject and perhaps a node, with `/` between them."""
+    tag = tag_of(name.partition("/")[2].partition("/")[0]).to_bytes(TAG_BYTES)
+    return bytes([VERSION]) + tag + sha256(name.encode()).digest()[: ID_BYTES - TAG_BYTES]
 
 
 def channel_id(datagram: bytes) -> bytes:

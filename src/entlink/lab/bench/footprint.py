@@ -7,7 +7,6 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from entlink.runtime import linux
 from entlink.runtime.config.network import is_hardware
 from entlink.runtime.supervisor import Supervisor
 
@@ -29,7 +28,7 @@ class Footprint(Struct, frozen=True):
 
 def measure_footprint(supervisor: Supervisor, nodes: Iterable[str]) -> Footprint:
     layout = supervisor.layout
-    memory = {part: linux.pss_bytes(pid) / MB for part, pid in supervisor.pids().items()}
+    memory = supervisor.memory_mb_by_part()
     nodes_mb = [mb for part, mb in memory.items() if not is_hardware(part)]
     disks_mb = [_folder_mb(layout.node_disk(node)) for node in nodes]
     return Footprint(

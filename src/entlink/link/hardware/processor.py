@@ -42,6 +42,11 @@ class Processor:
         self._session = self._run = self._last_number = 0
         self._unready_since = self._used_at = 0
         self._unanswered: dict[int, tuple[Execute, Then]] = {}
+        self._elsewhere: Callable[[str, list[Step], Then], None] | None = None
+
+    def leave_to(self, execute: Callable[[str, list[Step], Then], None], first_slot: int) -> None:
+        """Another worker of this node has the channel. Slots from this one on are this worker's."""
+        self._elsewhere, self._last_number = execute, first_slot
 
     def configure(self, config: ProcessorEnd | None, now: int) -> None:
         """New settings need a new run, and a processor at a new address has none of the qubits."""
@@ -83,6 +88,9 @@ class Processor:
         self, app: str, steps: list[Step], then: Then, now: int, *, only_checks: bool = False
     ) -> None:
         """If there is no run, the steps wait for the next."""
+        if self._elsewhere:
+            self._elsewhere(app, steps, then)
+            return
         self.use(now)
         if self.channel is None:
             then(None, now)

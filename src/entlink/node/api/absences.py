@@ -14,6 +14,8 @@ from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, Ok, Recorded, Resume, Status, Verdict
 
+_UNASKED = "this node has no such order, but cannot ask"
+
 
 def answer(
     links: NodeLinks,
@@ -101,4 +103,8 @@ def refused_on(links: NodeLinks, name: str) -> ServedLink | None:
 
 
 def unasked(peers: list[str], ref: int) -> Error:
-    return Error("busy", f"this node has no such order, but cannot ask {' or '.join(peers)}", ref)
+    return Error("busy", f"{_UNASKED} {' or '.join(peers)}", ref)
+
+
+def is_unasked(error: Error) -> bool:
+    return error.message.startswith(_UNASKED)

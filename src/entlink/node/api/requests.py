@@ -34,7 +34,7 @@ class Requests:
         self._clients = clients
         self._parking = links.parking
         self._parking.handle = self._handle_again
-        self._ordering = Ordering(links, clients)
+        self.ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
         self._handlers: dict[type, Callable[..., None]] = {
             client.Order: self._order,
@@ -133,7 +133,7 @@ class Requests:
 
     def _quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         if _is_valid(connection, request.terms.objection, request.ref):
-            self._ordering.quote(connection, request, now)
+            self.ordering.quote(connection, request, now)
 
     def _look_up(self, connection: ClientConnection, request: client.LookUp, now: int) -> None:
         connection.send(look_up(self._links, self._clients, connection, request, now))
@@ -170,7 +170,7 @@ class Requests:
             # The order may have been admitted before.
             self._parking.park(name, link.end, connection, request, arrived or now)
         else:
-            self._ordering.place(name, link, connection, request, now)
+            self.ordering.place(name, link, connection, request, now)
 
     def _follow_up(
         self,

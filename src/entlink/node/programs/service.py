@@ -15,15 +15,16 @@ from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take
 from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
 from entlink.link.hardware.repeats import RememberedRequest
 from entlink.model.config import ProcessorEnd
+from entlink.model.names import link_of
 from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, Limit
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
-from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.programs import checks
 from entlink.node.programs.accounts import Account, ProcessorQubit, ProgramRun
-from entlink.node.programs.steps import actions_for, step_for
+from entlink.node.programs.halves import Halves
+from entlink.node.programs.steps import step_for
 from entlink.wire import client_messages as client
 from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees, qubits_of
 
@@ -38,13 +39,13 @@ PROGRAM_PRICE_NS, OPERATION_PRICE_NS = 100 * US, 40 * US
 _CREDIT_NS = 4 * MS
 _SILENT = "no processor answers"
 
-_Moves = dict[ServedLink, list[MoveQubit]]
+_Moves = dict[str, list[MoveQubit]]  # by link
 
 
 class Programs:
     def __init__(self, processor: Processor, links: NodeLinks, clients: Clients) -> None:
+        self.halves = Halves(links)
         self._processor = processor
-        self._links = links
         self._clients = clients
         self._accounts: defaultdict[str, Account] = defaultdict(Account)
         processor.on_change = self._review
@@ -146,7 +147,7 @@ class Programs:
         if program.is_in_doubt:
             self._reclaim(program.app, held, now)
             for link, halves in moves.items():
-                self._release(link, program.app, halves, now)
+                self.halves.release(link, program.app, halves, now)
             account.waiting.remove(program)
             program.asked.finish(
                 client.ProgramResults(program.ref, [None] * len(program.operations))
@@ -161,7 +162,7 @@ class Programs:
         if error := self._objection(program, moves, config, ready):
             self._refuse(program, error)
             return True
-        if not all(link.end.operations.has_room(program.app) for link in moves):
+        if not all(self.halves.has_room(link, program.app) for link in moves):
             return False
         if limit := self._lack_of_room(program, config, now):
             rivals = self._accounts.values() if limit == "qubits" else [account]
@@ -178,8 +179,8 @@ class Programs:
         moves: _Moves = {}
         for each in program.operations:
             if isinstance(each, MoveQubit) and each.qubit not in held:
-                link = self._links.get(each.qubit.partition("/")[0])
-                if link and link.end.qubits.hold_of(program.app, each.qubit):
+                link = link_of(each.qubit)
+                if self.halves.may_be_held(link, program.app, each.qubit):
                     moves.setdefault(link, []).append(each)
         return moves
 
@@ -203,9 +204,9 @@ class Programs:
                     return client.Error("denied", why, ref)
                 if not ready.shows_states:
                     return client.Error("denied", "this processor cannot show a state", ref)
-        for end in (link.end for link in moves):
-            if end.link not in config.links and not end.config.is_removed:
-                why = f"the hardware of link {end.link} cannot move halves to this node's processor"
+        for link in moves:
+            if link not in config.links and not self.halves.is_removed(link):
+                why = f"the hardware of link {link} cannot move halves to this node's processor"
                 return client.Error("invalid", why, ref)
         return None
 
@@ -267,13 +268,12 @@ class Programs:
         for link, halves in moves.items():
             for half in halves:
                 program.qubits[half.qubit].half_turn = half.half_turn
-            if link.end.config.is_removed:
-                self._release(link, program.app, halves, now)
+            if self.halves.is_removed(link):
+                self.halves.release(link, program.app, halves, now)
                 continue
-            program.moving_on.add(name := link.end.link)
-            self._links.use(name)
-            actions = actions_for(halves, run, program.slots)
-            link.end.operations.move(program.app, actions, partial(self._moved, program, name), now)
+            program.moving_on.add(link)
+            moved = partial(self._moved, program, link)
+            self.halves.move(link, program.app, halves, run, program.slots, moved, now)
         if not program.moving_on:
             self._execute(program, now)
 
@@ -334,11 +334,6 @@ class Programs:
             if qubit := account.qubits.pop(name, None):
                 qubit.client, qubit.used_at = program.client, now
                 account.qubits[name] = qubit
-
-    def _release(self, link: ServedLink, app: str, halves: list[MoveQubit], now: int) -> None:
-        """A half that is called gone must be gone."""
-        self._links.use(link.end.link)
-        link.end.qubits.release(app, [each.qubit for each in halves], now)
 
     def _reclaim(self, app: str, names: Iterable[str], now: int) -> None:
         qubits = self._accounts[app].qubits

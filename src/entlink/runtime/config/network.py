@@ -33,6 +33,7 @@ DEVICE_PREFIX = "device."
 PROCESSOR_PREFIX = "processor."
 """No node's name has a dot."""
 DEFAULT_DRIVER = "simulator"
+MAX_WORKERS = 32
 UNREADY_STATES = ("down", "catching_up")
 """A link in any other state considers orders."""
 
@@ -66,6 +67,8 @@ class NodeEntry(PartEntry, omit_defaults=True):
     processor: ProcessorSettings = DEFAULT_PROCESSOR
     processor_part: str = ""
     """Without one, its processor is simulated."""
+    processes: Annotated[int, Meta(ge=1, le=MAX_WORKERS)] | None = None
+    """How many workers it has. Without a number, it chooses one at each start."""
 
 
 class HardwareEntry(PartEntry, omit_defaults=True):

@@ -19,12 +19,10 @@ from time import thread_time_ns
 from typing import Protocol
 
 from entlink.model.allowance import Allowance
-from entlink.model.config import Address
 from entlink.model.time import NEVER, SECOND, US
-from entlink.runtime.config.addresses import family_of
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.tls import TlsFilter
-from entlink.runtime.io.udp import bind
+from entlink.runtime.io.udp import Place, socket_at
 from entlink.runtime.linux import now_ns
 
 MAX_CONNECTIONS = 4096
@@ -108,7 +106,7 @@ class ClientListener:
     def __init__(
         self,
         loop: Loop,
-        address: Address,
+        place: Place,
         service: Service,
         tls: ssl.SSLContext | None,
         application_of: Callable[[int], str] = lambda _: "any",
@@ -118,12 +116,10 @@ class ClientListener:
         self._loop = loop
         self._service = service
         self.tls = tls
-        self._socket = socket.socket(family_of(address[0]), socket.SOCK_STREAM)
+        self._socket = socket_at(place, socket.SOCK_STREAM)
         self._socket.setblocking(False)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         _probe_silent_clients(self._socket)
-        bind(self._socket, address)
         self._socket.listen(MAX_CONNECTIONS)
         loop.watch(self._socket.fileno(), self._accept)
 
@@ -188,15 +184,16 @@ class ClientListener:
                     stream.close()
                     return
                 self._drop(next(iter(self._strangers.members)))
-            stream.setblocking(False)
             tls = TlsFilter(self.tls) if self.tls else None
-            connection = _Connection(next(self._numbers), stream, tls, self._strangers)
-            self._strangers.members[connection] = None
-            self._connections[connection.number] = connection
-            self._loop.watch(
-                stream.fileno(), partial(self._serve, connection), EPOLLIN | EPOLLRDHUP
-            )
-            self._service.client_connected(connection.number, now_ns())
+            self._service.client_connected(self._adopt(stream, tls, self._strangers), now_ns())
+
+    def _adopt(self, stream: socket.socket, tls: TlsFilter | None, party: _Party) -> int:
+        stream.setblocking(False)
+        connection = _Connection(next(self._numbers), stream, tls, party)
+        party.members[connection] = None
+        self._connections[connection.number] = connection
+        self._loop.watch(stream.fileno(), partial(self._serve, connection), EPOLLIN | EPOLLRDHUP)
+        return connection.number
 
     def _serve(self, connection: _Connection, events: int) -> None:
         if events & EPOLLOUT:

@@ -19,16 +19,18 @@ BUFFER_BYTES = 4 << 20
 
 _SO_TIMESTAMP = 29
 
+Place = Address | socket.socket
+"""An address to listen at, or a socket that is bound already."""
+
 
 class UdpPort(BatchPort):
     def __init__(
-        self, loop: Loop, address: Address, receive: Callable[[bytes, int], bytes | None]
+        self, loop: Loop, place: Place, receive: Callable[[bytes, int], bytes | None]
     ) -> None:
         """`receive` takes a datagram and the time, and may return an answer for its sender."""
-        self._socket = socket.socket(family_of(address[0]), socket.SOCK_DGRAM)
+        self._socket = socket_at(place, socket.SOCK_DGRAM)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
-        bind(self._socket, address)
         super().__init__(self._socket.fileno(), receive)
         self.impairment: Impairment | None = None
         self.wake_at = NEVER
@@ -80,6 +82,17 @@ class StampedUdpPort(UdpPort):
 
     def _drain(self, _events: int) -> None:
         """Waking the loop is enough."""
+
+
+def socket_at(place: Place, kind: int, *, is_shared: bool = False) -> socket.socket:
+    if isinstance(place, socket.socket):
+        return place
+    opened = socket.socket(family_of(place[0]), kind)
+    opened.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, kind == socket.SOCK_STREAM)
+    if is_shared:
+        opened.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    bind(opened, place)
+    return opened
 
 
 def bind(listener: socket.socket, address: Address) -> None:

@@ -57,7 +57,7 @@ class Caller:
 
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
-        self.close = connection.close
+        self.close, self.fileno = connection.close, connection.fileno
 
     def send(self, message: Question | DeskAnswer) -> bool:
         try:

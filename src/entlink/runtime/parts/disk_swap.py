@@ -20,23 +20,33 @@ from entlink.system.paths import exists
 STAGING, _INCOMING, _OUTGOING, _REPLACED = "staging", "incoming", "outgoing", "replaced-"
 RESTORED = "restored"
 """An empty file that says that the disk is old, until its node has logged that for each link."""
-_NOT_DATA = {LOCK, STAGING, _INCOMING, _OUTGOING, "lost+found"}
+REDIVIDING = "redividing"
+"""It holds the new ledgers while the number of workers changes."""
+_NOT_DATA = {LOCK, STAGING, REDIVIDING, _INCOMING, _OUTGOING, "lost+found"}
 
 
 class DiskInUse(NetworkError):
     pass
 
 
-@contextmanager
-def locked(disk: Path) -> Iterator[None]:
-    """The lock that a node holds while it runs."""
+def lock(disk: Path) -> int:
+    """Take the lock that a node holds while it runs. Closing the result gives it back."""
     fd = os.open(disk / LOCK, os.O_RDWR | os.O_CREAT, files.PRIVATE)
     try:
         files.give_to_folders_owner(disk / LOCK)
-        try:
-            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
+        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        os.close(fd)
+        if isinstance(error, BlockingIOError):
             raise DiskInUse(f"{disk} is in use by another process") from None
+        raise
+    return fd
+
+
+@contextmanager
+def locked(disk: Path) -> Iterator[None]:
+    fd = lock(disk)
+    try:
         yield
     finally:
         os.close(fd)

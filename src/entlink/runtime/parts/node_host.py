@@ -3,7 +3,9 @@
 import os
 import time
 from contextlib import suppress
+from pathlib import Path
 
+from entlink.model.config import NodeConfig
 from entlink.model.machine import Machine
 from entlink.model.time import SECOND
 from entlink.node.api import reports
@@ -23,34 +25,40 @@ from entlink.runtime.linux import now_ns
 from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.name_book import NameBook
-from entlink.runtime.parts.node_settings import read_node_settings
+from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
+from entlink.runtime.workers.count import wanted_workers
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.system import lifeline
 from entlink.system.paths import exists
-from entlink.upgrade.folder import convert_folder
 
 _MAX_NAMED = 10
 _TESTED_WITHIN_NS = 30 * SECOND
 
 
 class NodeHost:
-    def __init__(self, loop: Loop, layout: Layout, name: str, machine: Machine | None) -> None:
+    def __init__(
+        self,
+        loop: Loop,
+        layout: Layout,
+        settings: NodeSettings,
+        folder: Path,
+        machine: Machine | None,
+    ) -> None:
+        """`folder` has its ledger, in today's format."""
         self._loop = loop
         self._layout = layout
-        self._settings = settings = read_node_settings(layout, name)
+        self._settings = settings
         self._names = NameBook(loop, settings.address.host, self._configure)
-        config, folder = settings.config(self._names), layout.node_disk(name)
-        owner, self._started_at = settings.network.owner_of_disk(name), now_ns()
+        config = self._config()
+        owner, self._started_at = settings.network.owner_of_disk(settings.name), now_ns()
         try:
-            disk_swap.finish_if_begun(folder)
             self._restored = folder / disk_swap.RESTORED
             is_restored = exists(self._restored)
-            convert_folder(folder, owner)
             self._disk = SlowDisk(folder, config.name)
             self._ledger = DiskLedger(self._disk, config.retention_s, owner=owner)
-            self._node = Node(config, self._ledger, os.urandom, now_ns())
+            self._node = self._open_node(config)
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
         if is_restored:
@@ -61,11 +69,7 @@ class NodeHost:
         if machine:
             self._node.load.share(machine)
         self._syncer = Syncer(loop, self._node.synced)
-        address = listening_address(settings.address)
-        self.udp = UdpPort(loop, address, self._node.datagram_received)
-        self._listener = ClientListener(
-            loop, address, self._node, settings.tls, self._node.application_of
-        )
+        self.udp, self._listener = self._listen()
         self._names.look_up(hosts_of_links(settings.network))
 
     def turn(self) -> int:
@@ -113,6 +117,9 @@ class NodeHost:
         }
         forgone = sorted(name for link in self._node.links for name in link.end.replica.forgone)
         notes = [moved] if self._settings.has_moved else []
+        wanted = wanted_workers(self._settings.network, name, self._settings.cpus)
+        if wanted != self._settings.workers:
+            notes.append(f"its number of workers becomes {wanted} at `entlink restart {name}`")
         return DeskAnswer(None, notes, address, histories, forgone=forgone[:_MAX_NAMED])
 
     def new_trouble(self) -> str | None:
@@ -159,4 +166,15 @@ class NodeHost:
             files.remove([self._restored])
 
     def _configure(self) -> None:
-        self._node.reconfigure(self._settings.config(self._names), now_ns())
+        self._node.reconfigure(self._config(), now_ns())
+
+    def _config(self) -> NodeConfig:
+        return self._settings.config(self._names)
+
+    def _open_node(self, config: NodeConfig) -> Node:
+        return Node(config, self._ledger, os.urandom, now_ns())
+
+    def _listen(self) -> tuple[UdpPort, ClientListener]:
+        loop, node, address = self._loop, self._node, listening_address(self._settings.address)
+        udp = UdpPort(loop, address, node.datagram_received)
+        return udp, ClientListener(loop, address, node, self._settings.tls, node.application_of)

@@ -26,6 +26,9 @@ class NodeSettings(NamedTuple):
     """Where it listens, which changes only with a restart."""
     tls: ssl.SSLContext | None
     starts_drained: bool
+    cpus: int = 1
+    workers: int = 1
+    """Both are as they were at its start."""
 
     def config(self, locate: Locate) -> NodeConfig:
         config = node_config(self.network, self.name, self.keyring, locate)
@@ -51,4 +54,5 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     node_config(network, name, keyring)  # raises if a secret is missing
     tls = server_context(keyring.identities[0]) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
-    return NodeSettings(name, network, keyring, address, tls, drained)
+    at_start = (old.cpus, old.workers) if old else (1, 1)
+    return NodeSettings(name, network, keyring, address, tls, drained, *at_start)

@@ -7,6 +7,7 @@ import os
 import random
 import signal
 import socket
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
@@ -44,7 +45,8 @@ log = logging.getLogger(__name__)
 class CoreHost(Protocol):
     """Connects a protocol core to a `Loop`."""
 
-    udp: UdpPort
+    @property
+    def udp(self) -> UdpPort | None: ...
 
     def turn(self) -> int:
         """Act on the inputs so far, and say when to be called again at the latest."""
@@ -71,6 +73,10 @@ class CoreHost(Protocol):
         """After an exception: let go of what would outlive the process."""
 
 
+class Stopped(Exception):
+    """A host has ended by itself, and nothing is wrong."""
+
+
 def run_part(
     layout: Layout, name: str, options: PartOptions, supervisor: socket.socket | None = None
 ) -> None:
@@ -79,7 +85,20 @@ def run_part(
     linux.raise_open_file_limit()
     if supervisor is None:  # Otherwise the part has inherited this.
         linux.create_files_for_owner_of(layout.directory)
-    _Part(layout, name, options, supervisor).run()
+    part = _Part(layout, name, options, supervisor)
+    part.run(name, part.make_host)
+
+
+def run_worker(
+    layout: Layout,
+    node: str,
+    name: str,
+    options: PartOptions,
+    foreman: socket.socket,
+    make_host: Callable[[Loop], CoreHost],
+) -> None:
+    """Serve as one of a node's workers, which has a log and a desk under its own `name`."""
+    _Part(layout, node, options, foreman).run(name, make_host)
 
 
 class _Part:
@@ -95,9 +114,11 @@ class _Part:
         self._timeline = Timeline((), 0)
         self._host: CoreHost | None = None
 
-    def run(self) -> None:
+    def run(self, process: str, make_host: Callable[[Loop], CoreHost]) -> None:
         try:
-            self._serve()
+            self._serve(process, make_host)
+        except Stopped:
+            log.info("stopped")
         except Replaced as replaced:
             log.warning("stopping, as %s", replaced)
             self._abandon()
@@ -119,7 +140,7 @@ class _Part:
             signal.signal(signal.SIGALRM, signal.SIG_DFL)
             signal.alarm(EXIT_GRACE_S)
 
-    def _make_host(self, loop: Loop) -> CoreHost:
+    def make_host(self, loop: Loop) -> CoreHost:
         layout, name = self._layout, self._name
         # Imported here, because a node must not pay for the simulator.
         if name.startswith(PROCESSOR_PREFIX):
@@ -130,20 +151,21 @@ class _Part:
             from entlink.runtime.parts.station_host import StationHost
 
             return StationHost(loop, layout, name, self._options)
-        from entlink.runtime.parts.node_host import NodeHost
+        from entlink.runtime.workers.start import start_node
 
-        return NodeHost(loop, layout, name, self._options.machine)
+        return start_node(loop, layout, name, self._options, is_supervised=bool(self._supervisor))
 
-    def _serve(self) -> None:
+    def _serve(self, process: str, make_host: Callable[[Loop], CoreHost]) -> None:
         loop = Loop()
         loop.watch_signals(control.SIGNALS, self._signals.update)
-        log_file = self._layout.log(self._name) if self._options.log_to_file else None
-        start_logging(self._name, log_file, self._skew_ns)
-        locks.claim(self._layout, self._name)
+        log_file = self._layout.log(process) if self._options.log_to_file else None
+        start_logging(process, log_file, self._skew_ns)
+        if process == self._name:
+            locks.claim(self._layout, self._name)
         if exists(self._layout.hold(self._name, "stopped")):
             return  # `stop` came after its starter had looked, and found no process to end.
-        desk = Desk(loop, self._layout, self._name, partial(self._signals.add, _ASKED))
-        self._host = host = self._make_host(loop)
+        desk = Desk(loop, self._layout, process, partial(self._signals.add, _ASKED))
+        self._host = host = make_host(loop)
         self._read_schedule(host)
         gc.freeze()
         gc.set_threshold(GC_THRESHOLD)
@@ -216,12 +238,13 @@ class _Part:
             return
         schedule = files.read(path, FaultSchedule)
         seed = self._options.seed
-        host.udp.impairment = Impairment(
-            schedule.faults,
-            schedule.start_ns,
-            node=None if is_hardware(self._name) else self._name,
-            rng=random.Random(None if seed is None else f"{seed}/{self._name}"),
-        )
+        if host.udp:
+            host.udp.impairment = Impairment(
+                schedule.faults,
+                schedule.start_ns,
+                node=None if is_hardware(self._name) else self._name,
+                rng=random.Random(None if seed is None else f"{seed}/{self._name}"),
+            )
         self._timeline = Timeline(schedule.faults, schedule.start_ns)
         own = [fault for fault in schedule.faults if fault.action in HARDWARE_ACTIONS]
         host.follow(Timeline(own, schedule.start_ns))

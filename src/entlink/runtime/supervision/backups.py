@@ -14,6 +14,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.disk_swap import is_data
 from entlink.runtime.supervision import disks
 from entlink.runtime.supervision.disks import Snapshot
+from entlink.runtime.workers.ledgers import homes_in
 from entlink.storage.directory import SET_ASIDE, ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
@@ -47,7 +48,7 @@ def is_replaceable(node: str, owner: str, path: Path) -> bool:
 def load(node: str, path: Path) -> Snapshot:
     """From a backup's file, or from a folder that was a disk."""
     if path.is_dir():
-        return disks.copy(path) if ledger_files(path) else {}
+        return disks.copy(path) if any(map(ledger_files, homes_in(path))) else {}
     try:
         with zipfile.ZipFile(path) as archive:
             if archive.comment != _label(node):
@@ -65,21 +66,23 @@ def check(snapshot: Snapshot, what: object, scratch: Path) -> str:
     with TemporaryDirectory(prefix=".entlink-", dir=scratch) as temporary:
         folder = Path(temporary)
         for name, content in snapshot.items():
-            if name.parts[0] != SET_ASIDE:
+            if SET_ASIDE not in name.parts:
                 (folder / name).parent.mkdir(parents=True, exist_ok=True)
                 (folder / name).write_bytes(content)
-        if not ledger_files(folder):
+        if not any(map(ledger_files, homes := homes_in(folder))):
             raise NetworkError(f"{what} holds no node's records")
         logging.disable()  # It would speak of the scratch copy.
         try:
             convert_folder(folder)
-            with closing(open_ledger(folder, MAX_RETENTION_S)) as ledger:
-                owner = ledger.owner
+            owner = ""
+            for home in homes:
+                with closing(open_ledger(home, MAX_RETENTION_S, owner=owner)) as ledger:
+                    owner = ledger.owner
         except DiskError as error:
             raise NetworkError(f"cannot open a copy of {what}: {error}") from error
         finally:
             logging.disable(logging.NOTSET)
-        if exists(folder / SET_ASIDE):
+        if any(exists(home / SET_ASIDE) for home in homes):
             raise NetworkError(f"{what} is damaged: a node would start empty from it")
         return owner
 

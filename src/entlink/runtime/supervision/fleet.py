@@ -29,9 +29,9 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.parts import control
 from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, PartStatus
+from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import CpuAffinity
-from entlink.runtime.supervision.forking import fork
 from entlink.system.paths import exists
 
 NODE_NICENESS = 15
@@ -149,17 +149,19 @@ class Fleet:
 
     def pause(self, target: str) -> bool:
         """Returns once it stands still, and says whether it was running."""
-        child = self._children.get(self.part_for(target))
+        child = self._children.get(part := self.part_for(target))
         if child is None or child.paused:
             return False
-        os.kill(child.pid, signal.SIGSTOP)
-        os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        workers = _halt(part, child, signal.SIGSTOP)
+        while not all(map(linux.stands_still, workers)):
+            time.sleep(0.001)
         child.paused = True
         return True
 
     def resume(self, target: str) -> None:
-        if child := self._children.get(self.part_for(target)):
-            os.kill(child.pid, signal.SIGCONT)
+        if child := self._children.get(part := self.part_for(target)):
+            for pid in (*(_workers(part, child) if child.paused else ()), child.pid):
+                os.kill(pid, signal.SIGCONT)
             child.paused = False
 
     def reload(self) -> None:
@@ -219,10 +221,16 @@ class Fleet:
     def pids(self) -> dict[str, int]:
         return {part: child.pid for part, child in self._children.items()}
 
+    def families(self) -> dict[str, list[int]]:
+        """Each part's process, followed by any workers."""
+        return {part: [child.pid, *_workers(part, child)] for part, child in self._children.items()}
+
     def cpu_by_part(self) -> dict[str, float]:
         cpu_s = {LAUNCHER: time.process_time(), **self._reaped_cpu_s}
-        for part, child in self._children.items():
-            cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(child.pid)
+        for part, family in self.families().items():
+            for pid in family:
+                with suppress(OSError):  # A worker has just ended.
+                    cpu_s[part] = cpu_s.get(part, 0) + linux.cpu_s(pid)
         return cpu_s
 
     def deaths(self) -> list[Death]:
@@ -324,7 +332,10 @@ class Fleet:
             deadline_s = time.monotonic() + grace_s
             for child in children.values():
                 _has_ended(child, deadline_s)
-        for child in children.values():
+        for part, child in children.items():
+            if _workers(part, child):  # None may outlive this call, as its disk may be replaced.
+                linux.kill_after(workers := _halt(part, child, signal.SIGKILL), 0)
+                self._reaped_cpu_s[part] += sum(map(linux.cpu_s, workers))
             os.kill(child.pid, signal.SIGKILL)
         for part in children:
             self._reap(part)
@@ -341,6 +352,19 @@ class Fleet:
         _, status, usage = os.wait4(child.pid, 0)
         self._reaped_cpu_s[part] += usage.ru_utime + usage.ru_stime
         return os.waitstatus_to_exitcode(status)
+
+
+def _workers(part: str, child: _Child) -> list[int]:
+    return [] if is_hardware(part) else linux.children(child.pid)
+
+
+def _halt(part: str, child: _Child, for_workers: int) -> list[int]:
+    """Stop the process, so that it reaps none of its workers, and send those a signal."""
+    os.kill(child.pid, signal.SIGSTOP)
+    os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    for pid in (workers := _workers(part, child)):
+        os.kill(pid, for_workers)
+    return workers
 
 
 def _has_ended(child: _Child, deadline_s: float) -> bool:

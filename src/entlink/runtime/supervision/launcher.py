@@ -20,7 +20,7 @@ from entlink.runtime.parts.desk import Desk, DeskAnswer
 from entlink.runtime.supervision.fleet import Fleet
 
 PRELOADED = (
-    "entlink.runtime.parts.node_host",
+    "entlink.runtime.workers.start",
     "entlink.runtime.parts.processor_host",
     "entlink.runtime.parts.station_host",
     "entlink.simulator.driver",

@@ -1,0 +1,1 @@
+"""One node in several processes, each of which owns some of its links. See docs/hubs.md."""

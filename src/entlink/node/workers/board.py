@@ -1,0 +1,82 @@
+"""The memory that a node's workers share: a few numbers about each client's connection.
+
+Every cell has one writer, and there is no lock, so a worker that is paused holds nobody up.
+"""
+
+import mmap
+from collections import deque
+from threading import Lock
+
+SLOTS_PER_WORKER = 4096
+_CELL_BYTES = 4
+
+
+class Board:
+    """Make it before the workers fork. A connection's row has a flag, and a cell a worker."""
+
+    def __init__(self, workers: int) -> None:
+        self._width = workers + 1
+        size = workers * SLOTS_PER_WORKER * self._width * _CELL_BYTES
+        self._cells = memoryview(mmap.mmap(-1, size)).cast("i")
+
+    def slots_of(self, worker: int) -> deque[int]:
+        """The slots for the connections that this worker takes."""
+        return deque(range(worker * SLOTS_PER_WORKER, (worker + 1) * SLOTS_PER_WORKER))
+
+    def counts(self, slot: int) -> memoryview:
+        """How many of the connection's incoming orders each worker has."""
+        return self._cells[slot * self._width + 1 : (slot + 1) * self._width]
+
+    def may_repeat_ids(self, slot: int) -> bool:
+        return bool(self._cells[slot * self._width])
+
+    def note_ids(self, slot: int, *, may_repeat: bool) -> None:
+        self._cells[slot * self._width] = may_repeat
+
+
+class SharedIncoming(set[str]):
+    """A connection's incoming orders at one worker. The others can see how many there are."""
+
+    def __init__(self, counts: memoryview, worker: int, reserving: list["SharedIncoming"]) -> None:
+        """The worker calls `publish` on all that are in `reserving`, at the end of each turn."""
+        super().__init__()
+        self._counts, self._worker, self._reserving = counts, worker, reserving
+        self._published = 0
+
+    def add(self, name: str) -> None:
+        super().add(name)
+        self.publish()
+
+    def discard(self, name: object) -> None:
+        super().discard(name)
+        self.publish()
+
+    def clear(self) -> None:
+        super().clear()
+        self.publish()
+
+    def elsewhere(self) -> int:
+        """How many the other workers have.
+
+        This worker first reserves a place, so two that ask at once cannot both take the last one.
+        """
+        self.publish(reserved=1)
+        self._reserving.append(self)
+        _finish_writes()
+        return sum(self._counts) - self._published
+
+    def publish(self, reserved: int = 0) -> None:
+        # The cell may also count for the slot's last connection, until its lane is seen to close.
+        count = len(self) + reserved
+        self._counts[self._worker] += count - self._published
+        self._published = count
+
+
+_fence = Lock()
+_fence.acquire()
+
+
+def _finish_writes() -> None:
+    """A CPU may read before its earlier writes show, but not across a release and an acquire."""
+    _fence.release()
+    _fence.acquire()

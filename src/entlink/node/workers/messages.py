@@ -1,0 +1,72 @@
+"""What a node's workers say to each other, as lines of JSON. They always run the same release."""
+
+from collections.abc import Callable
+
+from msgspec import Struct
+
+from entlink.hardware.processor import Executed, Step
+from entlink.wire.program_messages import MoveQubit
+
+
+class _Message(Struct, tag=True):
+    pass
+
+
+class Lane(_Message):
+    """The first line of a lane. All that follows is a client's own."""
+
+    slot: int
+
+
+class Greeting(_Message):
+    """The first line of the stream on which one worker tells another all that follows here."""
+
+    worker: int
+
+
+class CheckNames(_Message):
+    names: list[str]
+
+
+class NamesChecked(_Message):
+    names: list[str]
+    taken: list[str]
+
+
+class MoveHalves(_Message):
+    number: int
+    link: str
+    app: str
+    halves: list[MoveQubit]
+    run: int
+    slots: dict[str, int]
+
+
+class HalvesMoved(_Message):
+    number: int
+    parcels: dict[str, bytes]
+
+
+class ReleaseHalves(_Message):
+    link: str
+    app: str
+    halves: list[MoveQubit]
+
+
+class RunSteps(_Message):
+    number: int
+    app: str
+    steps: list[Step]
+
+
+class StepsRun(_Message):
+    number: int
+    executed: Executed | None
+
+
+Message = (
+    Lane | Greeting | CheckNames | NamesChecked | MoveHalves | HalvesMoved | ReleaseHalves
+    | RunSteps | StepsRun
+)  # fmt: skip
+Tell = Callable[[int, Message], None]
+"""Sends a message to a worker. Those for one worker arrive in order."""

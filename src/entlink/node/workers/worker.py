@@ -1,0 +1,233 @@
+"""One of a node's workers: a `Node` with some of the links, and streams to the other workers.
+
+Its host treats it as any node, and numbers all of its streams alike. There are four kinds: a
+client's connection, a lane that this worker opened for such a client, a lane that another worker
+opened, and a stream of messages between two workers.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Any, Protocol
+
+import msgspec
+
+from entlink.model.config import NodeConfig
+from entlink.model.names import link_name
+from entlink.node.node import Node, Output
+from entlink.node.workers import messages
+from entlink.node.workers.board import SharedIncoming
+from entlink.node.workers.messages import Greeting, Lane, Message
+from entlink.node.workers.names import ClaimingOrdering
+from entlink.node.workers.qubits import SharedHalves, SharedProcessor
+from entlink.node.workers.routes import Routes
+from entlink.node.workers.share import Share
+from entlink.node.workers.switchboard import Switchboard
+from entlink.storage.interface import Ledger
+from entlink.wire.client_messages import Error
+
+WORKERS = ".workers"
+"""Stands for the other workers, among the names of applications."""
+
+_encode = msgspec.json.Encoder().encode
+_decode = msgspec.json.Decoder(Message).decode
+
+
+class Streams(Protocol):
+    """A worker relays at once, and not at the end of its turn, so its host gives it these."""
+
+    def dial(self, worker: int) -> int:
+        """Open a stream to that worker, and number it. One that fails is reported as closed."""
+
+    def write(self, number: int, data: bytes) -> None: ...
+
+    def close(self, number: int) -> None: ...
+
+    def worker_lost(self) -> None:
+        """Another worker has ended, so this one must too."""
+
+
+class Worker(Node):
+    def __init__(
+        self,
+        config: NodeConfig,
+        ledger: Ledger,
+        random_bytes: Callable[[int], bytes],
+        now: int,
+        share: Share,
+    ) -> None:
+        """`config` is the whole node's. Call `join` before anything else."""
+        super().__init__(share.of(config), ledger, random_bytes, now)
+        self.streams: Streams
+        self._share = share
+        worker, division, board = share
+        self._others = share.others
+        self._free_slots = board.slots_of(worker)
+        self._homed: dict[int, _Client] = {}  # by the number of the client's connection
+        self._lanes: dict[int, tuple[_Client, int]] = {}  # those opened here, with their workers
+        self._unread: dict[int, bytes] = {}  # of others' streams, unless known to be lanes
+        self._senders: dict[int, int] = {}  # the worker that sends each stream of messages
+        self._outlets: dict[int, int] = {}  # the stream of messages to each worker
+        self._reserving: list[SharedIncoming] = []
+        self._has_new_input = False
+
+        links, tell = self.links, self._tell
+        self._names = names = ClaimingOrdering(links, self._clients, self._host, share, tell)
+        self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
+        processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
+        self._requests.ordering = names
+        self._programs.halves = halves
+        self._note_links(config)
+        self._handlers: dict[type, Callable[[int, Any, int], None]] = {
+            messages.CheckNames: names.check,
+            messages.NamesChecked: names.checked,
+            messages.MoveHalves: halves.move_for,
+            messages.HalvesMoved: halves.moved,
+            messages.ReleaseHalves: halves.release_for,
+            messages.RunSteps: processor.run_for,
+            messages.StepsRun: processor.ran,
+        }
+
+    def join(self, streams: Streams) -> None:
+        self.streams = streams
+        for other in self._others:
+            self._outlets[other] = streams.dial(other)
+            self._tell(other, Greeting(self._share.worker))
+
+    def client_connected(self, connection: int, now: int) -> None:
+        super().client_connected(connection, now)
+        self._homed[connection] = _Client(self, connection)
+
+    def worker_connected(self, stream: int) -> None:
+        self._unread[stream] = b""
+
+    def client_data(self, connection: int, data: bytes, now: int) -> None:
+        if lane := self._lanes.get(connection):
+            lane[0].switchboard.lane_said(lane[1], data, now)
+        elif homed := self._homed.get(connection):
+            homed.switchboard.client_said(data, now)
+        elif connection in self._unread:
+            self._read_messages(connection, data, now)
+        else:
+            super().client_data(connection, data, now)
+
+    def client_closed(self, connection: int, now: int) -> None:
+        if lane := self._lanes.get(connection):
+            self.streams.close(connection := lane[0].number)
+        elif connection in self._senders or connection in self._outlets.values():
+            self.streams.worker_lost()
+        super().client_closed(connection, now)
+        self._forget(connection)
+
+    def application_of(self, connection: int) -> str:
+        return WORKERS if connection in self._senders else super().application_of(connection)
+
+    def advance(self, now: int) -> Output:
+        output = super().advance(now)
+        while self._reserving:
+            self._reserving.pop().publish()
+        self._has_new_input = False
+        for index, (number, data) in enumerate(output.writes):
+            if homed := self._homed.get(number):
+                output.writes[index] = number, homed.sift(data, now)
+        for number in output.closes:
+            self._forget(number)
+        if self._names.unasked:
+            self._names.ask()
+        if (self._has_new_input or self._clients.outbox) and not output.more:
+            output.wake_at = now
+        return output
+
+    def reconfigure(self, config: NodeConfig, now: int) -> None:
+        super().reconfigure(self._share.of(config), now)
+        self._note_links(config)
+
+    def _note_links(self, config: NodeConfig) -> None:
+        self._halves.present = {link_name(config.name, end.peer) for end in config.links}
+
+    def _tell(self, worker: int, message: Message) -> None:
+        self.streams.write(self._outlets[worker], _encode(message) + b"\n")
+
+    def _read_messages(self, stream: int, data: bytes, now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
+        data, start = self._unread.pop(stream) + data, 0
+        while end := data.find(b"\n", start) + 1:
+            message, start = _decode(data[start:end]), end
+            if type(message) is Lane:
+                super().client_connected(stream, now)
+                self._seat(stream, message.slot)
+                super().client_data(stream, data[start:], now)
+                return
+            if type(message) is Greeting:
+                self._senders[stream] = message.worker
+                self.streams.write(stream, b"")  # The host then takes it for no stranger.
+            else:
+                self._handlers[type(message)](self._senders[stream], message, now)
+        self._unread[stream] = data[start:]
+
+    def _seat(self, number: int, slot: int) -> None:
+        """Join a lane to what the other workers know of its client's connection."""
+        connection, (worker, _, board) = self._clients.connections[number], self._share
+        connection.incoming = incoming = SharedIncoming(board.counts(slot), worker, self._reserving)
+        connection.incoming_elsewhere = incoming.elsewhere
+        self._names.slots[number] = slot
+
+    def _forget(self, number: int) -> None:
+        self._unread.pop(number, None)
+        slot = self._names.slots.pop(number, None)
+        if homed := self._homed.pop(number, None):
+            for lane in homed.lanes.values():
+                del self._lanes[lane]
+                self.streams.close(lane)
+            if slot is not None:
+                self._free_slots.append(slot)
+
+
+class _Client:
+    """A client that has connected to this worker. It implements its switchboard's `Wires`."""
+
+    def __init__(self, home: Worker, number: int) -> None:
+        self.number = number
+        self.lanes: dict[int, int] = {}
+        """The stream to each of the other workers."""
+        self._home = home
+        self._connection = connection = home._clients.connections[number]
+        self._sifted: list[bytes] | None = None
+        routes = Routes(home._clients.config.name, home._share.division)
+        self.switchboard = Switchboard(connection, home._share.worker, routes, self)
+
+    def sift(self, data: bytes, now: int) -> bytes:
+        """What the client gets of the home lane's output. That follows the turn's commands."""
+        self._sifted = sifted = list[bytes]()
+        self.switchboard.lane_said(self._home._share.worker, data, now)
+        self._sifted = None
+        return b"".join(sifted)
+
+    def open_lanes(self) -> Iterable[int]:
+        home = self._home
+        if not home._free_slots:
+            self._connection.reject(Error("busy", "this node has too many connections"))
+            return ()
+        slot = home._free_slots.popleft()
+        home._share.board.note_ids(slot, may_repeat=False)
+        home._seat(self.number, slot)
+        for worker in home._others:
+            self.lanes[worker] = lane = home.streams.dial(worker)
+            home._lanes[lane] = self, worker
+            home.streams.write(lane, _encode(Lane(slot)) + b"\n")
+        return self.lanes
+
+    def to_lane(self, worker: int, data: bytes, now: int) -> None:
+        if lane := self.lanes.get(worker):
+            self._home.streams.write(lane, data)
+        else:
+            self._home._has_new_input = True
+            Node.client_data(self._home, self.number, data, now)
+
+    def to_client(self, data: bytes) -> None:
+        if self._sifted is None:
+            self._home.streams.write(self.number, data)
+        else:
+            self._sifted.append(data)
+
+    def doubt_ids(self) -> None:
+        self._home._share.board.note_ids(self._home._names.slots[self.number], may_repeat=True)

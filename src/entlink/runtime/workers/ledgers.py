@@ -1,0 +1,123 @@
+"""Where each worker's ledger is in a node's folder, and how the links change ledgers.
+
+A node of one process keeps its ledger in the folder itself. Otherwise each ledger is in
+`shares-N/TAG`, which is named after the first tag of its worker's range. The highest N counts, and
+the folder's own ledger counts only if there is none. So one rename decides each change, which can
+be interrupted anywhere. Every ledger of a folder has the same owner.
+"""
+
+import logging
+import re
+import shutil
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from entlink.node.workers.division import Division
+from entlink.runtime.config import files
+from entlink.runtime.config.keyring import MAX_RETENTION_S
+from entlink.runtime.parts.disk_swap import REDIVIDING, RESTORED
+from entlink.storage.directory import DATABASE, Directory, ledger_files
+from entlink.storage.interface import DiskError
+from entlink.storage.ledger import DiskLedger
+from entlink.system.paths import exists, matching
+from entlink.upgrade.copying import copy_links
+
+_SHARES = "shares-"
+
+log = logging.getLogger("entlink.storage")
+
+
+def homes_in(folder: Path) -> list[Path]:
+    """The folder of each worker's ledger."""
+    for shares in _generations(folder)[-1:]:
+        return sorted(matching(shares, "[0-9a-f]" * 8)) or [shares / _name(0)]
+    return [folder]
+
+
+def division_in(folder: Path) -> Division:
+    """If a worker's folder is lost, the one before it fetches its links from the peers."""
+    return Division((0, *(int(home.name, 16) for home in homes_in(folder)[1:])))
+
+
+def divide(folder: Path, wanted: Division, owner: str) -> None:
+    """Give each link's records to its worker. If this raises, the old ledgers still count."""
+    with closing(Directory(folder)) as top:  # which holds the folder's lock
+        _remove_leftovers(folder, top)
+        is_misplaced = wanted == Division() and homes_in(folder) != [folder]
+        if division_in(folder) != wanted or is_misplaced:
+            try:
+                _copy(folder, top, wanted, owner)
+            finally:
+                _remove_leftovers(folder, top)
+
+
+def spread_restored_mark(folder: Path) -> None:
+    """Each worker keeps the mark until its own links have logged it."""
+    if exists(folder / RESTORED) and (homes := homes_in(folder)) != [folder]:
+        files.write_all({home / RESTORED: b"" for home in homes}, files.PRIVATE)
+        files.remove([folder / RESTORED])
+
+
+def _name(start: int) -> str:
+    return f"{start:08x}"
+
+
+def _number(shares: Path) -> int:
+    return int(shares.name.removeprefix(_SHARES))
+
+
+def _generations(folder: Path) -> list[Path]:
+    found = matching(folder, f"{_SHARES}*")
+    return sorted((p for p in found if re.fullmatch(rf"{_SHARES}\d+", p.name)), key=_number)
+
+
+def _copy(folder: Path, top: Directory, wanted: Division, owner: str) -> None:
+    old_homes, generations, scratch = homes_in(folder), _generations(folder), folder / REDIVIDING
+    is_split = wanted != Division()
+    new_homes = [scratch / _name(start) for start in wanted.starts] if is_split else [folder]
+    log.info("sharing its links among %d workers", len(new_homes))
+    if any(exists(home / RESTORED) for home in old_homes):
+        files.write(folder / RESTORED, b"", files.PRIVATE)
+    if not is_split:  # A new ledger starts only in a folder that no release has declared its own.
+        files.remove([folder / DATABASE])
+    with ExitStack() as stack:
+
+        def opened(home: Path) -> DiskLedger:
+            disk = top if home == folder else stack.enter_context(closing(Directory(home)))
+            return DiskLedger(disk, MAX_RETENTION_S, owner=owner)
+
+        sources = [opened(home) for home in old_homes if ledger_files(home)]
+        if sources:
+            _share_out(sources, list(map(opened, new_homes)), wanted)
+    if is_split:
+        for home in new_homes:
+            files.make_private_directory(home)
+        files.flush([scratch])
+        scratch.rename(folder / f"{_SHARES}{max(map(_number, generations), default=0) + 1}")
+    else:
+        generations[-1].rename(scratch)
+    files.flush([folder])
+
+
+def _share_out(sources: list[DiskLedger], targets: list[DiskLedger], division: Division) -> None:
+    records: list[list[bytes]] = [[] for _ in targets]
+    for source in sources:
+        for link, record in copy_links(source, lambda link: targets[division.worker_of(link)]):
+            records[division.worker_of(link)].append(record)
+        if source.has_unreadable_entries:
+            raise DiskError("a part of the archive cannot be read")
+        for link, position in source.lacking.items():  # Its peer will send the damaged entries.
+            targets[division.worker_of(link)].lacking[link] = position
+    for target, own in zip(targets, records, strict=True):
+        target.checkpoint(own, now=0)
+
+
+def _remove_leftovers(folder: Path, top: Directory) -> None:
+    """Ledgers that no longer count may hold measurement outcomes, which must not linger."""
+    generations = _generations(folder)
+    for stale in filter(exists, (folder / REDIVIDING, *generations[:-1])):
+        shutil.rmtree(stale)
+        files.flush([folder])
+    if generations:
+        files.remove([path for path in ledger_files(folder) if path.name != DATABASE])
+        top.declare_format()  # An earlier release would otherwise start empty here.

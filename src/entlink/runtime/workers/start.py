@@ -1,0 +1,68 @@
+"""Gets a node's folder ready, and starts the node as one process or as several."""
+
+import logging
+import os
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from entlink.model.names import links_at
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.parts import disk_swap
+from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.parts.node_host import NodeHost
+from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
+from entlink.runtime.workers import count, ledgers
+from entlink.runtime.workers.foreman import Foreman
+from entlink.storage.disk import ForeignDisk, NewerFormat
+from entlink.storage.interface import DiskError
+from entlink.upgrade.folder import convert_folder
+
+_WORKERS_END_WITHIN_S, _POLL_S = 2, 0.005
+
+log = logging.getLogger(__name__)
+
+
+def start_node(
+    loop: Loop, layout: Layout, name: str, options: PartOptions, *, is_supervised: bool
+) -> NodeHost | Foreman:
+    settings, folder = read_node_settings(layout, name), layout.node_disk(name)
+    cpus = count.usable_cpus(is_supervised=is_supervised)
+    try:
+        _prepare(folder, settings, count.wanted_workers(settings.network, name, len(cpus)))
+        homes = ledgers.homes_in(folder)
+    except (DiskError, OSError) as error:
+        raise NetworkError(str(error)) from error
+    settings = settings._replace(cpus=len(cpus), workers=len(homes))
+    if len(homes) == 1:
+        return NodeHost(loop, layout, settings, homes[0], options.machine)
+    return Foreman(loop, layout, settings, options, cpus)
+
+
+def _prepare(folder: Path, settings: NodeSettings, workers: int) -> None:
+    network, owner = settings.network, settings.network.owner_of_disk(settings.name)
+    if ledgers.homes_in(folder) != [folder]:
+        _outwait_last_workers(folder)
+    disk_swap.finish_if_begun(folder)
+    convert_folder(folder, owner)
+    links = links_at(settings.name, network.links)
+    wanted = count.division_for(links, workers, ledgers.division_in(folder))
+    try:
+        ledgers.divide(folder, wanted, owner)
+    except (ForeignDisk, NewerFormat):
+        raise
+    except (DiskError, OSError) as error:
+        log.error("keeps its workers as they were, as it cannot copy its orders: %s", error)
+    ledgers.spread_restored_mark(folder)
+
+
+def _outwait_last_workers(folder: Path) -> None:
+    """Those of a node that was killed end a moment after it."""
+    deadline_s = time.monotonic() + _WORKERS_END_WITHIN_S
+    while time.monotonic() < deadline_s:
+        with suppress(disk_swap.DiskInUse):
+            os.close(disk_swap.lock(folder))
+            return
+        time.sleep(_POLL_S)

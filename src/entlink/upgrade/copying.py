@@ -1,0 +1,41 @@
+"""Copies links from one ledger to others."""
+
+from collections.abc import Callable
+
+from msgspec import Raw, msgpack
+
+from entlink.storage.interface import Ledger
+from entlink.wire.records import Marks
+
+_BATCH = 4096
+_decode = msgpack.Decoder(tuple[str, Raw]).decode
+
+
+def copy_links(
+    source: Ledger, target_of: Callable[[str], Ledger | None]
+) -> list[tuple[str, bytes]]:
+    """File each link's archive in its target. Returns the records for their logs, with their links.
+
+    The retention time of finished orders starts afresh. A link with no target is left out.
+    """
+    records = []
+    for link in sorted(source.links):
+        if target := target_of(link):
+            _copy_archive(link, source, target)
+        if forgotten := source.forgotten_through(link):
+            records.append(msgpack.encode((link, Marks(0, 0, forgotten))))
+    linked = ((_decode(record)[0], record) for record in (*records, *source.recover()))
+    return [(link, record) for link, record in linked if target_of(link)]
+
+
+def _copy_archive(link: str, source: Ledger, target: Ledger) -> None:
+    position = -1
+    while True:
+        entries = source.filed_after(link, position, _BATCH)
+        for entry in entries:
+            target.file(entry)
+        if target.wants_checkpoint:
+            target.checkpoint([], now=0)
+        if len(entries) < _BATCH:
+            return
+        position = entries[-1].position - 1  # The next batch may have more at that position.
