@@ -42,6 +42,7 @@ COMMANDS = {
         "app": "list, add or remove applications",
         "driver": "list hardware drivers, put a link on one, or test one",
         "processor": "show or set up the processors, which apply gates",
+        "workers": "set how many processes a node has",
         "remove": "remove a node and its links",
         "move": "put nodes or stations on another host, or empty a host",
         "vouch": "let a link that waits after a move serve again",

@@ -27,6 +27,7 @@ from entlink.lab.bench.usage import Usage
 from entlink.lab.scenario import Scenario, ScenarioError, read_scenario
 from entlink.lab.virtual.timing import Timing
 from entlink.policy.policies import NAMES as POLICIES
+from entlink.runtime.config.network import MAX_WORKERS
 from entlink.runtime.setup import DEFAULT_POLICY, DEFAULT_RETENTION_S
 
 
@@ -90,10 +91,19 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="how long real nodes keep finished orders (default: %(default)g)",
     )
+    add(
+        "--workers",
+        type=int,
+        choices=range(1, MAX_WORKERS + 1),
+        metavar="N",
+        help="processes for each real node that has at least N links (default: each chooses)",
+    )
 
 
 def settings_of(args: argparse.Namespace) -> Settings:
-    return Settings(args.seed, args.drain, args.policy, args.generators, args.retention)
+    return Settings(
+        args.seed, args.drain, args.policy, args.generators, args.retention, args.workers
+    )
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """What a replay is told besides its scenario, and the network that the two call for."""
 
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -7,6 +8,7 @@ from msgspec import Struct
 
 from entlink.lab.bench.outages import STATION_OUTAGES
 from entlink.lab.scenario import Scenario
+from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.faults import EVERYTHING
 from entlink.runtime.setup import DEFAULT_RETENTION_S, create_network
@@ -19,6 +21,8 @@ class Settings(Struct, frozen=True):
     generators: int | None = None
     """Processes on each machine; by default, enough for the load."""
     retention_s: float = DEFAULT_RETENTION_S
+    workers: int | None = None
+    """For each node that has at least so many links."""
 
 
 def create_network_for(
@@ -29,7 +33,7 @@ def create_network_for(
     base_port: int | None = None,
 ) -> Layout:
     named = (fault.target for fault in scenario.faults if fault.action in STATION_OUTAGES)
-    return create_network(
+    layout = create_network(
         directory,
         {(link.a, link.b): link.calibration for link in scenario.links},
         scenario.applications,
@@ -39,3 +43,7 @@ def create_network_for(
         policy=settings.policy,
         retention_s=settings.retention_s,
     )
+    links = Counter(end for link in scenario.links for end in (link.a, link.b))
+    if (count := settings.workers) and (hubs := [node for node in links if links[node] >= count]):
+        changes.set_workers(layout, hubs, count)
+    return layout

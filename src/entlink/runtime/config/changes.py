@@ -150,6 +150,14 @@ def set_processors(layout: Layout, nodes: Iterable[str], changed: dict[str, Any]
         return _save(layout, network, left)
 
 
+def set_workers(layout: Layout, nodes: Iterable[str], count: int | None) -> None:
+    """At `nodes`, or at every node. With no `count`, each chooses its own."""
+    with _editing(layout) as (network, left):
+        for entry in map(network.node, nodes or network.nodes):
+            entry.processes = count
+        _save(layout, network, left)
+
+
 def use_processor(layout: Layout, node: str, driver: str, options: dict[str, Any]) -> list[str]:
     """Give a node's processor a part of its own beside the node, or put it on the simulator."""
     with _editing(layout) as (network, left):

@@ -129,6 +129,7 @@ class Foreman:
     abandon = stop
 
     def _become(self, name: str, post: Post, run: int, reports: socket.socket) -> None:
+        logging.basicConfig(handlers=[], force=True)  # This closes the foreman's log.
         own = reports, post.door, *post.sockets
         linux.close_files_except(run, self._disk_lock, *(each.fileno() for each in own))
         os.sched_setaffinity(0, self._cpus)
