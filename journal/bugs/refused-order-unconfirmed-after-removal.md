@@ -12,3 +12,6 @@ refused its retry. After they met, look-ups said `running` and then `unconfirmed
 **Cost.** None.
 
 **Test.** `test_an_order_that_only_the_lead_had_stays_refused` in tests/virtual/test_settling_removed_links.py.
+
+**A second case** came from the seed `overdue` 51001380. If the ends stayed apart for 15 s, the lead said `unconfirmed` alone, and the requester's
+end took that for a verdict. `unconfirmed` decides nothing, so that end now records the refusal all the same. The next test in that file shows it.

@@ -207,6 +207,20 @@ def test_an_order_that_only_the_lead_had_stays_refused():
     assert (found.state, found.refusal and found.refusal.reason) == ("unknown", "no_such_link")
 
 
+def test_so_does_one_that_the_lead_has_called_unconfirmed_alone():
+    cluster = Cluster([link()], seed=1)
+    cluster.inject("cut", "a>b", for_s=0.5)
+    order = cluster.app("b").order("a", key(50, 1000))
+    cluster.run(0.1)
+    remove(cluster, with_peer=1, for_s=30)
+    cluster.inject("kill", "a", for_s=0.1)
+    cluster.run(33)
+    assert order.declined
+    for node in "ab":
+        found = cluster.app(node).ask(wire.LookUp, order=order.name)
+        assert (found.state, found.refusal and found.refusal.reason) == ("unknown", "no_such_link")
+
+
 def test_a_receiver_is_told_of_a_failure_that_the_other_end_has_forgotten():
     cluster = Cluster([link()], seed=1, retention_s=1)
     events = cluster.app("a").watch()

@@ -173,7 +173,8 @@ class Removal:
         """Whether only the lead had the order when the link was removed."""
         record = order.record
         is_new = self._had is not None and record.opened not in self._had
-        is_unheard = order.side == REQUESTER and not (record.verdict or record.committed)
+        is_decided = stages.stage_of(record) is stages.DECIDED
+        is_unheard = order.side == REQUESTER and not (is_decided or record.committed)
         return is_new and is_unheard and record.both_ends_restarted
 
     def _note_removal(self, *, is_whole: bool = False) -> None:
