@@ -212,8 +212,8 @@ def test_so_does_one_that_the_lead_has_called_unconfirmed_alone():
     cluster.inject("cut", "a>b", for_s=0.5)
     order = cluster.app("b").order("a", key(50, 1000))
     cluster.run(0.1)
-    remove(cluster, with_peer=1, for_s=30)
     cluster.inject("kill", "a", for_s=0.1)
+    remove(cluster, with_peer=1, for_s=30)
     cluster.run(33)
     assert order.declined
     for node in "ab":
