@@ -68,6 +68,14 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self._move(PLACING if self._out.online else UNSENT)
         self._out.send(request)
 
+    def withhold(self, request: wire.Order, quote: Quote, now: int) -> None:
+        """The node has said that it would refuse this order so, and is spared the work."""
+        self._request, self.submitted_ns = request, request.submitted
+        self._set_terms(request.terms, request.bases)
+        self._hold_until(request.submitted + request.terms.deadline_ns, 0)
+        self._move(UNSENT)
+        self._receive_refused(wire.Refused(self.name, quote), now)
+
     def offered(self, incoming: wire.Incoming, now: int) -> None:
         """The node may offer an order again, to a client that already runs it."""
         self._set_terms(incoming.terms, incoming.bases)

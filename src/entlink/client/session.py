@@ -15,6 +15,7 @@ from entlink.client.book import MIN_FOLLOW_NS, OrderBook
 from entlink.client.codec import LineReader, check
 from entlink.client.credential import Credential
 from entlink.client.errors import ClientClosed, Denied, EntlinkError, InvalidRequest, error_for
+from entlink.client.holdback import Holdback
 from entlink.client.leavings import Leavings
 from entlink.client.live_order import LiveOrder, live
 from entlink.client.order import ClientOrder
@@ -73,6 +74,7 @@ class Session:
         self._reports = Reports(self._out, self._orders, self.owner, client_id)
         self._has_given_up = False
         self._questions = Questions(self._out)
+        self._holdback = Holdback()
         self._lifeline: Lifeline | None = None
         self._last_order = 0
         self._disconnected_at = NEVER
@@ -104,6 +106,7 @@ class Session:
             self._disconnected_at = now
             self.events.append(events.Disconnected(now))
         self._out.disconnect()
+        self._holdback.clear()
 
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
@@ -227,7 +230,10 @@ class Session:
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
         order = self._open(name, peer, True, terms.periods is not None)
-        order.place(request, may_repeat=may_repeat)
+        if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):
+            order.withhold(request, quote, now)
+        else:
+            order.place(request, may_repeat=may_repeat)
         self._orders.review(order)
         return order
 
@@ -361,6 +367,8 @@ class Session:
             if order is None and message.peer and not message.claim:  # Its node awaits a verdict.
                 self._out.send(wire.LetGo(message.order, message.peer, now=now))
         if order:
+            if type(message) is wire.Refused and message.stands_ms:
+                self._holdback.note(order.peer, message, now)
             order.receive(message, now)
             self._orders.review(order)
 

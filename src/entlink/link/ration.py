@@ -13,13 +13,14 @@ from entlink.link.load import CALM, Load
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import too_busy
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
 
 _LONGEST_WAIT_NS = 2 * SECOND
 """A refusal names no later time to retry, as the overload may be over by then."""
+_LONGEST_STANDING_NS = SECOND
 _MOST_CREDIT = 2
 _HEAD_START_NS = SECOND // 4
 """Every flow counts as having paused for so long when a gap begins."""
@@ -72,20 +73,22 @@ class Ration:
             self._theirs_began_at = now
         self.theirs = CALM if strain == CALM else strain
 
-    def objection(self, ticket: Ticket, now: int) -> Quote | None:
-        """A flow earns credit only in the pauses between its orders, so a new gap acts at once."""
+    def objection(self, ticket: Ticket, now: int, withheld: int = 0) -> Quote | None:
+        """A flow earns credit only in the pauses between its orders, so a new gap acts at once.
+
+        Its client has `withheld` so many orders since the last, because a refusal still stood.
+        """
         if not (self._load.strain.gap_ns or self.theirs.gap_ns):
             return None
-        own = self._load.strain.gap_ns, self._load.began_at
-        gap_ns, began_at = max(own, (self.theirs.gap_ns, self._theirs_began_at))
-        since = began_at - _HEAD_START_NS
+        gap_ns, since = self._gap()
         if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
             # Flows start with unlike credits, or a crowd of them would all pass at one moment.
             flow = self._flows[name] = _Flow(
                 crc32(ticket.name.encode()) / 2**32, now - since, since
             )
         pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
-        flow.pause_ns += (pause_ns - flow.pause_ns) // 4
+        flow.pause_ns += (pause_ns // (1 + withheld) - flow.pause_ns) // 4
+        flow.refused += withheld
         earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns
         flow.credit = min(flow.credit + earned, _MOST_CREDIT)
         if flow.credit >= 1:
@@ -94,12 +97,23 @@ class Ration:
         flow.refused += 1
         return too_busy(int(min((1 - flow.credit) * gap_ns / ticket.weight, _LONGEST_WAIT_NS)))
 
+    def refuses_for_ns(self, quote: Quote, now: int) -> int:
+        """How long the flow's next orders would get this objection too. A new gap may be brief."""
+        wait_ns = int((quote.retry_after_ms or 1) - 1) * MS
+        return min(wait_ns, now - self._gap()[1], _LONGEST_STANDING_NS)
+
     def stands_for(self, ticket: Ticket) -> int:
         """Count an order that got through, plus its flow's refusals since the last that did."""
         if not (self._flows and (flow := self._flows.get(flow_of(ticket.name)))):
             return 1
         refused, flow.refused = flow.refused, 0
         return 1 + refused
+
+    def _gap(self) -> tuple[int, int]:
+        """The wider of the two ends' gaps, and the time from which flows earn credit under it."""
+        own = self._load.strain.gap_ns, self._load.began_at
+        gap_ns, began_at = max(own, (self.theirs.gap_ns, self._theirs_began_at))
+        return gap_ns, began_at - _HEAD_START_NS
 
     def _send(self, pace: Pace) -> None:
         self._told = self._load.strain

@@ -31,6 +31,7 @@ Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
 """A position, and the ID of its pair."""
 Lifeline = Annotated[str, Meta(max_length=100)]
 """A text by which another client can tell for sure that this one is gone."""
+MAX_WITHHELD = 1_000_000
 Outcome = Literal["fulfilled", "failed"]
 State = Literal["running", "fulfilled", "failed", "unconfirmed", "unknown", "catching_up"]
 
@@ -102,6 +103,8 @@ class Order(_Request):
     """When the deadline started to run. A retry repeats it."""
     bases: Bases = DEFAULT_BASES
     lifeline: Lifeline = ""
+    withheld: Annotated[int, Meta(ge=0, le=MAX_WITHHELD)] | UnsetType = UNSET
+    """How many orders for this peer the client has not sent since the last, for `stands_ms`."""
 
 
 class GetQuote(_Question):
@@ -328,6 +331,8 @@ class Refused(_Event):
     """With `link_down`: neither end has admitted it, so it needs no verdict."""
     needs_verdict: bool = False
     """With another reason: the node gave up waiting, and the order may have been admitted."""
+    stands_ms: float = 0
+    """With `cpu`: for so long, the application's new orders for this peer need not be sent."""
 
 
 class Quoted(_Event):

@@ -32,7 +32,7 @@ from entlink.client.stream import Cursor
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.system.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.system.lifeline import is_alive
 from entlink.wire import client_messages as wire
@@ -145,6 +145,8 @@ def create(
         peer, receiver, terms, now_ns(), id=id, bases=bases, may_repeat=may_repeat
     )
     reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
+    if order.declined:  # A caller that retries at once must still let its other work run.
+        yield order, now_ns() + MS
     try:
         while order.chance is None and not order.is_over:
             yield reader.wait()

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.names import order_name
-from entlink.model.orders import Quote, Reason, Terms
+from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
 from entlink.node.clients import Clients
@@ -41,6 +41,8 @@ class Ordering:
         deadline = min(submitted, request.now) + request.terms.deadline_ns
         is_new = name not in link.placing.asked
         used_on = self._links.asked_on(name) or self._links.of_order(name)
+        if withheld := request.withheld or 0:
+            link.tally.count_withheld(connection.app, withheld)
         if used_on and link.end.replica.caught_up and (order := link.end.book.find(name)):
             _place_again(link, order, connection, ticket, request.submitted, deadline, now)
         elif used_on is not None and used_on is not link:
@@ -53,8 +55,11 @@ class Ordering:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
         elif is_new and link.end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
-        elif is_new and (quote := _objection(link, ticket, now)):
+        elif is_new and (quote := link.end.objection(ticket.terms, now)):
             link.tally.refuse(connection, ticket, quote, now, submitted)
+        elif is_new and (quote := link.end.ration.objection(ticket, now, withheld)):
+            stands_ns = link.end.ration.refuses_for_ns(quote, now)
+            link.tally.refuse(connection, ticket, quote, now, submitted, stands_ns=stands_ns)
         else:
             asking = _request(link, connection, ticket, deadline, connection.client, now)
             asking = replace(asking, submitted=request.submitted, lifeline=request.lifeline)
@@ -70,7 +75,7 @@ class Ordering:
             self._clients.config.name, connection.app, f"?{self._quotes}"
         )  # not a valid ID
         ticket = self._ticket(name, connection, request.terms, "", ())
-        if quote := _objection(link, ticket, now):
+        if quote := link.end.objection(ticket.terms, now) or link.end.ration.objection(ticket, now):
             connection.send(client.Quoted(request.ref, quote))
         else:
             deadline = request.now + request.terms.deadline_ns
@@ -87,11 +92,6 @@ class Ordering:
     ) -> Ticket:
         weight = self._clients.config.applications[connection.app].usable_weight
         return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
-
-
-def _objection(link: ServedLink, ticket: Ticket, now: int) -> Quote | None:
-    """The requester's node refuses what it can, before any planning or message."""
-    return link.end.objection(ticket.terms, now) or link.end.ration.objection(ticket, now)
 
 
 def _may_have_been_forgotten(

@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
-from entlink.model.time import NEVER, SECOND, US
+from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 from entlink.node.histogram import WaitHistogram
 from entlink.wire.client_messages import Refused
@@ -76,12 +76,15 @@ class Tally:
         submitted: int | None = None,
         *,
         is_given_up: bool = False,
+        stands_ns: int = 0,
     ) -> None:
         """Give the request's `submitted` only if it has surely not been admitted.
 
         One that `is_given_up` for want of an answer may have been, and then has no verdict yet.
         """
         answer = Refused(ticket.name, quote)
+        if stands_ns:
+            answer.stands_ms = stands_ns / MS
         if quote.reason is Reason.LINK_DOWN:
             answer.final = connection.is_first_with(ticket.name, submitted)
         else:
@@ -96,6 +99,11 @@ class Tally:
         refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
         self._refusals[flow].put(ticket.name, refusal, now)
         self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
+
+    def count_withheld(self, app: str, orders: int) -> None:
+        """The application's client has repeated a refusal for `cpu` to so many orders."""
+        if series := self.setbacks.get((app, "refused", Reason.OVERLOADED, Cause.CPU)):
+            series.count += orders
 
     def refusal_of(self, name: str) -> Refusal | None:
         refusals = self._refusals.get(flow_of(name))

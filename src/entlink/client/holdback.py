@@ -1,0 +1,37 @@
+"""Refusals for `cpu` that still stand, so that a flood of orders costs a busy node nothing."""
+
+from dataclasses import dataclass
+
+from entlink.model.orders import Quote
+from entlink.model.refusals import too_busy
+from entlink.model.time import MS
+from entlink.wire import client_messages as wire
+
+_LONGEST_MS = 2000
+
+
+@dataclass(slots=True)
+class _Standing:
+    until: int
+    withheld: int
+
+
+class Holdback(dict[str, _Standing]):
+    """The keys are the peers whose orders the node has refused so."""
+
+    def note(self, peer: str, refused: wire.Refused, now: int) -> None:
+        withheld = self[peer].withheld if peer in self else 0
+        self[peer] = _Standing(now + int(min(refused.stands_ms, _LONGEST_MS) * MS), withheld)
+
+    def objection(self, request: wire.Order, may_repeat: bool) -> Quote | None:
+        """Refuse the request, or else have it tell the node how many were refused before it.
+
+        Only the node can answer for an order that it may have admitted already.
+        """
+        standing = self[request.peer]
+        if request.now < standing.until and not may_repeat:
+            standing.withheld += 1
+            return too_busy(standing.until - request.now)
+        del self[request.peer]
+        request.withheld = min(standing.withheld, wire.MAX_WITHHELD)
+        return None
