@@ -112,7 +112,8 @@ class Fleet:
             self._affinity.review_at = NEVER
 
     def start_all(self) -> None:
-        for part in self.parts:
+        """Stations start last, or they would greet absent nodes with the CPU that those need."""
+        for part in sorted(self.parts, key=is_hardware):
             self.start(part)
 
     def start(self, target: str) -> None:
@@ -279,7 +280,8 @@ class Fleet:
 
     def _is_hub(self, node: str) -> bool:
         """A node with a whole CPU's share of the links must not give way to its neighbours."""
-        ends = [end for link in self._network.links for end in ends_of(link) if end in self.parts]
+        here = set(self.parts)
+        ends = [end for link in self._network.links for end in ends_of(link) if end in here]
         return ends.count(node) >= len(ends) / self._cpus
 
     def _hear(self, child: _Child, _events: int = 0) -> None:
