@@ -78,7 +78,7 @@ PyMODINIT_FUNC PyInit__native(void) {
         add_type(module, &channel_spec) && add_type(module, &poller_spec) &&
         add_type(module, &port_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
         ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(MAX_DATAGRAMS_PER_TURN) &&
-        ADD_NUMBER(WINDOW_DATAGRAMS))
+        ADD_NUMBER(WINDOW_DATAGRAMS) && PyModule_AddFunctions(module, heap_functions) == 0)
         return module;
     Py_XDECREF(module);
     return NULL;

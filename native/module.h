@@ -21,6 +21,7 @@ typedef struct {
 } BoundsObject;
 
 extern PyType_Spec bounds_spec, channel_spec, pause_spec, poller_spec, port_spec;
+extern PyMethodDef heap_functions[];
 extern PyTypeObject *bounds_type, *pause_type;
 
 #define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}

@@ -16,6 +16,12 @@ _Cipher = Callable[[bytes, bytes, bytes], bytes]
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 
+def use_compact_heap(is_on: bool, /) -> bool:
+    """Say whether new objects are to go in the compact heap. Returns whether they did before."""
+
+def use_huge_pages() -> int:
+    """Move the compact heap to huge pages, if the kernel has any. Returns its size in bytes."""
+
 class ClockBounds:
     """Bounds that rest on causality alone: a datagram arrives after it was sent.
 

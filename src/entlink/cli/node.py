@@ -10,6 +10,7 @@ import sys
 import time
 
 from entlink.cli.options import add_directory, layout_of
+from entlink.runtime.compact import load_compactly
 from entlink.runtime.config.network import check_name
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
@@ -31,5 +32,6 @@ def run(args: argparse.Namespace) -> int:
         print(f"Waiting for `entlink start {args.name}`.", file=sys.stderr)
         while exists(hold):
             time.sleep(HOLD_POLL_S)
+    load_compactly()
     run_part(layout, args.name, PartOptions())
     return 0

@@ -67,7 +67,7 @@ class Supervisor:
                 [
                     sys.executable,
                     "-Pm",
-                    "entlink.runtime.supervision.launcher",
+                    "entlink.runtime.supervision",
                     str(fd),
                     str(os.getpid()),
                 ],

@@ -7,6 +7,7 @@ import sys
 from functools import cache
 from typing import Any
 
+from entlink._native import use_huge_pages
 from entlink.system.libc import libc
 
 TUNABLES = "glibc.malloc.tcache_count=0"
@@ -61,3 +62,4 @@ def give_back() -> None:
     gc.collect()  # Only a full collection empties CPython's free lists.
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
+    use_huge_pages()  # The heap may have grown, or the kernel may have had none at the start.

@@ -13,6 +13,7 @@ from typing import Protocol
 
 import msgspec
 
+from entlink._native import use_compact_heap, use_huge_pages
 from entlink.model.incarnations import Replaced
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
@@ -165,9 +166,11 @@ class _Part:
         if exists(self._layout.hold(self._name, "stopped")):
             return  # `stop` came after its starter had looked, and found no process to end.
         desk = Desk(loop, self._layout, process, partial(self._signals.add, _ASKED))
+        use_compact_heap(True)
         self._host = host = make_host(loop)
         self._read_schedule(host)
         gc.freeze()
+        use_huge_pages()
         gc.set_threshold(GC_THRESHOLD)
         log.info("started", extra={"pid": os.getpid()})
 

@@ -7,7 +7,6 @@ ends when its owner does, and the kernel ends its children when it does.
 import importlib
 import logging
 import signal
-import sys
 from multiprocessing.connection import Connection
 
 from entlink.runtime import linux
@@ -111,7 +110,3 @@ def main(fd: int, owner_pid: int) -> None:
         return
     owner.send(None)
     launcher.serve()
-
-
-if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))

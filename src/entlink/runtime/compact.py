@@ -1,0 +1,50 @@
+"""Loads the code of a node's turns into the compact heap, and all other code outside it."""
+
+import sys
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from types import CodeType, ModuleType
+
+from entlink._native import use_compact_heap
+
+_PACKAGES = "hardware", "link", "model", "node", "policy", "runtime.io", "storage", "wire"
+_OF_TURNS = (*[f"entlink.{name}." for name in _PACKAGES], "entlink.runtime.parts.node_host")
+_SELDOM_RUN = "entlink.node.programs.", "entlink.node.workers.", "entlink.hardware.processor"
+
+
+def _copy(code: CodeType) -> CodeType:
+    """The copy shares its strings and its table of lines, which a turn seldom reads."""
+    constants = tuple([_copy(each) if type(each) is CodeType else each for each in code.co_consts])
+    return code.replace(co_consts=constants)
+
+
+class _Loader(SourceFileLoader):
+    def exec_module(self, module: ModuleType) -> None:
+        """The compiler runs outside the heap, as its garbage would leave holes."""
+        was_compact = use_compact_heap(False)
+        try:
+            is_hot = self.name.startswith(_OF_TURNS) and not self.name.startswith(_SELDOM_RUN)
+            if is_hot and (code := self.get_code(self.name)):
+                use_compact_heap(True)
+                exec(_copy(code), vars(module))
+            else:
+                super().exec_module(module)
+        finally:
+            use_compact_heap(was_compact)
+
+
+class _Finder(PathFinder):
+    @classmethod
+    def find_spec(
+        cls, fullname: str, path: Sequence[str] | None = None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        spec = super().find_spec(fullname, path, target)
+        if spec and type(spec.loader) is SourceFileLoader:
+            spec.loader = _Loader(fullname, spec.loader.path)
+        return spec
+
+
+def load_compactly() -> None:
+    """This applies to every later import, so call it before a node's code is loaded."""
+    if PathFinder in sys.meta_path:
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder)
