@@ -14,7 +14,7 @@ from concurrent.futures import BrokenExecutor
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.lab.virtual.search.draw import DRAWS
-from entlink.lab.virtual.search.sweep import shrink, sweep
+from entlink.lab.virtual.search.sweep import case_of, shrink, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.trace import Tracer
 
@@ -37,6 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "second clients and failed reads, removed links, a short retention time, "
         "a close while a node is down, or programs on the processors",
     )
+    add("--split", action="store_true", help="give every node several workers")
     add("--replay", type=int, metavar="SEED", help="trace one seed")
     add(
         "--shrink",
@@ -49,21 +50,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     if args.replay is not None:
-        return _replay(args.replay, args.draw, args.shrink)
+        return _replay(args.replay, args.draw, args.split, args.shrink)
     if args.shrink is not None:
         raise CommandError("--shrink needs --replay SEED")
     try:
-        return _search(range(args.first, args.first + args.seeds), args.draw, args.jobs)
+        return _search(range(args.first, args.first + args.seeds), args.draw, args.split, args.jobs)
     except BrokenExecutor:
         raise CommandError("a worker was killed, so the search is incomplete") from None
 
 
-def _search(seeds: range, draw: str, jobs: int) -> int:
+def _search(seeds: range, draw: str, split: bool, jobs: int) -> int:
     tally: Counter[str] = Counter()
     failing: dict[str, list[int]] = {}
     failed = 0
     started = reported = time.monotonic()
-    for done, result in enumerate(sweep(seeds, jobs, draw), 1):
+    for done, result in enumerate(sweep(seeds, jobs, draw, split), 1):
         tally.update(result.tally)
         failed += bool(result.failures)
         for kind in dict.fromkeys(failure.kind for failure in result.failures):
@@ -79,12 +80,14 @@ def _search(seeds: range, draw: str, jobs: int) -> int:
     for kind, culprits in failing.items():
         print(f"{len(culprits):>12,}  {kind}: {' '.join(map(str, culprits[:SEEDS_SHOWN]))}")
     if failed:
-        print(f"To see why: entlink search --draw {draw} --replay SEED --shrink")
+        print(
+            f"To see why: entlink search --draw {draw}{' --split' * split} --replay SEED --shrink"
+        )
     return int(failed > 0)
 
 
-def _replay(seed: int, draw: str, shrink_to: str | None) -> int:
-    case = DRAWS[draw](seed)
+def _replay(seed: int, draw: str, split: bool, shrink_to: str | None) -> int:
+    case = case_of(seed, draw, split)
     if shrink_to is not None:
         kinds = [f.kind for f in run_case(case).failures if f.kind.startswith(shrink_to)]
         if not kinds:

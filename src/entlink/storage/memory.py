@@ -125,6 +125,44 @@ class MemoryDisk:
             self._steps_to_fault -= 1
 
 
+class MemoryFolder:
+    """Implements `Disk` for those files of a disk whose names start with `prefix`."""
+
+    def __init__(self, disk: MemoryDisk, prefix: str) -> None:
+        self._disk, self._prefix = disk, prefix
+        self.new_secret, self.close = disk.new_secret, disk.close
+        self.check_format, self.declare_format = disk.check_format, disk.declare_format
+
+    def __str__(self) -> str:
+        return f"{self._prefix} of a {self._disk}"
+
+    def names(self) -> list[str]:
+        own = (name for name in self._disk.names() if name.startswith(self._prefix))
+        return [name.removeprefix(self._prefix) for name in own]
+
+    def open(self, name: str) -> File:
+        return self._disk.open(self._prefix + name)
+
+    def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
+        return self._disk.read(self._prefix + name, offset, size)
+
+    def size(self, name: str) -> int:
+        return self._disk.size(self._prefix + name)
+
+    def reserve(self, name: str, size: int) -> None:
+        self._disk.reserve(self._prefix + name, size)
+
+    def cache(self, name: str, data: bytes) -> None:
+        self._disk.cache(self._prefix + name, data)
+
+    def remove(self, name: str) -> None:
+        self._disk.remove(self._prefix + name)
+
+    def set_aside(self) -> None:
+        for name in self.names():
+            self.remove(name)
+
+
 def _overwrite(contents: bytearray, offset: int, data: bytes) -> None:
     contents.extend(bytes(max(0, offset - len(contents))))
     contents[offset : offset + len(data)] = data

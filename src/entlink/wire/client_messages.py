@@ -649,6 +649,7 @@ class Report(_Event):
     wait_ms_sum: float = 0
     removed_links: list[LinkReport] = []
     """Those with refusals or failures."""
+    workers: int = 1
 
 
 Event = (

@@ -16,6 +16,7 @@ from entlink.lab.bench.ending import SETTLE_S
 from entlink.lab.scenario import Link, Scenario
 from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.cpus import Cpus
+from entlink.lab.virtual.hub import HubProcess
 from entlink.lab.virtual.injector import Moment, VirtualInjector
 from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.moves import Moves
@@ -254,7 +255,8 @@ class Cluster:
             own = node_config(plan, name, vault.keyrings[name])
             is_local = self._timing.local_devices
             own = replace(own, links=tuple(replace(e, device_is_local=is_local) for e in own.links))
-            node = NodeProcess(own, network, checkpoint_bytes, *common, self._rng(name))
+            kind = HubProcess if self._timing.workers > 1 else NodeProcess
+            node = kind(own, network, checkpoint_bytes, *common, self._rng(name))
             self.nodes[name] = node
             network.bind(as_written(entry), node)
             for app, token in vault.tokens[name].items():
@@ -279,7 +281,8 @@ class Cluster:
 
     def _not_serving(self) -> Iterator[str]:
         for name, process in self.nodes.items():
-            for peer, state in process.node.link_states(process.now()).items():
-                if state in UNREADY_STATES:
-                    yield f"{name}'s link to {peer}"
+            for core in process.cores:
+                for peer, state in core.link_states(process.now()).items():
+                    if state in UNREADY_STATES:
+                        yield f"{name}'s link to {peer}"
         yield from (name for name, a in self.applications.items() if not a.player.accepting)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.virtual.application import EXIT_WITHIN_NS, ApplicationProcess
+from entlink.lab.virtual.hub import HubProcess
 from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.moves import Moves
 from entlink.lab.virtual.network import TAMPERING, VirtualNetwork
@@ -173,12 +174,18 @@ class VirtualInjector:
             length_ns += EXIT_WITHIN_NS
             victim.exit(detach=fault.value == DETACHES)
             heal = victim.revive
+        elif fault.action == "kill" and fault.value and isinstance(victim, HubProcess):
+            length_ns += victim.timing.process_start.draw(victim.rng)
+            victim.kill_worker(round(fault.value) - 1, length_ns)
+            heal = victim.revive
         elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app", "kill_processor"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
             victim.kill()
             heal = victim.revive
             self._after_kill(fault, victim)
         elif fault.action.startswith("pause"):
+            if fault.value and isinstance(victim, HubProcess):
+                victim = victim.workers[round(fault.value) - 1]
             victim.pause()
             heal = victim.resume
         else:

@@ -129,8 +129,7 @@ class Moves:
     def _ends(self, link: str, node: str) -> Iterator[End]:
         for process in (*self.former.get(node, ()), self._nodes[node]):
             assert isinstance(process, NodeProcess)
-            if process.alive and (found := process.node.links.get(link)):
-                yield found.end
+            yield from (found.end for core in process.cores if (found := core.links.get(link)))
 
 
 def _serve_together(lead: End, follower: End) -> bool:

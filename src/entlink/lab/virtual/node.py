@@ -56,9 +56,15 @@ class NodeProcess(Process):
         self._network = network
         self._checkpoint_bytes = checkpoint_bytes
         self._streams: dict[int, VirtualStream] = {}
+        self._numbers: dict[VirtualStream, int] = {}
         self._stream_numbers = itertools.count(1)
         self._writing: Callable[[], None] | None = None  # the sync or checkpoint that is under way
         self._just_synced = False
+
+    @property
+    def cores(self) -> list[Node]:
+        """Its `Node`, or one for each of its workers."""
+        return [self.node] if self.alive else []
 
     def lose_power(self) -> None:
         """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
@@ -77,7 +83,7 @@ class NodeProcess(Process):
     def successor(self, left: "NodeProcess | None") -> "NodeProcess":
         """This node on another machine, with an empty disk or the one that it `left` there."""
         common = self.loop, self.timing, Random(self.rng.getrandbits(64))
-        new = NodeProcess(self.config, self._network, self._checkpoint_bytes, *common)
+        new = type(self)(self.config, self._network, self._checkpoint_bytes, *common)
         new.sharing, new.living_clients, new.cpus = self.sharing, self.living_clients, self.cpus
         if left:
             new.disk = left.disk
@@ -141,32 +147,36 @@ class NodeProcess(Process):
             return None
         number = next(self._stream_numbers)
         stream = VirtualStream(number, (client, self), self.loop, self.timing.stream, self.rng)
-        self._streams[number] = stream
+        self._streams[number], self._numbers[stream] = stream, number
         self.post(lambda: self.node.client_connected(number, self.now()))
         return stream
 
     def stream_data(self, stream: VirtualStream, data: bytes) -> None:
-        self.post(self._read_stream, stream.number, data)
+        self.post(self._read_stream, self._numbers.get(stream), data)
 
     def stream_closed(self, stream: VirtualStream) -> None:
-        self.post(self._forget_stream, stream.number)
+        self.post(self._forget_stream, self._numbers.pop(stream, None))
 
     def _boot(self) -> None:
         config = self.placement.of_node(self.config)
         self._note_sharing(config.reserve)
         try:
-            ledger = DiskLedger(
-                self.disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes
-            )
-            self.node = Node(config, ledger, self.rng.randbytes, self.now())
+            self.node = self._open_node(config)
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
             if self.timing.lifelines:
                 self.node.use_lifelines(lambda text: text in self.living_clients if text else None)
         except DiskError as cause:
             self.note(f"exits: {cause}")
-            self.kill()
-            self.loop.call_in(RETRY_START_NS, self.revive)
+            self._exit()
+
+    def _open_node(self, config: NodeConfig) -> Node:
+        ledger = DiskLedger(self.disk, config.retention_s, checkpoint_bytes=self._checkpoint_bytes)
+        return Node(config, ledger, self.rng.randbytes, self.now())
+
+    def _exit(self) -> None:
+        self.kill()
+        self.loop.call_in(RETRY_START_NS, self.revive)
 
     def _die(self) -> None:
         if writing := self._writing:
@@ -175,9 +185,13 @@ class NodeProcess(Process):
             with contextlib.suppress(PowerCut, DiskError):
                 writing()
             self.disk.fail_after(NEVER)
-        for stream in self._streams.values():
+        for number in list(self._streams):
+            self._close_stream(number)
+
+    def _close_stream(self, number: int) -> None:
+        if stream := self._streams.pop(number, None):
+            self._numbers.pop(stream, None)
             stream.close(self)
-        self._streams.clear()
 
     def _reconfigure(self, config: NodeConfig) -> None:
         self.node.reconfigure(self.placement.of_node(config), self.now())
@@ -224,8 +238,7 @@ class NodeProcess(Process):
                         yield Step.SENDING
                 yield from self._send(self._network, self.name, out.datagrams)
             for number in out.closes:
-                if stream := streams.pop(number, None):
-                    stream.close(self)
+                self._close_stream(number)
             if not out.more:
                 break
             if not out.checkpoint:

@@ -43,6 +43,8 @@ class Timing(Struct, frozen=True):
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
     lifelines: bool = False
     """Whether a node can tell if a client lives, as on one machine."""
+    workers: int = 1
+    """How many processes each node has."""
 
 
 def as_measured(

@@ -88,4 +88,5 @@ def _report(reports: list[Report]) -> Report:
         wait_ms_buckets=dict(buckets),
         wait_ms_sum=sum(report.wait_ms_sum for report in reports),
         removed_links=sorted(removed, key=_by_peer),
+        workers=len(reports),
     )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.hubs import with_workers
 from entlink.lab.virtual.search.trial import TrialResult, run_case
 from entlink.lab.virtual.timing import Timing
 from entlink.lab.virtual.workers import worker_pool
@@ -15,13 +16,21 @@ from entlink.lab.virtual.workers import worker_pool
 SEEDS_PER_TASK = 5
 
 
-def run_seed(seed: int, draw: str = "mixed") -> TrialResult:
-    return run_case(DRAWS[draw](seed))
+def case_of(seed: int, draw: str, split: bool) -> Case:
+    """With `split`, every node has several workers."""
+    case = DRAWS[draw](seed)
+    return with_workers(case) if split else case
 
 
-def sweep(seeds: Sequence[int], jobs: int, draw: str = "mixed") -> Iterator[TrialResult]:
+def run_seed(seed: int, draw: str = "mixed", split: bool = False) -> TrialResult:
+    return run_case(case_of(seed, draw, split))
+
+
+def sweep(
+    seeds: Sequence[int], jobs: int, draw: str = "mixed", split: bool = False
+) -> Iterator[TrialResult]:
     """Each seed's result, in the order of the seeds. `BrokenExecutor` if a worker dies."""
-    run = partial(run_seed, draw=draw)
+    run = partial(run_seed, draw=draw, split=split)
     if jobs == 1:
         yield from map(run, seeds)
         return
