@@ -101,10 +101,11 @@ class Follower:
         end.hardware_trouble = hardware.trouble(now)
         moved = deadlines.corrections(end.book.open.values(), end.clock)
         times = end.clock.name, moved, self._vouching.tested_at(now)
-        self._condition = peer.Condition(hardware.generation, trouble, *times)
-        if told is None or (told.hardware, told.trouble, told.deadlines.keys()) != (
+        self._condition = peer.Condition(hardware.generation, trouble, *times, end.host.pauses)
+        if told is None or (told.hardware, told.trouble, told.pauses, told.deadlines.keys()) != (
             hardware.generation,
             trouble,
+            end.host.pauses,
             moved.keys(),
         ):
             end.peer.send(self._condition)

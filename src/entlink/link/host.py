@@ -38,6 +38,8 @@ class Host:
     random_bytes: Callable[[int], bytes]
     processor: Processor
     draining: bool = False
+    pauses: bool = False
+    """Whether its drain holds measured orders back too, as it does before a move."""
     end_kept_drain: Callable[[], str | None] = lambda: None
     """Have the next start admit orders. Returns why it could not."""
     is_alive: Callable[[str], bool | None] = lambda _: None

@@ -168,6 +168,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=46):
     """On the link's present clock, for the orders that are recorded on an earlier one."""
     tested_at: int = -NEVER
     """On that clock: when the link last tested as good as its calibration, at the earliest."""
+    pauses: bool = False
+    """The follower is about to move, and wants no more measured pairs."""
 
 
 class FollowerTiming(Struct, frozen=True, array_like=True, tag=47):

@@ -39,6 +39,7 @@ class Lead:
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._reservations = self._admissions.reservations
         self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
+        self._is_paused = False
         self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
@@ -139,6 +140,7 @@ class Lead:
             end.lead_drains = end.host.draining
             end.peer.send(peer.Draining(end.lead_drains))
         self._epochs.open_if_due(now)
+        self._follow_pauses(now)
         if end.clock.known:
             self._rebase(deadlines.corrections(end.book.open.values(), end.clock), now)
 
@@ -241,7 +243,7 @@ class Lead:
             reservations.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.far.is_announced
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
-                self._streams.update(order, job, now, attended=attended)
+                self._streams.update(order, job, now, attended=attended and not self._is_paused)
                 reservations.streams(job, now)
             return
         if order.standing:
@@ -349,6 +351,14 @@ class Lead:
         self._findings.follower_says(condition.clock, condition.tested_at)
         self._epochs.open_if_due(now)
         self._rebase(condition.deadlines, now)
+        self._follow_pauses(now)
+
+    def _follow_pauses(self, now: int) -> None:
+        """An end that is about to move must be left with no outcomes that only its disk has."""
+        if self._is_paused != (self._end.host.pauses or self._epochs.follower.pauses):
+            self._is_paused = not self._is_paused
+            for order in list(self._end.book.open.values()):
+                self.advance(order, now)
 
     # The station
 
