@@ -16,6 +16,7 @@ from entlink.client import dialling
 from entlink.client.credential import Credential, CredentialSource, pinned
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
+from entlink.client.following import Lookout
 from entlink.client.session import Session, logger
 from entlink.client.timer import Timer
 from entlink.model.time import NEVER
@@ -108,7 +109,7 @@ class Connection:
         self._has_threads = lock is not None
         self._lock = lock or threading.RLock()
         self._tls = dialling.tls_context(credential.ca)
-        self._resolver = dialling.BackgroundResolver(credential.host, credential.port)
+        self._lookout = Lookout(self.session)
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
         self._side_door: socket.socket | None = None  # the same connection, for other threads
@@ -129,7 +130,8 @@ class Connection:
         await self._has_dialled.wait()
         if not await self._until(lambda: session.connected or session.closed, timeout_s):
             why = session.complaint or self._trouble
-            raise NodeUnreachable(f"cannot reach node {who.node} at {who.host}:{who.port}: {why}")
+            places = " or ".join(f"{host}:{who.port}" for host in (who.host, who.standby) if host)
+            raise NodeUnreachable(f"cannot reach node {who.node} at {places}: {why}")
         session.ensure_open()
 
     async def close(self, *, detach: bool = False) -> None:
@@ -296,24 +298,35 @@ class Connection:
 
     async def _keep_connected(self) -> None:
         while not self.session.rejection:
+            async with self._lookout.until_moved():
+                await self._keep_dialling(self._lookout.resolver)
+            if self._dialler is not asyncio.current_task():
+                return  # A move broke this task off, which was taken for its cancellation.
+
+    async def _keep_dialling(self, resolver: dialling.BackgroundResolver) -> None:
+        """Dial one host until the client is rejected, or has a new credential."""
+        credential = self.session.credential
+        while not self.session.rejection and self.session.credential is credential:
             async with self._dial_queue:  # not held while dialling: a silent node delays no other
                 await asyncio.sleep(0)
             self._has_dialled.set()
             next_dial = self._loop.time() + REDIAL_S
             try:
-                for address in await self._resolver.addresses():
-                    if await self._stay_connected(address):
+                for address in await resolver.addresses():
+                    if await self._stay_connected(resolver, address):
                         break
             except Exception as error:
                 self._trouble = str(error)
             now = self._loop.time()
-            await asyncio.sleep(self._resolver.redials.book(max(next_dial, now)) - now)
+            await asyncio.sleep(resolver.redials.book(max(next_dial, now)) - now)
             self._reload_credential()
 
-    async def _stay_connected(self, address: dialling.Address) -> bool:
+    async def _stay_connected(
+        self, resolver: dialling.BackgroundResolver, address: dialling.Address
+    ) -> bool:
         """Until the connection is lost. Returns whether there was one."""
         self._timer.ring_overdue()
-        line, host = None, self._resolver.host if self._tls else None
+        line, host = None, resolver.host if self._tls else None
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
                 sock = await dialling.connect(address)
@@ -321,7 +334,7 @@ class Connection:
                 await self._loop.create_connection(
                     lambda: opened, sock=sock, ssl=self._tls, server_hostname=host
                 )
-            self._resolver.last_reached = address
+            resolver.last_reached = address
             return await line.is_dropped.wait()
         except OSError as error:
             refused = isinstance(error, ConnectionRefusedError)
@@ -340,8 +353,7 @@ class Connection:
             old, new = self.session.credential, Credential.load(self._source)
             if new != old and (new.node, new.app) == (old.node, old.app):
                 self._tls = dialling.tls_context(new.ca)
-                self._resolver = dialling.BackgroundResolver(new.host, new.port)
-                self.session.credential = new
+                self._lookout.use(new)
         except CredentialError as error:
             if (trouble := str(error)) != self._credential_trouble:
                 logger.warning("%s; dialling with the credential as it was", trouble)

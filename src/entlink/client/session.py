@@ -14,7 +14,14 @@ from entlink.client.blocks import Block
 from entlink.client.book import MIN_FOLLOW_NS, OrderBook
 from entlink.client.codec import LineReader, check
 from entlink.client.credential import Credential
-from entlink.client.errors import ClientClosed, Denied, EntlinkError, InvalidRequest, error_for
+from entlink.client.errors import (
+    ClientClosed,
+    Denied,
+    EntlinkError,
+    InvalidRequest,
+    ProtocolError,
+    error_for,
+)
 from entlink.client.holdback import Holdback
 from entlink.client.leavings import Leavings
 from entlink.client.live_order import LiveOrder, live
@@ -38,6 +45,7 @@ MAX_OPEN_ORDERS = 8_192
 LONG_READ_BYTES = 16 * 1024
 CLOSING_NS = 900 * MS
 """How long a closed client waits for the nodes to fail its orders, and save its last words."""
+NO_INCARNATION = -1
 
 _NEWS_OF_AN_ORDER = LiveOrder.news.keys() - {wire.Status}  # That may answer a question.
 
@@ -61,6 +69,8 @@ class Session:
         self.rejection: EntlinkError | None = None
         self.complaint = ""
         """Why the node last hung up."""
+        self.incarnation = NO_INCARNATION
+        """The latest of its node's that this client has met."""
         self._steady = steady
         self.owner = f"{credential.node}/{credential.app}"
         """This end, as the handles of its qubits name it."""
@@ -401,8 +411,10 @@ class Session:
     def _receive_welcome(self, welcome: wire.Welcome, now: int) -> None:
         if welcome.node != self.credential.node:
             self._reject(Denied(f"reached node {welcome.node}, not {self.credential.node}"), now)
+        elif welcome.incarnation < self.incarnation and self.credential.standby:
+            raise ProtocolError(f"reached a process of node {welcome.node} that has been replaced")
         else:
-            self._out.welcomed = True
+            self._out.welcomed, self.incarnation = True, welcome.incarnation
             retention_ns = int(min(welcome.retention_ms * MS, NEVER))
             self._orders.follow_ns = max(MIN_FOLLOW_NS, retention_ns)
             self.events.append(events.Connected(now))

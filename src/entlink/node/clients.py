@@ -110,7 +110,15 @@ class Clients:
             stale.reject(Error("busy", "this client has connected again"))
         clients[hello.client] = connection
         retention_ms = self.config.retention_s * 1000.0
-        connection.send(Welcome(self.config.name, VERSION, retention_ms, settles=True))
+        connection.send(
+            Welcome(
+                self.config.name,
+                VERSION,
+                retention_ms,
+                settles=True,
+                incarnation=self.config.incarnation,
+            )
+        )
         return stale
 
     def reconfigure(self, config: NodeConfig) -> None:

@@ -267,10 +267,12 @@ class Inspect(_Question):
     peer: Name | None = None
 
 
-class Drain(_Question):
+class Drain(_Question, omit_defaults=True):
     """Operators only: refuse new orders, or stop refusing them."""
 
     draining: bool = True
+    pause: bool = False
+    """The drain also holds measured orders back."""
 
 
 Request = (
@@ -289,6 +291,8 @@ class Welcome(_Event):
     """How long a finished order keeps its name."""
     settles: bool = False
     """Always true. Clients of earlier releases send `void_saved` only if it is."""
+    incarnation: int = 0
+    """It grows whenever the node changes hosts."""
 
 
 class Ping(_Event):
@@ -606,6 +610,8 @@ class LinkReport(Struct):
     setbacks: list[Setbacks] = []
     measured: Measurements | None = None
     """At the lead."""
+    unsaved_outcomes: int = 0
+    """In a drain that pauses: those of running measured orders that only this end's disk has."""
     stored_orders: int = 0
     """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
     standing_qubits: int = 0

@@ -69,9 +69,12 @@ def inspect(client: BaseClient, /, peer: str | None = None) -> Steps[wire.Report
     return ask(client, wire.Inspect, wire.Report, peer=peer)
 
 
-def drain(client: BaseClient, /, draining: bool = True) -> Steps[None]:
-    """For operators: make the node refuse new orders, or stop refusing them."""
-    yield from ask(client, wire.Drain, wire.Ok, draining=draining)
+def drain(client: BaseClient, /, draining: bool = True, *, pause: bool = False) -> Steps[None]:
+    """For operators: make the node refuse new orders, or stop refusing them.
+
+    With `pause`, its measured orders get no pairs either.
+    """
+    yield from ask(client, wire.Drain, wire.Ok, draining=draining, pause=pause)
 
 
 def _name_of(client: BaseClient, order: str | BaseOrder[Any]) -> str:

@@ -42,7 +42,7 @@ class Console:
                 link.end.far_holds.forget()
         for link in self._links:
             link.end.far_holds.ask_again()
-        host.draining = request.draining
+        host.draining, host.pauses = request.draining, request.draining and request.pause
         self._links.tell_condition(self._links, now)
         return Ok(request.ref)
 

@@ -103,6 +103,11 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     )
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND
+    if end.host.pauses:
+        measured = (order for order in running if not order.stored)
+        report.unsaved_outcomes = sum(
+            max(o.record.committed - o.cursor.through, 0) for o in measured
+        )
     if end.host.draining and stored:
         end.far_holds.expect_more(max(map(hold_ns_of, stored.values())), now)
     elif end.host.draining:

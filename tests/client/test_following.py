@@ -1,0 +1,128 @@
+"""A client follows its node between two hosts, which the test plays."""
+
+import asyncio
+import json
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+
+import pytest
+
+from entlink.client import following
+from entlink.client.connection import Connection
+from entlink.client.credential import Credential
+from entlink.runtime.config.addresses import free_ports
+from tests.support.cluster import PATIENCE_S
+
+HOST, STANDBY = "127.0.0.1", "127.0.9.2"
+
+
+@pytest.fixture(autouse=True)
+def _knock_often(monkeypatch):
+    monkeypatch.setattr(following, "KNOCK_EVERY_S", 0.02)
+
+
+class PlayedNode:
+    """It welcomes each client unless it has no incarnation, and then says no more."""
+
+    def __init__(self, incarnation):
+        self.incarnation, self.clients, self._writers = incarnation, [], []
+
+    async def listen(self, host, port):
+        self._server = await asyncio.start_server(self._serve, host, port)
+
+    def die(self):
+        self._server.close()
+        for writer in self._writers:
+            writer.transport.abort()
+
+    async def _serve(self, reader, writer):
+        self._writers.append(writer)
+        with suppress(OSError, ValueError):
+            self.clients.append(json.loads(await reader.readline())["client"])
+            if self.incarnation is not None:
+                welcome = {"type": "welcome", "node": "a", "version": 1}
+                writer.write(json.dumps(welcome | {"incarnation": self.incarnation}).encode())
+                writer.write(b"\n")
+
+
+class Stage:
+    def __init__(self, stack):
+        self._stack, self._port = stack, next(free_ports(HOST))
+
+    async def node(self, host, incarnation):
+        await (node := PlayedNode(incarnation)).listen(host, self._port)
+        self._stack.callback(node.die)
+        return node
+
+    def session(self):
+        credential = Credential("alice", "a", HOST, self._port, "token", standby=STANDBY)
+        connection = Connection(credential, lambda _: None)
+        self._stack.push_async_callback(connection.close)
+        return connection.session
+
+
+@asynccontextmanager
+async def staged():
+    async with AsyncExitStack() as stack, asyncio.timeout(PATIENCE_S):
+        yield Stage(stack)
+
+
+async def until(condition):
+    while not condition():
+        await asyncio.sleep(0.005)
+
+
+@pytest.mark.parametrize("former", ["dead", "cut off", "paused"])
+def test_a_client_turns_to_the_standby(former):
+    async def play():
+        async with staged() as stage:
+            old = await stage.node(HOST, None if former == "paused" else 0)
+            session = stage.session()
+            await until(lambda: session.client_id in old.clients)
+            if former == "dead":
+                old.die()
+            new = await stage.node(STANDBY, 1)
+            await until(lambda: session.client_id in new.clients and session.connected)
+
+    asyncio.run(play())
+
+
+def test_a_client_returns_only_to_a_later_incarnation():
+    async def play():
+        async with staged() as stage:
+            new, session = await stage.node(STANDBY, 1), stage.session()
+            await until(lambda: session.connected)
+            old = await stage.node(HOST, 0)
+            new.die()
+            await until(lambda: len(old.clients) >= 5 and not session.connected)
+            assert session.client_id not in old.clients
+            old.incarnation = 2
+            await until(lambda: session.client_id in old.clients and session.connected)
+
+    asyncio.run(play())
+
+
+def test_a_client_hangs_up_on_an_earlier_incarnation_at_the_same_address():
+    async def play():
+        async with staged() as stage:
+            node, session = await stage.node(HOST, 2), stage.session()
+            await until(lambda: session.connected)
+            node.die()
+            rolled_back = await stage.node(HOST, 0)
+            await until(lambda: len(rolled_back.clients) >= 3)
+            assert not session.connected
+
+    asyncio.run(play())
+
+
+def test_the_clients_of_one_loop_share_a_knock(monkeypatch):
+    monkeypatch.setattr(following, "KNOCK_EVERY_S", 1000)
+    monkeypatch.setattr(following, "ANSWER_WITHIN_S", 1000)
+
+    async def play():
+        async with staged() as stage:
+            new = await stage.node(STANDBY, 1)
+            sessions = [stage.session() for _ in range(20)]
+            await until(lambda: all(session.connected for session in sessions))
+            assert len(set(new.clients)) == len(sessions) + 1
+
+    asyncio.run(play())
