@@ -19,12 +19,11 @@ from entlink.model.time import MS, SECOND
 from entlink.policy import booking_admission, explanations, standing_admission
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
-from entlink.policy.duration import risk
 from entlink.policy.entries import Change, Entry, Judgement
+from entlink.policy.holding import costs_of_holds, takes_reserved_qubits, takes_the_reserve
 from entlink.policy.job import Job
 from entlink.policy.plans import (
     BARE,
-    BRIEF_HOLD_NS,
     CALM_LOAD,
     EASY,
     MOST_CONFIDENT,
@@ -35,10 +34,9 @@ from entlink.policy.plans import (
     plan_for,
     worth_at,
 )
+from entlink.policy.room import leaves_room, needs_room, shuts_out_ns
 from entlink.policy.schedule import Schedule
-from entlink.policy.service import Holds
-from entlink.policy.shares import Flow, Room, Shares, has_place, holds_too_many
-from entlink.policy.standing import Booking
+from entlink.policy.shares import Flow, Shares, has_place
 from entlink.policy.warming import WarmingClaim
 
 PLACES = 128
@@ -47,11 +45,6 @@ LEAST_RISK = 1 - MOST_CONFIDENT
 PUT_OFF_NS = 80 * MS
 """The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
-_DRY_ODDS = 10
-_SELDOM = 0.1
-_PASSING_COSTS = 2
-"""Passing orders cost this many times their demand, as they bunch and can spoil a set."""
-_Costs = list[tuple[Booking, float]]
 
 
 class Admission(Schedule):
@@ -67,7 +60,7 @@ class Admission(Schedule):
         self._claim = WarmingClaim()
         if self._shares_on != (clock, calibrated):
             self._shares, self._shares_on = (
-                Shares(self._needs_room, self.reserve),
+                Shares(partial(needs_room, self), self.reserve),
                 (clock, calibrated),
             )
         for job in list(self._shares.seated):
@@ -146,8 +139,8 @@ class Admission(Schedule):
         entry, changes = self._place(job, plan, flow, self.reserve**2, now)
         entry.allowance = 1 - job.terms.confidence
         self.follow_holds(now)
-        costs = self._costs(entry, flow, now) if has_lapsed else []
-        if costs is None or (has_lapsed and self._takes_qubits(entry, now)):
+        costs = costs_of_holds(self, entry, self._shares.is_modest(flow), now) if has_lapsed else []
+        if costs is None or (has_lapsed and takes_reserved_qubits(self, entry, now)):
             return False
         self._take(job, flow, Judgement(0, None, entry, changes, costs=costs), now)
         return True
@@ -215,10 +208,8 @@ class Admission(Schedule):
         for booking, cost in judgement.costs:
             booking.pay(cost, job.deadline, now)
         if entry := judgement.entry:
-            until, shut_ns = (
-                entry.expires + entry.plan.kept_ns,
-                self._shuts_out_ns(entry, flow, now),
-            )
+            until = entry.expires + entry.plan.kept_ns
+            shut_ns = shuts_out_ns(self, self._shares, entry, flow, now)
             self._shares.took(flow, entry.time[0], shut_ns, until, now)
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
@@ -317,59 +308,17 @@ class Admission(Schedule):
         wanted += is_passed and shares.blame.of(flow) > 0
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
-        if self._takes_the_reserve(entry, now):
+        if takes_the_reserve(self, entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
         is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
-        if is_behind or (room and not self._leaves(room, entry, now)):
+        if is_behind or (room and not leaves_room(self, shares, room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
-        if (costs := self._costs(entry, flow, now)) is None:
+        if (costs := costs_of_holds(self, entry, shares.is_modest(flow), now)) is None:
             return Judgement(chance, Cause.QUBITS, entry)
         return Judgement(chance, None, entry, changes, costs=costs)
-
-    def _costs(self, entry: Entry, flow: Flow, now: int) -> _Costs | None:
-        """What the entry's holds cost each standing order. None if any booking cannot afford it."""
-        if not entry.work.leaves:
-            return []
-        if self.bookings.active and self._holds_up_bookings(entry, now):
-            return None
-        return self._costs_of_holding(entry, flow, now) if self.standing.bookings else []
-
-    def _holds_up_bookings(self, entry: Entry, now: int) -> bool:
-        """Whether the entry's holds would put the bookings further behind than they can afford."""
-        queue, bookings, for_ns = self.queue, self.bookings, entry.plan.kept_ns
-        busy_ns = entry.start_ns + entry.time[0]
-        holds = sorted(
-            queue.holds(now + busy_ns, queue.position_of(entry.rank)) + entry.work.leaves
-        )
-        speed = self.speed(holds, for_ns + 1) * self.standing.free
-        if speed >= bookings.active_part:
-            return False
-        behind_ns = bookings.behind_ns(now) + busy_ns * bookings.active_part
-        if entry.job.terms.deadline_ns >= 2 * ROUND_NS:  # Instalments go before such a job.
-            behind_ns = min(behind_ns, max(bookings.behind_ns(now), 0))
-        return not bookings.can_spare(for_ns, speed, behind_ns)
-
-    def _costs_of_holding(self, entry: Entry, flow: Flow, now: int) -> _Costs | None:
-        """As `_costs`. Half of each standing order's credit is kept for modest flows."""
-        plan, queue, costs = entry.plan, self.queue, []
-        ends = now + entry.start_ns + entry.time[0]
-        first = queue.holds(now + entry.start_ns, queue.position_of(entry.rank))
-        last = [(at - entry.time[0], count) for at, count in first if at > entry.time[0]]
-        fullest = [last] if plan.is_set else [first, last]  # Lone pairs take qubits as they free.
-        leaves, for_ns = entry.fullest, plan.kept_ns
-        if not plan.is_set:
-            for_ns += (ends - now) / self.standing.free
-        keep = 0 if self._shares.is_modest(flow) else 0.5
-        for booking in self.standing.bookings.values():
-            by = entry.expires + plan.kept_ns
-            cost = max([booking.cost(holds, leaves, for_ns, by, now) for holds in fullest])
-            if cost > max(booking.credit(for_ns, keep, now), 0):
-                return None
-            costs.append((booking, cost))
-        return costs
 
     def _place(
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
@@ -384,114 +333,6 @@ class Admission(Schedule):
         if changes is None:
             return queue.forecast(job, plan, queue.last_rank, kept, now), []
         return entry, changes
-
-    def _takes_the_reserve(self, entry: Entry, now: int) -> bool:
-        """The entry's chance allows for the reserve, but may be low, so its mean time must too."""
-        limit = entry.expires - now
-        if limit > NEWCOMER_WAITS_NS:
-            busy_ns = (entry.start_ns + entry.time[0]) / self.standing.free
-            busy_ns += self.bookings.claim(entry.rank, 0.0, now)[0]
-            if busy_ns > limit - entry.kept_ns:
-                return True
-        return entry.plan.kept_ns > BRIEF_HOLD_NS and self._takes_qubits(entry, now)
-
-    def _takes_qubits(self, entry: Entry, now: int) -> bool:
-        """Whether the entry would hold qubits that are reserved for newcomers."""
-        plan, queue, reserve = entry.plan, self.queue, self.reserve_for(entry.job)
-        is_slow = plan.kept_ns > BRIEF_HOLD_NS and not plan.is_rationed
-        if is_slow and (held := queue.beside_ration(entry, now)):
-            return holds_too_many(self.link.qubits, *held, reserve)
-        if plan.kept_ns <= NEWCOMER_WAITS_NS:
-            return False
-        own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
-        return holds_too_many(self.link.qubits, own + entry.most_held, others, reserve)
-
-    def _leaves(self, room: Room, entry: Entry, now: int) -> bool:
-        """Whether other flows' orders would still fit beside the entry, or fit as well as before.
-
-        No room is kept for an order that an idle link would refuse. And an idle link takes an order
-        that is soon over, or that the others are unlikely to meet.
-        """
-        queue = self.queue
-        examples = [flow for flow in room.examples if self._needs_room(flow.job)]
-        is_idle = not queue.entries and self.standing.part < self.reserve
-        if is_idle and entry.plan.kept_ns < self._shares.shortest_ns / 2:
-            return True
-        if any(flow.plan.kept_ns <= BRIEF_HOLD_NS for flow in examples) and self._hoards(
-            entry, now
-        ):
-            return False
-        if not queue.entries:
-            busy_ns = entry.time[0] + entry.plan.kept_ns
-            examples = [flow for flow in examples if busy_ns > _SELDOM * flow.interval_ns(now)]
-        with queue.supposing(entry, now):
-            if (
-                room.part and entry.job.terms.deadline_ns > self._shares.shortest_ns
-            ):  # The entry must afford all the orders that will go before it.
-                mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
-                passed_ns = entry.job.terms.deadline_ns - self._shares.shortest_ns
-                part = room.part * _PASSING_COSTS
-                mean += min(mean, passed_ns) * part / max(1 - part, self.reserve, 0.01)
-                if risk(mean, variance, third, entry.expires - now) > entry.risk + entry.allowance:
-                    return False
-            holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
-            return all(self._fits(flow, holds, now) for flow in examples)
-
-    def _shuts_out_ns(self, entry: Entry, flow: Flow, now: int) -> float:
-        """For how long another flow's order could neither pass this one, nor wait for it."""
-        if entry.time[0] < 2 * self._shares.shortest_ns or self._shares.is_modest(flow):
-            return 0.0
-        room = self._shares.room(flow)
-        with self.queue.supposing(entry, now):
-            spans = [
-                entry.time[0] - other.job.terms.deadline_ns / 2
-                for other in (room.examples if room else ())
-                if self._needs_room(other.job) and not self._fits(other, [], now)
-            ]
-        return max(spans, default=0.0)
-
-    def _hoards(self, entry: Entry, now: int) -> bool:
-        """Whether the entry and the slow holds before it together take the reserve of qubits."""
-        if entry.plan.kept_ns <= BRIEF_HOLD_NS:
-            return False
-        others = sum(self.queue.long_held("", now + int(entry.start_ns), BRIEF_HOLD_NS))
-        own = entry.most_held
-        return others > 0 and holds_too_many(self.link.qubits, own + others, 0, self.reserve)
-
-    def _needs_room(self, job: Job) -> bool:
-        return not (job.terms.periods or is_booking(job.terms)) and bool(self._plan_alone(job))
-
-    def _plan_alone(self, job: Job) -> Plan | None:
-        """The plan with which an idle link would admit the job, if any would do."""
-        for worth in NARROW:
-            plan = self.plan(job, worth)
-            if explanations.alone(plan, job.terms, is_warm=False) >= job.terms.confidence:
-                return plan
-        return None
-
-    def _fits(self, flow: Flow, holds: Holds, now: int) -> bool:
-        """Whether the flow's order would get in now, and also later, beside these `holds`.
-
-        Where the link is unlikely to run dry for it, there is to be room for two.
-        """
-        last = flow.job
-        if (plan := self._plan_alone(last)) is None:
-            return True
-        odds = math.pow(min(self._shares.load, _DRY_ODDS), len(self.queue.entries))
-        bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
-        example = last.like(last.terms, now)
-        deadline = example.deadline
-        limit = deadline - now - plan.closing_ns
-        work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
-        allowed_risk = (1 - last.terms.confidence) / 10  # The rest is for a wait behind another.
-        if work and risk(*work.time, limit) > risk(*plan.alone.time, limit) + allowed_risk:
-            return False
-        example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
-        entry = self.queue.forecast(example, plan, deadline, 0.0, now)
-        entry.time = entry.time[0] + bunch_ns, entry.time[1] * 2, entry.time[2] * 2
-        if self.queue.passing(entry, 0.0, self._shares.is_light(flow), now) is None:
-            entry = self.queue.forecast(example, plan, self.queue.last_rank, 0.0, now)
-        return (1 - entry.risk) * (1 - plan.miss) >= last.terms.confidence
 
     # Standing orders
 

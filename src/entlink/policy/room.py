@@ -1,0 +1,111 @@
+"""Whether the order of a flow that is over its share leaves room for the other flows' orders."""
+
+import math
+
+from entlink.policy import explanations
+from entlink.policy.booking_admission import is_booking
+from entlink.policy.duration import risk
+from entlink.policy.entries import Entry
+from entlink.policy.job import Job
+from entlink.policy.plans import BRIEF_HOLD_NS, NARROW, Plan
+from entlink.policy.schedule import Schedule
+from entlink.policy.service import Holds
+from entlink.policy.shares import Flow, Room, Shares, holds_too_many
+
+_DRY_ODDS = 10
+_SELDOM = 0.1
+_PASSING_COSTS = 2
+"""Passing orders cost this many times their demand, as they bunch and can spoil a set."""
+
+
+def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, now: int) -> bool:
+    """Whether other flows' orders would still fit beside the entry, or fit as well as before.
+
+    No room is kept for an order that an idle link would refuse. And an idle link takes an order
+    that is soon over, or that the others are unlikely to meet.
+    """
+    queue = schedule.queue
+    examples = [flow for flow in room.examples if needs_room(schedule, flow.job)]
+    is_idle = not queue.entries and schedule.standing.part < schedule.reserve
+    if is_idle and entry.plan.kept_ns < shares.shortest_ns / 2:
+        return True
+    if any(flow.plan.kept_ns <= BRIEF_HOLD_NS for flow in examples) and _hoards(
+        schedule, entry, now
+    ):
+        return False
+    if not queue.entries:
+        busy_ns = entry.time[0] + entry.plan.kept_ns
+        examples = [flow for flow in examples if busy_ns > _SELDOM * flow.interval_ns(now)]
+    with queue.supposing(entry, now):
+        if (
+            room.part and entry.job.terms.deadline_ns > shares.shortest_ns
+        ):  # The entry must afford all the orders that will go before it.
+            mean, variance, third = queue.ahead(queue.position_of(entry.rank), now)
+            passed_ns = entry.job.terms.deadline_ns - shares.shortest_ns
+            part = room.part * _PASSING_COSTS
+            mean += min(mean, passed_ns) * part / max(1 - part, schedule.reserve, 0.01)
+            if risk(mean, variance, third, entry.expires - now) > entry.risk + entry.allowance:
+                return False
+        holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
+        return all(_fits(schedule, shares, flow, holds, now) for flow in examples)
+
+
+def shuts_out_ns(schedule: Schedule, shares: Shares, entry: Entry, flow: Flow, now: int) -> float:
+    """For how long another flow's order could neither pass this one, nor wait for it."""
+    if entry.time[0] < 2 * shares.shortest_ns or shares.is_modest(flow):
+        return 0.0
+    room = shares.room(flow)
+    with schedule.queue.supposing(entry, now):
+        spans = [
+            entry.time[0] - other.job.terms.deadline_ns / 2
+            for other in (room.examples if room else ())
+            if needs_room(schedule, other.job) and not _fits(schedule, shares, other, [], now)
+        ]
+    return max(spans, default=0.0)
+
+
+def _hoards(schedule: Schedule, entry: Entry, now: int) -> bool:
+    """Whether the entry and the slow holds before it together take the reserve of qubits."""
+    if entry.plan.kept_ns <= BRIEF_HOLD_NS:
+        return False
+    others = sum(schedule.queue.long_held("", now + int(entry.start_ns), BRIEF_HOLD_NS))
+    own = entry.most_held
+    return others > 0 and holds_too_many(schedule.link.qubits, own + others, 0, schedule.reserve)
+
+
+def needs_room(schedule: Schedule, job: Job) -> bool:
+    return not (job.terms.periods or is_booking(job.terms)) and bool(_plan_alone(schedule, job))
+
+
+def _plan_alone(schedule: Schedule, job: Job) -> Plan | None:
+    """The plan with which an idle link would admit the job, if any would do."""
+    for worth in NARROW:
+        plan = schedule.plan(job, worth)
+        if explanations.alone(plan, job.terms, is_warm=False) >= job.terms.confidence:
+            return plan
+    return None
+
+
+def _fits(schedule: Schedule, shares: Shares, flow: Flow, holds: Holds, now: int) -> bool:
+    """Whether the flow's order would get in now, and also later, beside these `holds`.
+
+    Where the link is unlikely to run dry for it, there is to be room for two.
+    """
+    last = flow.job
+    if (plan := _plan_alone(schedule, last)) is None:
+        return True
+    odds = math.pow(min(shares.load, _DRY_ODDS), len(schedule.queue.entries))
+    bunch_ns = plan.alone.time[0] * min(odds / _DRY_ODDS, 1)
+    example = last.like(last.terms, now)
+    deadline = example.deadline
+    limit = deadline - now - plan.closing_ns
+    work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
+    allowed_risk = (1 - last.terms.confidence) / 10  # The rest is for a wait behind another.
+    if work and risk(*work.time, limit) > risk(*plan.alone.time, limit) + allowed_risk:
+        return False
+    example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))
+    entry = schedule.queue.forecast(example, plan, deadline, 0.0, now)
+    entry.time = entry.time[0] + bunch_ns, entry.time[1] * 2, entry.time[2] * 2
+    if schedule.queue.passing(entry, 0.0, shares.is_light(flow), now) is None:
+        entry = schedule.queue.forecast(example, plan, schedule.queue.last_rank, 0.0, now)
+    return (1 - entry.risk) * (1 - plan.miss) >= last.terms.confidence
