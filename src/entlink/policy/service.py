@@ -153,22 +153,23 @@ def _lot(count: int) -> int:
 
 def _following(source: Emitters, pairs: int, kept_ns: float, holds: Holds) -> Work:
     """The first pairs are followed lot by lot. Later rounds of the whole memory are alike."""
-    qubits, rate_beside = source.qubits, source.rate_beside
+    qubits, emitters, rate, _ = source
     busy, held = [(free_at, count, False) for free_at, count in holds], sum([c for _, c in holds])
     followed = to_go = min(pairs, qubits + (pairs - 1) % qubits + 1)
-    largest, lot = _lot(min(pairs, qubits)), 1
-    at = variance = third = begun = 0.0
+    largest, lot, room = _lot(min(pairs, qubits)), 1, float(qubits)
+    at = variance = third = 0.0
     while to_go:
         while held >= qubits:
             at, held = max(busy[0][0], at), held - busy.pop(0)[1]
         if largest > 1:  # Lots shrink where the rate falls steeply, and towards the order's end.
             free = qubits - held
-            lot = min(largest, max(free - source.emitters, free // 2, 1), (to_go + 1) // 2)
-            begun = min((lot - 1) / 2, rate_beside(held) * kept_ns)  # the lot's own, on average
+            lot = min(largest, max(free - emitters, free // 2, 1), (to_go + 1) // 2)
+            # The lot's own first pairs keep some qubits from the rest of it.
+            room = qubits - min((lot - 1) / 2, source.rate_beside(held) * kept_ns)
         left = float(lot)
-        while busy and (made := rate_beside(held + begun) * (busy[0][0] - at)) <= left:
+        while busy and (made := min(emitters, room - held) * rate * (busy[0][0] - at)) <= left:
             at, left, held = max(busy[0][0], at), left - max(made, 0), held - busy.pop(0)[1]
-        wait = 1 / rate_beside(held + begun)
+        wait = 1 / (min(emitters, room - held) * rate)
         at, variance, third = at + left * wait, variance + lot * wait**2, third + 2 * lot * wait**3
         insort(busy, (at + kept_ns - (lot - 1) / 2 * wait, lot, True))
         held, to_go = held + lot, to_go - lot

@@ -140,7 +140,7 @@ class Shares:
         self._survey_at = 0
         self._owed = self._luck = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
-        self._examples: list[Flow] = []
+        self._examples: list[Flow] | None = None  # found once a survey, if room must be left
         self._in_the_way: tuple[Flow, float] | None = None  # the last flow over its share
         self._kept_out: Flow | None = None
         self._answered_at = self._blames_from = 0
@@ -254,7 +254,7 @@ class Shares:
         had, kept_ns = flow.had + flow.grain, flow.plan.kept_ns / 2
         examples = [
             other
-            for other in self._examples
+            for other in self._hardest_to_fit()
             if other.had < had
             and (other.plan.kept_ns < kept_ns or (is_over and other.had + other.grain < had))
         ]
@@ -286,21 +286,29 @@ class Shares:
                     self._luck = _SIGMAS**2 * self.share / 2
                     break
                 capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
-        under = sorted([flow for flow in flows if flow.had < self.level], key=lambda f: f.had)
-        self._owed, self._least, self._examples = 0.0, [], []
-        if len(flows) > 1 and under:
-            if self.level < math.inf:
-                self._owed = sum([f.asked * f.job.weight for f in under if f.asked < self.level])
-                self._least = [min(under, key=lambda f: f.asked), under[0]]
+        self._owed, self._least, self._examples = 0.0, [], None
+        if self.level < math.inf and (under := self._under_the_level()):
+            self._owed = sum([f.asked * f.job.weight for f in under if f.asked < self.level])
+            self._least = [min(under, key=lambda f: f.asked), under[0]]
+
+    def _under_the_level(self) -> list[Flow]:
+        """The flows that have had less than the level, from the least. A lone flow is not one."""
+        flows = self.flows.values() if len(self.flows) > 1 else ()
+        return sorted([flow for flow in flows if flow.had < self.level], key=lambda f: f.had)
+
+    def _hardest_to_fit(self) -> list[Flow]:
+        if self._examples is None:
+            under, examples = self._under_the_level(), list[Flow]()
             tightest = sorted(
                 under, key=lambda f: f.job.terms.deadline_ns - 2 * f.plan.alone.time[0]
             )
             widest = sorted(under, key=lambda f: -f.plan.pairs * f.plan.is_set)
             for ranked in tightest, widest:
-                needy = (f for f in ranked[:16] if f in self._examples or self._needs_room(f.job))
-                self._examples += islice(needy, 2)
-            self._examples += [flow for flow in under if flow is self._kept_out]
-            self._examples = list(dict.fromkeys(self._examples))
+                needy = (f for f in ranked[:16] if f in examples or self._needs_room(f.job))
+                examples += islice(needy, 2)
+            examples += [flow for flow in under if flow is self._kept_out]
+            self._examples = list(dict.fromkeys(examples))
+        return self._examples
 
 
 def _has_less(other: Flow, flow: Flow) -> bool:
