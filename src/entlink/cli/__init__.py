@@ -46,6 +46,8 @@ COMMANDS = {
         "remove": "remove a node and its links",
         "move": "put nodes or stations on another host, or empty a host",
         "vouch": "let a link that waits after a move serve again",
+        "takeover": "set up the take-over of lost hosts, or deal with trouble in etcd",
+        "upgrade": "switch all hosts together to the installed release",
         "rotate": "replace all secrets, in three phases",
         "reload": "make this machine's processes read the files again",
         "drain": "make a node refuse new orders, and wait for its stored ones",

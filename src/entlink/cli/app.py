@@ -33,12 +33,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    layout = layout_of(args)
     if args.action == "list":
-        print(*_listing(load_network(layout_of(args))), sep="\n")
+        print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
-        announce(changes.add_application(layout_of(args), args.name, args.nodes, args.weight))
+        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight))
     else:
-        announce(changes.remove_application(layout_of(args), args.name, args.nodes))
+        announce(layout, changes.remove_application(layout, args.name, args.nodes))
     return 0
 
 

@@ -36,8 +36,8 @@ def run(args: argparse.Namespace) -> int:
         return 0
     print(f"{args.dir} now matches {args.links}.")
     reload_here(layout)
-    if len({part.host for part in load_network(layout).parts.values()}) > 1:
-        announce(changed)
+    if len({host for part in load_network(layout).parts.values() for host in part.hosts}) > 1:
+        announce(layout, changed)
     return 0
 
 

@@ -65,7 +65,7 @@ def run(args: argparse.Namespace) -> int:
     for part in (link.station, *link.devices.values()):
         entry = network.hardware[part]
         print(f"{part} runs {entry.driver} on {entry.host} port {entry.port}.")
-    announce(changed)
+    announce(layout, changed)
     return 0
 
 

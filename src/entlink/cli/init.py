@@ -2,6 +2,7 @@
 
 entlink init links.csv --app sensor --app n0001/key --weight key=3
 entlink init links.csv --hosts 10.0.0.1,10.0.0.2
+entlink init links.csv --hosts 10.0.0.1,10.0.0.2 --standby 10.0.0.3 --etcd https://10.0.0.9:2379
 """
 
 import argparse
@@ -9,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
-from entlink.cli import numbers
+from entlink.cli import numbers, takeover
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory
 from entlink.lab.scenario import ScenarioError, read_links
@@ -49,7 +50,7 @@ def add_setup_options(parser: argparse.ArgumentParser) -> None:
     )
     group.add_argument(
         "--hosts",
-        type=lambda text: text.replace(",", " ").split(),
+        type=takeover.words,
         metavar="HOST,...",
         help="spread the nodes over these names or addresses, neighbours apart (default: loopback)",
     )
@@ -80,6 +81,7 @@ def add_setup_options(parser: argparse.ArgumentParser) -> None:
         metavar="SECONDS",
         help=f"how long a finished order can be looked up (default: {setup.DEFAULT_RETENTION_S})",
     )
+    takeover.add_takeover_options(parser)
 
 
 def unmet_options(args: argparse.Namespace, network: Network) -> list[str]:
@@ -105,6 +107,7 @@ def unmet_options(args: argparse.Namespace, network: Network) -> list[str]:
         ),
         "policy": args.policy == network.policy,
         "retention": args.retention == network.retention_s,
+        **dict.fromkeys(takeover.OPTIONS, False),
     }
     given = (name for name in met if getattr(args, name) is not None)
     return [f"--{name.replace('_', '-')}" for name in given if not met[name]]
@@ -136,6 +139,7 @@ def create(args: argparse.Namespace) -> Layout:
         links_per_station=args.links_per_station,
         policy=args.policy or setup.DEFAULT_POLICY,
         retention_s=setup.DEFAULT_RETENTION_S if args.retention is None else args.retention,
+        takeover=takeover.plan_of(args),
     )
 
 

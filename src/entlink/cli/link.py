@@ -33,8 +33,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    layout = layout_of(args)
     if args.action == "list":
-        links = load_network(layout_of(args)).links
+        links = load_network(layout).links
         shown = None if any(link.calibration.best_fidelity for link in links.values()) else -1
         rows = [
             [name, link.station, *map(numbers.plain, astuple(link.calibration)[:shown])]
@@ -43,8 +44,8 @@ def run(args: argparse.Namespace) -> int:
         headings = ["link", "station", *Calibration.__struct_fields__[:shown]]
         print(*columns([name.upper() for name in headings], rows), sep="\n")
     elif args.action == "add":
-        announce(changes.add_links(layout_of(args), read_calibrations(args.links), args.host))
-        warn_of_exposed_links(load_network(layout_of(args)))
+        announce(layout, changes.add_links(layout, read_calibrations(args.links), args.host))
+        warn_of_exposed_links(load_network(layout))
     else:
-        announce(changes.remove_link(layout_of(args), args.link))
+        announce(layout, changes.remove_link(layout, args.link))
     return 0

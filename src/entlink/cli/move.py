@@ -18,7 +18,7 @@ from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
-from entlink.cli.reload import MAX_NAMED, reload_here
+from entlink.cli.reload import MAX_NAMED, announce, reload_here
 from entlink.model.names import ends_of
 from entlink.monitor.probe import NodeProbe, Reading, ask_each
 from entlink.runtime.config import changes, incarnations, placement
@@ -38,7 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("parts", nargs="*", metavar="PART", help="a node or a station")
     parser.add_argument("--from", dest="source", metavar="HOST", help="move all of its parts")
     parser.add_argument(
-        "--to", metavar="HOST", help="default: the other hosts, apart from their neighbours"
+        "--to", metavar="HOST", help="default: their standbys, or hosts without their neighbours"
     )
     add_directory(parser)
     parser.add_argument("--now", action="store_true", help="do not drain the nodes first")
@@ -72,15 +72,12 @@ def run(args: argparse.Namespace) -> int:
         )
     with ExitStack() as stack:
         for node in [] if args.now else running:
-            stack.enter_context(steering.draining(layout, args, node))
+            stack.enter_context(steering.draining(layout, args, node, is_move=True))
         changes.move_parts(layout, hosts, running)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
     warn_of_exposed_links(load_network(layout))
-    print(
-        "Export the files to every host, the former ones too, and reload or start each. "
-        "Hand out the new credentials of the nodes that move."
-    )
+    _say_what_follows(layout, network, hosts)
     if waiting:
         links = " ".join(waiting) if len(waiting) <= MAX_NAMED else "--all"
         print(
@@ -89,6 +86,15 @@ def run(args: argparse.Namespace) -> int:
         )
     reload_here(layout)
     return 0
+
+
+def _say_what_follows(layout: Layout, before: Network, hosts: Mapping[str, str]) -> None:
+    if before.takeover:
+        announce(layout, [])
+    else:
+        print("Export the files to every host, the former ones too, and reload or start each.")
+    if any(host not in before.parts[part].hosts for part, host in hosts.items()):
+        print("Hand out the new credentials of the nodes that move.")
 
 
 def _chosen_parts(network: Network, args: argparse.Namespace) -> list[str]:
@@ -103,6 +109,8 @@ def _destinations(network: Network, parts: list[str], to: str | None) -> dict[st
     """Without a given host, a station follows the leads of most of its links."""
     if to:
         return dict.fromkeys(parts, to)
+    if all(network.parts[part].standby for part in parts):
+        return {part: network.parts[part].standby for part in parts}
     leaving = {machine(network.parts[part].host) for part in parts}
     fixed = {name: node.host for name, node in network.nodes.items() if name not in parts}
     others = [host for host in fixed.values() if machine(host) not in leaving]

@@ -62,12 +62,12 @@ def run(args: argparse.Namespace) -> int:
     if args.action == "list":
         _list(load_network(layout))
     elif args.action == "add":
-        announce(changes.add_processors(layout))
+        announce(layout, changes.add_processors(layout))
     elif args.action == "use":
         Driver(args.driver).require("processor")
-        announce(changes.use_processor(layout, args.node, args.driver, dict(args.option)))
+        announce(layout, changes.use_processor(layout, args.node, args.driver, dict(args.option)))
     elif settings := {name: getattr(args, name) for name in _FIELDS if name in args}:
-        announce(changes.set_processors(layout, args.node, settings))
+        announce(layout, changes.set_processors(layout, args.node, settings))
     else:
         raise CommandError("name a setting to change, such as --qubits 16")
     return 0

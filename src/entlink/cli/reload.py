@@ -1,7 +1,8 @@
 """Make the network's processes on this machine read its files again.
 
 Parts that were removed stop. Under `entlink up`, those that were added start. It succeeds only
-once every part has taken the files on.
+once every part has taken the files on. In the first folder of a network that uses etcd, it sends
+edits that were made by hand to every host.
 """
 
 import argparse
@@ -12,9 +13,12 @@ from contextlib import ExitStack
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
+from entlink.monitor.hosts import views
 from entlink.runtime import linux
-from entlink.runtime.config import changes, files
+from entlink.runtime.config import changes, files, publishing
+from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.parts import desk, locks
@@ -39,7 +43,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    if not reload_here(layout_of(args), args.timeout):
+    is_running = reload_here(layout := layout_of(args), args.timeout)
+    if publishing.is_draft(layout, load_network(layout)):
+        announce(layout, [])
+    elif not is_running:
         raise CommandError(f"no process of {args.dir} runs on this machine")
     return 0
 
@@ -132,9 +139,34 @@ def _silence(timeout_s: float) -> DeskAnswer:
     return DeskAnswer(f"no answer in {timeout_s:.3g} s")
 
 
-def announce(changed: list[str]) -> None:
+def announce(layout: Layout, changed: list[str]) -> None:
     """Tell the operator what follows an edit."""
     if changed:
         parts = ", ".join(changed) if len(changed) <= MAX_NAMED else f"{len(changed)} parts"
         print(f"The secrets of {parts} changed.")
-    print("Copy the files to each machine, and run `entlink reload` there.")
+    if (network := load_network(layout)).takeover:
+        _await_hosts(layout, network)
+    else:
+        print("Copy the files to each machine, and run `entlink reload` there.")
+
+
+def _await_hosts(layout: Layout, network: Network) -> None:
+    board, number = Board(layout, network), network.revision.number
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while True:
+        hosts = views(network, board.notices())
+        behind = [host for host in hosts if (host.version or 0) < number]
+        late = [host for host in behind if host.state == "up"]
+        if not late or time.monotonic() > deadline_s:
+            break
+        time.sleep(5 * POLL_S)
+    print(f"{len(hosts) - len(behind)} of {len(hosts)} hosts have version {number}.")
+    if away := [host.name for host in behind if host not in late]:
+        print(f"These are not running, and get it when they start: {', '.join(away)}.")
+    if needy := [host.name for host in hosts if host.needs_secrets or host.state == "unseen"]:
+        print(f"These hosts need new secrets, so export to them: {', '.join(needy)}.")
+    if late:
+        names = ", ".join(host.name for host in late)
+        raise CommandError(
+            f"these running hosts have not taken it on: {names}. See `entlink status`"
+        )

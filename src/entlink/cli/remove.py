@@ -16,5 +16,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    announce(changes.remove_node(layout_of(args), args.node))
+    layout = layout_of(args)
+    announce(layout, changes.remove_node(layout, args.node))
     return 0

@@ -21,5 +21,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    announce(rotate(layout_of(args), Phase(args.phase)))
+    layout = layout_of(args)
+    announce(layout, rotate(layout, Phase(args.phase)))
     return 0

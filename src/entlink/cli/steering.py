@@ -17,6 +17,7 @@ from entlink.cli.options import add_directory, credential_of, layout_of
 from entlink.cli.signals import tidying_on_signals
 from entlink.client.credential import CredentialSource
 from entlink.model.config import History
+from entlink.runtime import leaving
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.config.network_file import load_network
@@ -116,20 +117,22 @@ def operator(args: argparse.Namespace, node: str | None = None) -> Iterator[Clie
         raise CommandError(str(error)) from error
 
 
-def drain(client: Client, timeout_s: float, complaint: str) -> int:
+def drain(client: Client, timeout_s: float, complaint: str, *, is_move: bool = False) -> int:
     """Returns the qubits that running standing orders still hold.
 
     Their sets go on coming, so it waits a period for a moment with none, and no longer.
     """
     give_up_s = time.monotonic() + timeout_s
     gap_by_s, standing = None, 0
-    client.drain()  # even if it is drained, so that it asks its neighbours anew
+    client.drain(pause=is_move)  # even if it is drained, so that it asks its neighbours anew
+    if is_move and any(link.open_orders for link in client.inspect().links):
+        time.sleep(leaving.PAUSE_TAKES_S)
 
     def obstacles() -> list[str]:
         nonlocal gap_by_s, standing
         while not (found := client.inspect()).draining:  # after a restart
-            client.drain()
-        if in_use := _in_use(found):
+            client.drain(pause=is_move)
+        if in_use := leaving.obstacles(found, is_move=is_move):
             return in_use
         standing = sum(_standing_qubits(link) for link in found.links)
         if standing and gap_by_s is None:
@@ -152,13 +155,15 @@ def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
 
 
 @contextmanager
-def draining(layout: Layout, args: argparse.Namespace, node: str) -> Iterator[None]:
+def draining(
+    layout: Layout, args: argparse.Namespace, node: str, *, is_move: bool = False
+) -> Iterator[None]:
     """Drain a running node on any machine. If what follows fails, it admits orders as before."""
     is_here = locks.is_running(layout, node)
     with operator(args, node) as client:
         was_draining = client.inspect().draining
         try:
-            drain(client, args.timeout, f"{node} runs on, as it still has")
+            drain(client, args.timeout, f"{node} runs on, as it still has", is_move=is_move)
             yield
         except BaseException:
             is_kept = exists(layout.hold(node, "drained"))  # by another command, meanwhile
@@ -233,28 +238,8 @@ def wait_for(
         time.sleep(poll_s)
 
 
-def _in_use(found: Report) -> list[str]:
-    """What a restart would spoil."""
-    return [
-        f"{count} {what} on the link to {link.peer}"
-        for link in found.links
-        for count, what in (
-            (link.held_qubits - link.standing_qubits, "qubits held"),
-            (link.stored_orders, "stored orders"),
-            (_far_qubits(link), "qubits held at the other end"),
-        )
-        if count
-    ]
-
-
 def _standing_qubits(link: LinkReport) -> int:
     return max(link.standing_qubits, link.far_standing_qubits)
-
-
-def _far_qubits(link: LinkReport) -> int | str:
-    if link.far_qubits is None:
-        return "an unknown number of"
-    return link.far_qubits
 
 
 def _longest_period_s(client: Client, found: Report) -> float:

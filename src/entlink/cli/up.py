@@ -8,9 +8,13 @@ SIGHUP reloads the files. However this command ends, so do all its processes.
 """
 
 import argparse
+import importlib
+import os
 import signal
 import sys
 import time
+from contextlib import suppress
+from importlib.metadata import version
 from pathlib import Path
 
 from entlink.cli import init
@@ -18,11 +22,14 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
 from entlink.model.names import link_name
 from entlink.runtime.config import changes
+from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import NetworkError, NotReady, PartFailed
+from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
 from entlink.runtime.parts import locks
+from entlink.runtime.parts.control import SWITCH_STATUS
+from entlink.runtime.supervision.launcher import PRELOADED
 from entlink.runtime.supervisor import Supervisor
 from entlink.system.paths import exists
 
@@ -37,11 +44,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--no-pin", dest="pin", action="store_false", help="never keep a process on one CPU"
     )
+    parser.add_argument(
+        "--check",
+        action="store_true",
+        help="only load the code and the files, and name the release",
+    )
     add_simulator_options(parser)
     init.add_setup_options(parser)
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.check:
+        return _check(args)
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, signal.default_int_handler)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, no status can be read
@@ -51,23 +65,50 @@ def run(args: argparse.Namespace) -> int:
     try:
         print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
         with Supervisor(
-            layout, args.host, args.seed, record_truth=args.truth, pin=args.pin
+            layout,
+            args.host,
+            args.seed,
+            record_truth=args.truth,
+            pin=args.pin,
+            release=version("entlink"),
         ) as supervisor:
-            _reload_on_sighup(supervisor)
-            _await_links(supervisor)
-            print(
-                f"Ready in {time.monotonic() - started_s:.1f} s. Credentials are in "
-                f"{args.dir / 'credentials'}, logs in {args.dir / 'logs'}. Ctrl-C stops it.",
-                flush=True,
-            )
-            if status := supervisor.wait():
-                raise CommandError(f"the launcher process ended with status {status}")
+            status = _watch(supervisor, args, started_s)
+        if status == SWITCH_STATUS:
+            print("Switching to the installed release.", flush=True)
+            signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})
+            os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+        if status:
+            raise CommandError(f"the launcher process ended with status {status}")
     except KeyboardInterrupt:
         pass
     finally:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGHUP})
     print("Stopped.")
     return 0
+
+
+def _check(args: argparse.Namespace) -> int:
+    """`entlink upgrade` has each host's running release ask this of the installed one."""
+    for module in PRELOADED:
+        importlib.import_module(module)
+    layout = layout_of(args)
+    for part in load_network(layout).placed_on(args.host):
+        load_keyring(layout, part)
+    print(version("entlink"))
+    return 0
+
+
+def _watch(supervisor: Supervisor, args: argparse.Namespace, started_s: float) -> int:
+    """Returns the launcher's exit status."""
+    _reload_on_sighup(supervisor)
+    with suppress(LauncherEnded):
+        _await_links(supervisor)
+        print(
+            f"Ready in {time.monotonic() - started_s:.1f} s. Credentials are in "
+            f"{args.dir / 'credentials'}, logs in {args.dir / 'logs'}. Ctrl-C stops it.",
+            flush=True,
+        )
+    return supervisor.wait()
 
 
 def _reload_on_sighup(supervisor: Supervisor) -> None:

@@ -50,7 +50,7 @@ def run(args: argparse.Namespace) -> int:
         return 0
     changes.vouch_for(layout, links)
     reload_here(layout)
-    announce([])
+    announce(layout, [])
     return 0
 
 

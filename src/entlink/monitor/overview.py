@@ -11,6 +11,7 @@ from entlink.model.incarnations import why_it_waits
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Reason
 from entlink.model.physics import Measurements
+from entlink.monitor.hosts import TakeoverView, survey_hosts
 from entlink.monitor.probe import (
     NoAnswer,
     NodeProbe,
@@ -92,6 +93,8 @@ class Overview(Struct, frozen=True):
     """Links on which a replaced part has lately been told to stop, so its host has old files."""
     processors: dict[str, ProcessorState] = {}
     """Only `status` asks them. No order depends on one, so they do not count towards health."""
+    takeover: TakeoverView | None = None
+    """Only `status` asks etcd."""
     version: int = VERSION
 
     def around(self, names: Collection[str]) -> "Overview":
@@ -109,6 +112,7 @@ async def survey(
     layout: Layout, nodes: Collection[str], timeout_s: float
 ) -> tuple[Overview, dict[str, Reading]]:
     """Ask once about these nodes and their links; with no nodes, about the whole network."""
+    takeover = survey_hosts(layout, timeout_s)
     network = load_network(layout)
     asked = watched_nodes(layout, network)
     for node in nodes:
@@ -124,7 +128,8 @@ async def survey(
             readings[node] = NoAnswer(why)
     overview = assess(network, readings)
     processors = await processor_states(layout, network, readings, timeout_s)
-    return replace(overview.around(nodes) if nodes else overview, processors=processors), readings
+    overview = overview.around(nodes) if nodes else overview
+    return replace(overview, processors=processors, takeover=takeover), readings
 
 
 def _why_replaced_here(layout: Layout, network: Network, node: str) -> str | None:

@@ -97,7 +97,7 @@ def has_moved_away(layout: Layout, network: Network, node: str) -> bool:
     host = network.nodes[node].host
     with suppress(CredentialError):
         known = Credential.load(layout.credential(node, OPERATOR))
-        return known.host != host and not layout.is_for(host)
+        return host not in (known.host, known.standby) and not layout.is_for(host)
     return False
 
 

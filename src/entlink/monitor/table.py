@@ -6,6 +6,7 @@ from typing import TypeVar, get_args
 
 from entlink.model.physics import Measurements
 from entlink.monitor.columns import columns
+from entlink.monitor.hosts import host_table
 from entlink.monitor.meanings import label
 from entlink.monitor.overview import (
     SERVING,
@@ -48,6 +49,10 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
         f"nodes   {_census(overview.nodes, get_args(NodeState))}",
         f"links   {_census(overview.links, get_args(LinkCondition))}",
     ]
+    if takeover := overview.takeover:
+        summary.append(f"file    version {takeover.version}")
+        if takeover.trouble:
+            summary.append(f"No host can be taken over, as {takeover.trouble}.")
     if overview.unwatched:
         summary.append(f"Nodes not asked, for want of their credentials: {len(overview.unwatched)}")
     if overview.exposed:
@@ -63,6 +68,7 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
         )
     sections = [
         summary,
+        host_table(takeover.hosts if takeover else []),
         columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
         columns(_LINK_HEADINGS, [_link_row(link) for link in links]),
     ]

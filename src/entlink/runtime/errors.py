@@ -11,6 +11,10 @@ class PartFailed(NetworkError):
     """One part cannot start or reload. The others run on."""
 
 
+class LauncherEnded(NetworkError):
+    """The process that runs a machine's parts is gone, and they with it."""
+
+
 class NotReady(NetworkError):
     """Some links did not come into service in time."""
 

@@ -155,6 +155,11 @@ def pss_bytes(pid: int) -> int:
     return sum(int(line.split()[1]) * 1024 for line in lines if line.startswith(b"Pss:"))
 
 
+def family_of(pid: int) -> list[int]:
+    """A process and its descendants, parents first."""
+    return [pid, *(each for child in children(pid) for each in family_of(child))]
+
+
 def _threads_under(pid: int) -> Iterator[int]:
     """Of a process and of its descendants."""
     with suppress(OSError):

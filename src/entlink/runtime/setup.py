@@ -55,10 +55,13 @@ class TakeoverPlan(NamedTuple):
     tls_files: tuple[Path | None, Path | None, Path | None] = None, None, None
     """They are copied to `Layout.etcd_tls_files`."""
 
-    def apply_to(self, network: Network) -> None:
+    def connect(self, network: Network) -> None:
         self._check_tls_files()
         network.takeover = self.settings
         check_network(replace(network, hosts=dict.fromkeys(self.spares, HostEntry(1))))
+
+    def apply_to(self, network: Network) -> None:
+        self.connect(network)
         standbys.assign_all(network, self.spares, self.capacity)
 
     def write_files(self, layout: Layout) -> None:

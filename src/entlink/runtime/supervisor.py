@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from typing import Concatenate, ParamSpec, Self, TypeVar, cast
 
@@ -18,7 +18,7 @@ from entlink.runtime import linux
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_hardware
-from entlink.runtime.errors import NetworkError, NotReady, PartFailed
+from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import STOP_GRACE_S, FaultSchedule, PartOptions, PartStatus
@@ -56,7 +56,9 @@ class Supervisor:
         *,
         record_truth: bool = True,
         pin: bool = True,
+        release: str = "",
     ) -> None:
+        """With take-over, the host names its `release` in etcd."""
         self.layout = layout
         self._schedule_file = layout.run / f"{locks.supervisor_name(host)}.faults.json"
         self._lock = threading.RLock()
@@ -80,7 +82,7 @@ class Supervisor:
         self._connection = Connection(ours.detach())
         options = PartOptions(seed, record_truth, True, self._schedule_file)
         try:
-            self._exchange((layout, host, options, pin))
+            self._exchange((layout, host, options, pin, release))
             self._call(Fleet.start_all)
         except BaseException:
             self.close()
@@ -114,6 +116,10 @@ class Supervisor:
         Like `reload` and `set_faults`, it raises at once if a part has failed since the last call.
         """
         started_s = time.monotonic()
+        while not self._call(Fleet.has_version):
+            if time.monotonic() > started_s + timeout_s:
+                raise NotReady("neither etcd nor the standbys have confirmed the network file")
+            time.sleep(POLL_S)
         waiting = self._poll(lambda status: not status.unready_links, timeout_s)
         if waiting:
             links = {link for status in waiting.values() if status for link in status.unready_links}
@@ -156,6 +162,12 @@ class Supervisor:
 
     def resume(self, part: str) -> None:
         self._call(Fleet.resume, part)
+
+    def signal_host(self, number: int) -> None:
+        """Kill, pause or wake every process at once. No other method may run during a pause."""
+        for pid in linux.family_of(self._launcher.pid):
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
 
     def wipe(self, node: str) -> None:
         """Kill the node and empty its disk."""
@@ -239,7 +251,7 @@ class Supervisor:
                 self._connection.send(request)
                 result = self._connection.recv()
             except (EOFError, OSError) as error:
-                raise NetworkError("the network's processes have ended") from error
+                raise LauncherEnded("the network's processes have ended") from error
         if isinstance(result, Exception):
             raise result
         return result

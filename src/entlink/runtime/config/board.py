@@ -65,18 +65,18 @@ class HostReport(Struct, omit_defaults=True):
     release: str = ""
     run: str = ""
     """It is new at each start of the host's supervisor."""
-    has_secrets: bool = True
-    """Whether its secrets are those that its version names."""
+    secrets: str = ""
+    """The fingerprint of the secrets that it has."""
     lacks: list[str] = []
     """The parts, its own or its wards, of which it has no secrets at all."""
     holds: dict[str, tuple[Hold, ...]] = {}
     """Its nodes that an operator keeps drained or stopped."""
     lapsed: list[str] = []
-    """The hosts that it has seen without a lease. The next two fields are about those."""
+    """The hosts without a lease, once its nodes have all been asked about them."""
     silent: list[str] = []
-    """The hosts that do not answer its probes."""
+    """The hosts without a lease that do not answer its probes either."""
     whole: dict[str, list[str]] = {}
-    """By node, the links whose whole history that node's running process has."""
+    """By node, those hosts' links whose whole history that node's running process has."""
     trial: Trial | None = None
     trouble: str = ""
 
@@ -182,7 +182,7 @@ class Board:
 
     # Hosts
 
-    def report(self, host: str, report: HostReport) -> None:
+    def report(self, host: str, report: HostReport | None) -> None:
         self._etcd.change([self._notice(f"reports/{host}", report)], {})
 
     def take_lease(self, host: str, report: HostReport) -> int:

@@ -266,6 +266,11 @@ def follow_addresses(layout: Layout) -> list[str]:
 
 def use_takeover(layout: Layout, plan: setup.TakeoverPlan) -> list[str]:
     """Begin to use take-over, or choose the standbys afresh."""
+    with files.locked(layout.directory):
+        if (network := load_network(layout)).takeover:  # Its way to etcd may be what was wrong.
+            plan.connect(network)
+            plan.write_files(layout)
+            save_network(layout, network)
     with _editing(layout) as (network, left):
         plan.apply_to(network)
         plan.write_files(layout)

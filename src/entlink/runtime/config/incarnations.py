@@ -38,8 +38,6 @@ class Whereabouts(files.Versioned):
 
 class Successor(files.Versioned):
     incarnation: int
-    revives: list[str] | None = None
-    """It is set if the node has stopped in order to return, and lists the links it never served."""
 
 
 # In the first folder. The caller holds its lock.
@@ -150,6 +148,10 @@ def check_is_current(layout: Layout, network: Network, part: str, old: Network |
     """
     number = network.incarnation(part).number
     running = (old or network).incarnation(part).number
+    if network.takeover and layout.memory is None:
+        raise NetworkError(
+            f"with take-over, {part} needs a fresh `entlink up --host {network.parts[part].host}`"
+        )
     if number > running:
         raise Replaced(part, number)
     if number < running:
@@ -161,13 +163,9 @@ def check_is_current(layout: Layout, network: Network, part: str, old: Network |
 def why_replaced(layout: Layout, network: Network, part: str) -> str | None:
     """What keeps a part that has moved away from running from this folder, and what to do."""
     number, host = network.incarnation(part).number, network.parts[part].host
-    if network.takeover and layout.memory is None:
-        return f"with take-over, {part} runs only under `entlink up --host {host}`"
     if number and not layout.is_for(host):
         return f"{part} has moved to {host}, and no longer runs from this folder"
-    if number < (successor := load_successor(layout, part)).incarnation:
-        if successor.revives is not None:
-            return f"{part} is returning to its former host"
+    if number < _successor(layout, part):
         return (
             f"{part} has been replaced on another host, as a neighbour told it: "
             "export this host's files again, and reload"
@@ -175,14 +173,12 @@ def why_replaced(layout: Layout, network: Network, part: str) -> str | None:
     return None
 
 
-def note_successor(
-    layout: Layout, part: str, incarnation: int, revives: list[str] | None = None
-) -> None:
+def note_successor(layout: Layout, part: str, incarnation: int) -> None:
     """The part then stays stopped across restarts, until its files are as new as that."""
-    if incarnation > load_successor(layout, part).incarnation:
-        files.write_private({layout.successor(part): Successor(incarnation, revives)})
+    if incarnation > _successor(layout, part):
+        files.write_private({layout.successor(part): Successor(incarnation)})
 
 
-def load_successor(layout: Layout, part: str) -> Successor:
+def _successor(layout: Layout, part: str) -> int:
     path = layout.successor(part)
-    return files.read(path, Successor) if exists(path) else Successor(0)
+    return files.read(path, Successor).incarnation if exists(path) else 0

@@ -19,6 +19,11 @@ RELOAD = signal.SIGHUP
 READ_SCHEDULE = signal.SIGUSR1
 REPORT = signal.SIGUSR2
 SIGNALS = STOP | {RELOAD, READ_SCHEDULE, REPORT}
+TRUST_FILES = signal.SIGUSR2
+"""It tells a warden to let its host start without etcd."""
+SWITCH = signal.SIGUSR1
+"""It tells a launcher to end with `SWITCH_STATUS`, so that the installed release can start."""
+SWITCH_STATUS = 75
 
 STOP_GRACE_S = 5
 """How long a part may take to stop before it is killed."""
@@ -34,6 +39,15 @@ class PartOptions:
     schedule_file: Path | None = None
     machine: Machine | None = None
     """A node that runs by itself has none."""
+
+
+@dataclass(frozen=True)
+class WardenOptions:
+    host: str
+    release: str
+    run: str
+    """It is new at each start of the supervisor."""
+    schedule_file: Path | None = None
 
 
 class FaultSchedule(files.Versioned):

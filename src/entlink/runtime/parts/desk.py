@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 
 
 class Question(Struct):
-    what: Literal["report", "reload", "stand_still", "stop"]
+    what: Literal["report", "reload", "stand_still", "stop", "trust"]
     seconds: float = 0
     """How long to stand still, at most."""
 
@@ -45,7 +45,9 @@ class DeskAnswer(Struct):
     histories: dict[str, History] = {}
     """A node's, by peer."""
     started: list[str] = []
-    """The parts that a supervisor has started, or tried to, after a reload."""
+    """The parts that a supervisor has started, or tried to."""
+    first_runs: list[str] = []
+    """Those whose running process is the first of an incarnation that began by a move."""
     failing: dict[str, str] = {}
     """Why each part that a supervisor cannot start has failed."""
     forgone: list[str] = []

@@ -89,6 +89,12 @@ class Fleet:
         changes.follow_moves(layout)
         self._network = load_network(layout)
         self.parts = self._network.placed_on(host)
+        self._has_version = layout.memory is None
+        """With take-over, no part starts until the warden has confirmed the network file."""
+        if not self._has_version:
+            self.parts = []
+        self.first_runs: set[str] = set()
+        """The parts that have moved here, and whose first process has not ended."""
         self._children: dict[str, _Child] = {}
         self._restart_at: dict[str, int] = {}
         self._held: set[str] = set()
@@ -166,24 +172,34 @@ class Fleet:
             child.paused = False
 
     def reload(self) -> None:
+        running = dict(self._children)
         self.rearrange()
-        self.signal_all(control.RELOAD)
+        for part, child in running.items():
+            if self._children.get(part) is child:
+                os.kill(child.pid, control.RELOAD)
 
-    def rearrange(self) -> list[str]:
-        """Stop the parts that left the network file, and start new and failed ones afresh.
-
-        Names all that should now run.
-        """
+    def rearrange(self) -> None:
+        """Stop the parts that left the network file, and start new and failed ones afresh."""
+        if self._layout.awaits_version:
+            return
         changes.follow_moves(self._layout)
         network = load_network(self._layout)
         before = self.parts
         parts = network.parts_on(self._host)
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
-        self._network, self.parts = network, parts
+        if self._has_version:
+            self.first_runs |= {*parts} - {*before}
+        self._network, self.parts, self._has_version = network, parts, True
         self._backoff_ns.clear()
         for part in parts:
             if part not in before or part in self._restart_at:
                 self.start(part)
+
+    def has_version(self) -> bool:
+        return self._has_version
+
+    def started(self) -> list[str]:
+        """The parts that should now run."""
         return [part for part in (*self._children, *self._restart_at) if part not in self._held]
 
     def signal_all(self, number: int) -> None:
@@ -344,6 +360,7 @@ class Fleet:
 
     def _reap(self, part: str) -> int:
         child = self._children.pop(part)
+        self.first_runs.discard(part)
         self._affinity.forget(part)
         self._loop.forget(child.reports.fileno())
         child.reports.close()

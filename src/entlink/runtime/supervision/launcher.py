@@ -6,17 +6,20 @@ ends when its owner does, and the kernel ends its children when it does.
 
 import importlib
 import logging
+import os
 import signal
 from multiprocessing.connection import Connection
 
+from entlink.model.time import NEVER
 from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
-from entlink.runtime.parts.control import STOP_GRACE_S
+from entlink.runtime.parts.control import STOP_GRACE_S, WardenOptions
 from entlink.runtime.parts.desk import Desk, DeskAnswer
 from entlink.runtime.supervision.fleet import Fleet
+from entlink.runtime.supervision.wardship import Wardship, layout_for
 
 PRELOADED = (
     "entlink.runtime.workers.start",
@@ -41,7 +44,9 @@ class Launcher:
         self._owner = owner
         self._loop = Loop()
         self._grace_s: float | None = None
-        layout, host, options, pin = owner.recv()
+        self.status = 0
+        layout, host, options, pin, release = owner.recv()
+        layout = layout_for(layout, host)
         linux.create_files_for_owner_of(layout.directory)
         locks.claim(layout, locks.supervisor_name(host))
         self._desk = Desk(self._loop, layout, locks.supervisor_name(host), self._answer_command)
@@ -50,15 +55,24 @@ class Launcher:
         self._loop.watch(owner.fileno(), self._answer)
         # The owner's own forks may keep its end of the socket open after it is gone.
         self._loop.watch(linux.pidfd_open(owner_pid), self._abandon)
-        self._loop.watch_signals(control.STOP | {control.RELOAD}, self._obey)
+        self._loop.watch_signals(control.STOP | {control.RELOAD, control.SWITCH}, self._obey)
+        self._warden: Wardship | None = None
+        if layout.memory:
+            of_warden = WardenOptions(host, release, os.urandom(8).hex(), options.schedule_file)
+            self._warden = Wardship(self._loop, layout, of_warden)
 
     def serve(self) -> None:
-        if len(self._fleet.parts) >= REHEARSES_FOR_PARTS:
+        warden = self._warden
+        if len(warden.held_parts if warden else self._fleet.parts) >= REHEARSES_FOR_PARTS:
             importlib.import_module(REHEARSAL).rehearse()
         heap.prepare_to_share()
         while self._grace_s is None:
-            self._loop.wait(self._fleet.tend())
+            self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))
+        if warden:
+            warden.signal(signal.SIGTERM if self._grace_s else signal.SIGKILL)
         self._fleet.end_all(self._grace_s)
+        if warden:
+            warden.await_end()
 
     def _answer(self, events: int) -> None:
         try:
@@ -77,7 +91,10 @@ class Launcher:
         answer = DeskAnswer(failing=self._fleet.errors)
         try:
             if question.what == "reload":
-                answer.started = self._fleet.rearrange()
+                self._fleet.rearrange()
+            elif question.what == "trust" and self._warden:
+                self._warden.signal(control.TRUST_FILES)
+            answer.started, answer.first_runs = self._fleet.started(), [*self._fleet.first_runs]
         except NetworkError as error:
             answer.error = str(error)
         caller.send(answer)
@@ -87,8 +104,9 @@ class Launcher:
         self._grace_s = 0
 
     def _obey(self, signals: set[int]) -> None:
-        if signals & control.STOP:
+        if signals & {*control.STOP, control.SWITCH}:
             self._grace_s = STOP_GRACE_S
+            self.status = 0 if signals & control.STOP else control.SWITCH_STATUS
             return
         try:
             self._fleet.reload()
@@ -110,3 +128,4 @@ def main(fd: int, owner_pid: int) -> None:
         return
     owner.send(None)
     launcher.serve()
+    raise SystemExit(launcher.status)

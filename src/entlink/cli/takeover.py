@@ -1,0 +1,145 @@
+"""Set up unattended take-over, or deal with an etcd that is down or was restored.
+
+entlink takeover setup --etcd URL,... --standby HOST    begin, or choose the standbys afresh
+entlink takeover restore        give a restored or emptied etcd the newest network file
+entlink takeover trust-files    on a host: start with its own files, although etcd is down
+"""
+
+import argparse
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from entlink.cli import numbers
+from entlink.cli.errors import CommandError
+from entlink.cli.options import add_directory, confirm, first_layout_of, layout_of
+from entlink.cli.reload import announce
+from entlink.runtime.config import changes, files, publishing, versions
+from entlink.runtime.config.board import Board
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network, Takeover
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts import desk, locks
+from entlink.runtime.parts.desk import Question
+from entlink.runtime.setup import TakeoverPlan
+
+OPTIONS = "etcd", "standby", "capacity", "etcd_ca", "etcd_cert", "etcd_key"
+_ANSWER_WITHIN_S = 30
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(dest="action", required=True)
+    setup = actions.add_parser("setup", help="begin to use take-over, or choose standbys afresh")
+    add_takeover_options(setup)
+    restore = actions.add_parser("restore", help="give etcd the newest version that any host has")
+    restore.add_argument("-y", "--yes", action="store_true", help="do not ask")
+    trust = actions.add_parser("trust-files", help="let this host start without etcd")
+    for action in (setup, restore, trust):
+        add_directory(action)
+
+
+def add_takeover_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("take-over")
+    group.add_argument(
+        "--etcd", type=words, metavar="URL,...", help="move a lost host's parts through this etcd"
+    )
+    group.add_argument(
+        "--standby",
+        type=words,
+        metavar="HOST,...",
+        help="spare hosts that take those parts (default: the other hosts share them)",
+    )
+    group.add_argument(
+        "--capacity",
+        type=numbers.count,
+        metavar="NODES",
+        help="a take-over leaves no host with more nodes (default: no limit)",
+    )
+    for name, text in (
+        ("ca", "the authority of etcd's certificates (default: the public ones)"),
+        ("cert", "a client certificate for etcd"),
+        ("key", "that certificate's key"),
+    ):
+        group.add_argument(f"--etcd-{name}", type=Path, metavar="FILE", help=text)
+
+
+def words(text: str) -> list[str]:
+    return text.replace(",", " ").split()
+
+
+def plan_of(args: argparse.Namespace, present: Takeover | None = None) -> TakeoverPlan | None:
+    if not (args.etcd or present):
+        if given := [name for name in OPTIONS if getattr(args, name) is not None]:
+            raise CommandError(f"--{given[0].replace('_', '-')} needs --etcd with a URL")
+        return None
+    settings = present or Takeover(())
+    settings = replace(settings, etcd=tuple(args.etcd or settings.etcd))
+    tls_files = args.etcd_ca, args.etcd_cert, args.etcd_key
+    return TakeoverPlan(settings, args.standby or (), args.capacity, tls_files)
+
+
+def network_with_takeover(layout: Layout) -> Network:
+    if not (network := load_network(layout)).takeover:
+        raise CommandError("this network does not use etcd: see `entlink takeover setup --help`")
+    return network
+
+
+def run(args: argparse.Namespace) -> int:
+    {"setup": _set_up, "restore": _restore, "trust-files": _trust_files}[args.action](args)
+    return 0
+
+
+def _set_up(args: argparse.Namespace) -> None:
+    layout = first_layout_of(args)
+    present = load_network(layout).takeover
+    if (plan := plan_of(args, present)) is None:
+        raise CommandError("name etcd's members with --etcd")
+    announce(layout, changes.use_takeover(layout, plan))
+    if not present:
+        print("Export to every host, and restart each.")
+    print("Hand out the rewritten credentials, which name the standbys.")
+
+
+def _restore(args: argparse.Namespace) -> None:
+    layout = first_layout_of(args)
+    draft = network_with_takeover(layout)
+    board = Board(layout, draft)
+    if not (notices := board.notices()).has_lost(draft.revision):
+        print(f"etcd has version {notices.head.number}, and no host has told of a later one.")
+        return
+    known = board.latest(), versions.kept(layout, draft.revision)
+    running = {host: at.revision for host, at in notices.reports.items() if host in notices.leased}
+    found = [
+        version
+        for version in (*known, *map(board.offered_by, notices.reports))
+        if version and all(map(version.revision.descends_from, (draft.revision, *running.values())))
+    ]
+    if (newest := max(found, key=lambda each: each.revision.number, default=None)) is None:
+        numbers_of = ", ".join(f"{host} has {each.number}" for host, each in running.items())
+        raise CommandError(
+            f"no version descends from those of this folder and all running hosts ({numbers_of}): "
+            "switch off any host that could not be asked at the last restore"
+        )
+    unasked = sorted(host for host in newest.network.hosts if host not in notices.leased)
+    print(f"The newest version that was found is {newest.revision.number}.")
+    if unasked:
+        print(f"These hosts could not be asked, and may have a later one: {', '.join(unasked)}.")
+        if not (args.yes or confirm("Will they stay off until their folders are replaced?")):
+            print("Nothing was changed.")
+            return
+    if not board.append(newest, notices.head):
+        raise CommandError("etcd has changed meanwhile: run this again")
+    for host, report in notices.reports.items():
+        if not newest.revision.descends_from(report.revision):
+            board.report(host, None)
+    with files.locked(layout.directory):
+        publishing.fetch(layout)
+    print(f"etcd now has version {newest.revision.number}.")
+
+
+def _trust_files(args: argparse.Namespace) -> None:
+    network_with_takeover(layout := layout_of(args))
+    supervisors = filter(locks.is_supervisor, locks.running(layout))
+    if not any(desk.ask(layout, name, Question("trust"), _ANSWER_WITHIN_S) for name in supervisors):
+        raise CommandError(f"`entlink up` does not run from {args.dir}: do this on the host")
+    print("If the host was waiting for etcd, it now starts with its own files.")

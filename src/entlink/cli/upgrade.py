@@ -1,0 +1,107 @@
+"""Switch all hosts together to the release that is installed on them.
+
+First install the new release on every host, while the old one runs. Then run this in the network's
+first folder. Each host tries the installed release, and if all find the same one in good order,
+they restart at the same moment. The network must use etcd.
+"""
+
+import argparse
+import secrets
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from entlink.cli import numbers, steering
+from entlink.cli.errors import CommandError
+from entlink.cli.options import add_directory, first_layout_of
+from entlink.cli.takeover import network_with_takeover
+from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Upgrade
+from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.errors import listed
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_directory(parser)
+    parser.add_argument("--dry-run", action="store_true", help="only have the hosts try it")
+    parser.add_argument("--force", action="store_true", help="leave out the hosts that are down")
+    parser.add_argument(
+        "--timeout",
+        type=numbers.seconds,
+        default=60,
+        metavar="SECONDS",
+        help="for each wait (default: 60)",
+    )
+
+
+def run(args: argparse.Namespace) -> int:
+    layout = first_layout_of(args)
+    board = Board(layout, network_with_takeover(layout))
+    hosts, upgrade = _running_hosts(board, args), Upgrade(secrets.token_hex(8))
+    lasts_s = int(min(args.timeout, 3600)) + 2
+    try:
+        board.announce(upgrade, lasts_s)
+        before = _await_all(
+            board,
+            hosts,
+            lambda _, report: report.trial is not None and report.trial.id == upgrade.id,
+            args.timeout,
+            "nothing was switched, as there is no answer from",
+        )
+        release = _agreed_release(before)
+        print(f"{release} is installed on {numbers.counted(host=len(hosts))}.", flush=True)
+        if args.dry_run:
+            return 0
+        began_s = time.monotonic()
+        board.announce(Upgrade(upgrade.id, switches=True), lasts_s)
+        _await_all(
+            board,
+            hosts,
+            lambda host, report: report.run != before[host].run,
+            args.timeout,
+            "these hosts have not restarted:",
+        )
+    finally:
+        with suppress(EtcdDown):
+            board.announce(None)
+    print(f"All have restarted with it, within {time.monotonic() - began_s:.1f} s.")
+    return 0
+
+
+def _running_hosts(board: Board, args: argparse.Namespace) -> set[str]:
+    if (latest := board.latest()) is None:
+        raise CommandError(LOST_VERSIONS)
+    hosts, leased = latest.network.hosts.keys(), board.notices().leased
+    if not hosts & leased:
+        raise CommandError("no host is running")
+    if (down := sorted(hosts - leased)) and not args.force:
+        raise CommandError(f"these hosts are down: {', '.join(down)}. Start them, or add --force")
+    return hosts & leased
+
+
+def _await_all(
+    board: Board,
+    hosts: set[str],
+    is_done: Callable[[str, HostReport], bool],
+    timeout_s: float,
+    complaint: str,
+) -> dict[str, HostReport]:
+    done: dict[str, HostReport] = {}
+
+    def late() -> list[str]:
+        reports = board.notices().reports
+        done.update({h: reports[h] for h in hosts & reports.keys() if is_done(h, reports[h])})
+        return sorted(hosts - done.keys())
+
+    steering.wait_for(late, timeout_s, complaint)
+    return done
+
+
+def _agreed_release(reports: dict[str, HostReport]) -> str:
+    trials = {host: report.trial for host, report in sorted(reports.items()) if report.trial}
+    problems = [f"on {host}: {trial.error}" for host, trial in trials.items() if trial.error]
+    releases = {trial.release for trial in trials.values()}
+    if len(releases) > 1 and not problems:
+        problems = [f"{host} has {trial.release} installed" for host, trial in trials.items()]
+    if problems:
+        raise CommandError(f"nothing was switched. {listed(problems)}")
+    return releases.pop()

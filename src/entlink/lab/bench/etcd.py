@@ -1,0 +1,68 @@
+"""A real etcd of one member on loopback, for replays and tests."""
+
+import os
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Self
+
+from entlink.lab.bench.errors import BenchError
+from entlink.runtime import linux
+from entlink.runtime.config.addresses import LOOPBACK, free_ports
+
+START_WITHIN_S = 60
+
+
+class LocalEtcd:
+    """It ends with the thread that started it, at the latest."""
+
+    def __init__(self, folder: Path, tls_options: Sequence[str] = ()) -> None:
+        if (program := shutil.which("etcd")) is None:
+            raise BenchError("take-over needs etcd: on Debian, `apt install etcd-server`")
+        self.data, self._log, ports = folder / "data", folder / "log", free_ports(LOOPBACK)
+        self._port, peer = next(ports), f"http://{LOOPBACK}:{next(ports)}"
+        self.url = f"{'https' if tls_options else 'http'}://{LOOPBACK}:{self._port}"
+        self._command = [
+            *(program, f"--data-dir={self.data}", f"--initial-cluster=default={peer}"),
+            *(f"--listen-client-urls={self.url}", f"--advertise-client-urls={self.url}"),
+            *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}", *tls_options),
+        ]
+        folder.mkdir(parents=True, exist_ok=True)
+        self.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+
+    def start(self) -> None:
+        with self._log.open("wb") as log:
+            dies_with_us = partial(linux.die_with_parent, os.getpid())
+            self.process = subprocess.Popen(
+                self._command, stdout=log, stderr=log, preexec_fn=dies_with_us, process_group=0
+            )
+        deadline_s = time.monotonic() + START_WITHIN_S
+        while not self._serves():
+            if self.process.poll() is not None or time.monotonic() > deadline_s:
+                self.kill()
+                raise BenchError(f"etcd has not started: {self._log.read_text()[-500:]}")
+            time.sleep(0.02)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def _serves(self) -> bool:
+        """It listens early, but reads no request until it has a leader."""
+        with suppress(OSError), socket.create_connection((LOOPBACK, self._port), 1) as connection:
+            with suppress(ConnectionResetError):  # With TLS, that is its answer.
+                connection.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+                connection.recv(1)
+            return self.process.poll() is None
+        return False

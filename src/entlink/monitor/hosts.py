@@ -1,0 +1,100 @@
+"""The hosts of a network with take-over, as etcd has them."""
+
+from collections import Counter
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.monitor.columns import columns
+from entlink.runtime.config import files, publishing
+from entlink.runtime.config.board import LOST_VERSIONS, Board, Notices
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.takeover import rules
+
+HostState = Literal["up", "stopped", "lost", "unseen"]
+
+_HEADINGS = ("HOST", "STATE", "PARTS", "STANDS BY FOR", "VERSION", "RELEASE", "")
+
+
+class HostView(Struct, frozen=True):
+    name: str
+    state: HostState
+    parts: int
+    stands_by_for: int
+    version: int | None
+    """Of the network file. It is None for a host that has never reported."""
+    release: str | None
+    needs_secrets: bool
+    why: str | None
+
+
+class TakeoverView(Struct, frozen=True):
+    version: int
+    """The latest version of the network file that is known."""
+    hosts: list[HostView]
+    trouble: str | None = None
+    """What is wrong with etcd. Nothing is taken over meanwhile."""
+
+
+def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
+    """In the first folder, this also brings the network file up to date."""
+    if not (network := load_network(layout)).takeover:
+        return None
+    try:
+        board = Board(layout, network, timeout_s)
+        if (notices := board.notices()).has_lost(network.revision):
+            return TakeoverView(network.revision.number, views(network, notices), LOST_VERSIONS)
+        if publishing.is_draft(layout, network) and notices.head != network.revision:
+            with files.locked(layout.directory):
+                publishing.fetch(layout, timeout_s)
+        network = latest.network if (latest := board.latest()) else network
+    except (NetworkError, OSError) as error:
+        return TakeoverView(network.revision.number, [], str(error))
+    return TakeoverView(network.revision.number, views(network, notices))
+
+
+def views(network: Network, notices: Notices) -> list[HostView]:
+    parts, found = network.parts, []
+    obstacles = Counter(
+        (parts[n].host, why) for n, why in rules.obstacles(network, notices).items()
+    )
+    for host, entry in network.hosts.items():
+        report, state = notices.reports.get(host), _state(host, notices)
+        needs_secrets = report is not None and report.secrets != entry.secrets
+        notes = [
+            *(["it needs new secrets: export to it"] if needs_secrets else []),
+            *([report.trouble] if report and report.trouble and state == "up" else []),
+            *(
+                f"{n} not taken over, as {why}"
+                for (at, why), n in obstacles.items()
+                if at == host and why
+            ),
+        ]
+        counts = len(network.parts_on(host)), sum(at.standby == host for at in parts.values())
+        number, release = (report.revision.number, report.release) if report else (None, None)
+        found.append(
+            HostView(host, state, *counts, number, release, needs_secrets, "; ".join(notes) or None)
+        )
+    return found
+
+
+def _state(host: str, notices: Notices) -> HostState:
+    if host in notices.leased:
+        return "up"
+    if host in notices.resting:
+        return "stopped"
+    return "lost" if host in notices.reports else "unseen"
+
+
+def host_table(hosts: list[HostView]) -> list[str]:
+    rows = [
+        [
+            *(host.name, host.state, f"{host.parts:,}", f"{host.stands_by_for:,}"),
+            *(str(host.version or "-"), host.release or "-", host.why or ""),
+        ]
+        for host in hosts
+    ]
+    return columns(_HEADINGS, rows)

@@ -1,0 +1,96 @@
+"""Hosts ask each other directly whether they run, and which version they have.
+
+A thread does nothing else, so a host answers even while it waits for etcd or for its disk.
+"""
+
+import os
+import socket
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from threading import Thread
+
+import msgspec
+from msgspec import Struct
+
+from entlink.model.time import SECOND
+from entlink.runtime.config.addresses import Endpoint, family_of, listening_address
+from entlink.runtime.config.board import seal, unseal
+from entlink.runtime.config.network import Revision
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.udp import bind
+from entlink.runtime.linux import now_ns
+from entlink.runtime.parts.name_book import NameBook
+
+PROBE_EVERY_S = 0.25
+SILENT_ROUNDS = 6
+"""They pass just before the shortest lease can lapse."""
+_PURPOSE = "probe"
+_MAX_BYTES = 1024
+
+
+class _Probe(Struct):
+    asker: str
+    answerer: str
+    run: bytes
+    """It is the asker's, so that an answer to an earlier process does not count."""
+    round: int
+    answer: Revision | None = None
+
+
+class Probes:
+    """Silence is counted in rounds and not in seconds, so a pause of this host blames no other."""
+
+    def __init__(self, own: Endpoint, key: bytes, revision: Revision) -> None:
+        self.revision = revision
+        """The version that this host says it has."""
+        self.targets: Mapping[str, Endpoint] = {}
+        """The owner replaces this as a whole."""
+        self.is_cut_off: Callable[[], bool] = bool
+        self.heard: dict[str, Revision] = {}
+        """The version of each host that has answered."""
+        self._host, self._key, self._run = own.host, key, os.urandom(8)
+        self._round = 0
+        self._answered: dict[str, int] = {}
+        self._socket = socket.socket(family_of(own.host), socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        bind(self._socket, listening_address(own))
+        Thread(target=self._serve, name="probes", daemon=True).start()
+
+    def has_been_silent(self, host: str) -> bool:
+        latest = self._round
+        return latest - self._answered.get(host, latest) >= SILENT_ROUNDS
+
+    def _serve(self) -> None:
+        loop, targets = Loop(), dict[str, Endpoint]()
+        names = NameBook(loop, self._host, lambda: None)
+        loop.watch(self._socket.fileno(), self._receive)
+        while True:
+            if targets != self.targets:
+                targets = dict(self.targets)
+                names.look_up(set(targets))
+                self._answered = {host: self._answered.get(host, self._round) for host in targets}
+            self._round += 1
+            for host, endpoint in targets.items():
+                self._send(_Probe(self._host, host, self._run, self._round), names(endpoint))
+            until = now_ns() + int(PROBE_EVERY_S * SECOND)
+            while now_ns() < until:
+                loop.wait(until)
+
+    def _receive(self, _events: int) -> None:
+        with suppress(OSError, NetworkError, msgspec.DecodeError):
+            data, source = self._socket.recvfrom(_MAX_BYTES)
+            probe = msgspec.msgpack.decode(unseal(self._key, _PURPOSE, data), type=_Probe)
+            if probe.answer is None and probe.answerer == self._host:
+                probe.answer = self.revision.without_ancestors()
+                self._send(probe, source)
+            elif probe.answer is not None and probe.run == self._run:
+                self.heard = self.heard | {probe.answerer: probe.answer}
+                if probe.round > self._answered.get(probe.answerer, probe.round):
+                    self._answered[probe.answerer] = probe.round
+
+    def _send(self, probe: _Probe, address: tuple[str, int]) -> None:
+        if not self.is_cut_off():
+            with suppress(OSError):
+                self._socket.sendto(
+                    seal(self._key, _PURPOSE, msgspec.msgpack.encode(probe)), address
+                )

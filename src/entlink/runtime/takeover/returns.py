@@ -1,0 +1,100 @@
+"""Finds the nodes that must go back to their former host, as links wait for the disks there.
+
+Such a disk counts again only on links that its successor has never served. That holds for a link
+which waits in the successor's first process. Only a new version can end the wait, and the return is
+added only if there has been none.
+"""
+
+import time
+from collections.abc import Iterable
+from functools import partial
+
+from entlink.model.names import link_name
+from entlink.runtime import leaving
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.parts import desk, locks
+from entlink.runtime.parts.desk import Question
+from entlink.runtime.takeover import local_nodes
+from entlink.runtime.takeover.errands import Errand
+from entlink.wire.client_messages import Report
+
+ASK_EVERY_S = 1.0
+DRAIN_FOR_S = 20
+"""The node then leaves all the same, since its waiting links cost more than a few lost pairs."""
+
+
+class Returns:
+    def __init__(self, layout: Layout, host: str) -> None:
+        self._layout, self._host = layout, host
+        self._errand = Errand(ASK_EVERY_S)
+        self._ready: tuple[Revision, dict[str, list[str]]] = Revision(), {}
+        self._staying: dict[str, int] = {}
+        """The incarnation of each node that has no reason to return, or no right."""
+        self._leaving: dict[str, tuple[float, bool]] = {}
+        """Since when each node is being drained, and whether an operator had drained it before."""
+
+    def ready(self, network: Network, candidates: Iterable[str]) -> dict[str, list[str]]:
+        """The nodes that can leave this version now, each with the links that wait for it."""
+        nodes = [n for n in candidates if self._staying.get(n) != network.incarnation(n).number]
+        if nodes or self._leaving:
+            self._errand.start_if_due(partial(self._review, network, nodes))
+        revision, ready = self._ready
+        return {n: ready[n] for n in nodes if n in ready and revision == network.revision}
+
+    def _review(self, network: Network, nodes: list[str]) -> None:
+        reports = self._inspect(network, nodes)
+        supervisor = locks.supervisor_name(self._host)
+        if (answer := desk.ask(self._layout, supervisor, Question("report"), 5)) is None:
+            return
+        waiting = {}
+        for report in reports:
+            node = report.node
+            if node not in answer.first_runs or all(end.has_whole_history for end in report.links):
+                if node in answer.started:
+                    self._staying[node] = network.incarnation(node).number
+            elif links := waiting_links(network, report):
+                waiting[node] = links
+                self._leaving.setdefault(node, (time.monotonic(), report.draining))
+        self._call_off(network, self._leaving.keys() - waiting.keys())
+        drained = self._inspect(network, waiting, lambda client: client.drain(pause=True))
+        self._ready = (
+            network.revision,
+            {r.node: waiting[r.node] for r in drained if self._is_idle(r)},
+        )
+
+    def _is_idle(self, report: Report) -> bool:
+        for_s = time.monotonic() - self._leaving[report.node][0]
+        is_settled = for_s > leaving.PAUSE_TAKES_S and not leaving.obstacles(report, is_move=True)
+        return is_settled or for_s > DRAIN_FOR_S
+
+    def _call_off(self, network: Network, nodes: set[str]) -> None:
+        for node in nodes:
+            if node not in network.parts_on(self._host) or self._undo(network, node):
+                del self._leaving[node]
+
+    def _undo(self, network: Network, node: str) -> bool:
+        _, was_draining = self._leaving[node]
+        return bool(self._inspect(network, [node], lambda client: client.drain(was_draining)))
+
+    def _inspect(
+        self, network: Network, nodes: Iterable[str], first: local_nodes.Request | None = None
+    ) -> list[Report]:
+        reports: list[Report] = []
+        local_nodes.inspect(self._layout, network, nodes, reports.append, first)
+        return reports
+
+
+def waiting_links(network: Network, report: Report) -> list[str]:
+    """The node's links that wait, provided that all its others would serve on after its move."""
+    waiting = []
+    for end in report.links:
+        link = link_name(report.node, end.peer)
+        if end.incarnation != network.incarnation(report.node).number or link not in network.links:
+            return []
+        is_vouched_for = network.links[link].founders == network.incarnations_of_ends(link)
+        if end.awaits_operator and not is_vouched_for:
+            waiting.append(link)
+        elif not end.has_whole_history or end.state == "catching_up" or "peer" in end.unreached:
+            return []
+    return waiting

@@ -1,0 +1,233 @@
+"""The process that speaks for one host in etcd. It serves no link, so no load can hold it up.
+
+It renews the host's lease, gives each new version of the network file to the host's parts, and
+adds a version when a lost host's parts should move.
+"""
+
+import logging
+import os
+import signal
+import time
+from contextlib import suppress
+from functools import partial
+
+from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Notices, Version
+from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.logs import start_logging
+from entlink.runtime.parts import control
+from entlink.runtime.parts.control import WardenOptions
+from entlink.runtime.takeover import rules
+from entlink.runtime.takeover.custody import Custody
+from entlink.runtime.takeover.probes import Probes
+from entlink.runtime.takeover.returns import Returns
+from entlink.runtime.takeover.upgrades import Upgrades
+from entlink.runtime.takeover.witnesses import Witnesses
+
+POLL_S = 0.25
+HURRIED_POLL_S = 0.05
+HURRY_FOR_S = 2.0
+"""After a lease has lapsed, each poll on the way to a take-over adds to the outage."""
+GATHER_FOR_S = 0.7
+"""A standby waits this long for all hosts' reports, so that one version moves all the parts."""
+RENEWALS_A_LEASE = 5
+
+log = logging.getLogger(__name__)
+
+
+def run_warden(layout: Layout, options: WardenOptions) -> None:
+    """Serve the supervisor that forked this process, until told to stop."""
+    os.umask(0o077)
+    start_logging("warden", None)
+    warden = Warden(layout, options)
+    while True:
+        warden.step()
+        if caught := signal.sigtimedwait(control.SIGNALS, warden.pause_s):
+            if caught.si_signo in control.STOP:
+                return warden.stop()
+            if caught.si_signo == control.TRUST_FILES:
+                warden.start_without_etcd("on the operator's word")
+
+
+class Warden:
+    def __init__(self, layout: Layout, options: WardenOptions) -> None:
+        self._layout, self._options, self._host = layout, options, (host := options.host)
+        self._tell_supervisor = partial(os.kill, os.getppid())
+        self._custody = Custody(layout, host, partial(self._tell_supervisor, control.RELOAD))
+        self._board = self._new_board()
+        self._witnesses = Witnesses(layout, self._network, host, set())
+        self._returns = Returns(layout, host)
+        self._upgrades = Upgrades(layout, host)
+        self._lease = 0
+        self._renew_at_s = self._lapsed_at_s = 0.0
+        self._has_offered = False
+        self._trouble = ""
+        entry = self._network.hosts.get(host)
+        own = Endpoint(host, entry.port if entry else 0)
+        self._probes = Probes(own, self._board.key, self._network.revision)
+        self._aim_probes()
+
+    @property
+    def pause_s(self) -> float:
+        is_hurried = self._witnesses.lapsed and time.monotonic() < self._lapsed_at_s + HURRY_FOR_S
+        return HURRIED_POLL_S if is_hurried else POLL_S
+
+    def step(self) -> None:
+        trouble = ""
+        try:
+            self._custody.tend()
+            self._consult_etcd()
+        except (NetworkError, OSError) as error:
+            trouble = str(error)
+            is_stuck = isinstance(error, EtcdDown) and not self._custody.is_confirmed
+            if is_stuck and rules.may_start_without_etcd(
+                self._network, self._host, self._probes.heard
+            ):
+                self.start_without_etcd("as the standbys have no later version")
+        if trouble != self._trouble:
+            log.log(
+                logging.ERROR if trouble else logging.INFO, "%s", trouble or "follows etcd again"
+            )
+            self._trouble = trouble
+
+    def start_without_etcd(self, why: str) -> None:
+        if not self._custody.is_confirmed:
+            log.warning("starts without etcd, %s", why)
+            self._adopt(self._custody.version)
+
+    def stop(self) -> None:
+        with suppress(EtcdDown):
+            if self._custody.is_confirmed:
+                self._board.rest(self._host)
+
+    @property
+    def _network(self) -> Network:
+        return self._custody.version.network
+
+    def _consult_etcd(self) -> None:
+        notices = self._board.notices()
+        try:
+            self._follow(notices)
+            self._watch_lapses(notices)
+        finally:
+            self._show_life(notices)
+        if notices.has_lost(self._network.revision):
+            raise NetworkError(LOST_VERSIONS)
+        if self._upgrades.is_time_to_switch(notices.upgrade):
+            self._tell_supervisor(control.SWITCH)
+        elif notices.head == self._network.revision:
+            self._take_over(notices)
+        if notices.head == self._network.revision:
+            self._send_back(notices)
+
+    # Versions
+
+    def _follow(self, notices: Notices) -> None:
+        own = self._custody.version
+        is_ahead = not notices.head.descends_from(own.revision)
+        if is_ahead != self._has_offered or (is_ahead and self._host not in notices.leased):
+            self._board.offer(self._host, own if is_ahead else None)
+            self._has_offered = is_ahead
+        if is_ahead or (notices.head == own.revision and notices.has_lost(own.revision)):
+            raise EtcdDown(LOST_VERSIONS)
+        if notices.head != own.revision:
+            if (latest := self._board.latest()) and latest.revision.descends_from(own.revision):
+                self._adopt(latest)
+        elif not self._custody.is_confirmed:
+            self._adopt(own)
+
+    def _adopt(self, version: Version) -> None:
+        self._custody.adopt(version)
+        self._aim_probes()
+        if version.network.takeover != self._board.settings:
+            self._board, self._lease = self._new_board(), 0
+
+    def _new_board(self) -> Board:
+        """A member that hangs must leave the time to renew the lease at another."""
+        assert self._network.takeover is not None
+        return Board(self._layout, self._network, min(self._network.takeover.lease_s / 3, 3))
+
+    # This host
+
+    def _show_life(self, notices: Notices) -> None:
+        board, report, now_s = self._board, self._report(), time.monotonic()
+        has_lease = bool(self._lease) and self._host in notices.leased
+        if has_lease and now_s >= self._renew_at_s:
+            has_lease = board.renew(self._lease)
+            self._renew_at_s = now_s + board.settings.lease_s / RENEWALS_A_LEASE
+        if not has_lease:
+            if self._lease:
+                log.warning("its lease had lapsed")
+            self._lease = board.take_lease(self._host, report)
+        elif notices.reports.get(self._host) != report:
+            board.report(self._host, report)
+
+    def _report(self) -> HostReport:
+        custody, witnesses, lapsed = self._custody, self._witnesses, sorted(self._witnesses.lapsed)
+        return HostReport(
+            custody.version.revision.without_ancestors(),
+            release=self._options.release,
+            run=self._options.run,
+            secrets=custody.secrets,
+            lacks=custody.lacks,
+            holds=custody.holds(),
+            lapsed=lapsed if witnesses.have_all_answered else [],
+            silent=[host for host in lapsed if self._probes.has_been_silent(host)],
+            whole=witnesses.whole,
+            trial=self._upgrades.trial,
+            trouble=self._trouble,
+        )
+
+    def _aim_probes(self) -> None:
+        """A starting host asks all others. Later it asks only those for which it stands by."""
+        network, hosts = self._network, set(self._network.hosts)
+        if self._custody.is_confirmed:
+            hosts = {part.host for part in network.parts.values() if part.standby == self._host}
+        self._probes.revision = network.revision
+        self._probes.targets = {
+            host: Endpoint(host, network.hosts[host].port) for host in hosts - {self._host}
+        }
+
+    # Other hosts
+
+    def _watch_lapses(self, notices: Notices) -> None:
+        network, known = self._network, self._witnesses
+        lapsed = rules.lapsed_hosts(network, notices) - {self._host}
+        if new := (lapsed - known.lapsed) & notices.reports.keys():
+            log.warning("the lease of %s has lapsed", ", ".join(sorted(new)))
+            self._lapsed_at_s = time.monotonic()
+        if (lapsed, network.revision) != (known.lapsed, known.revision):
+            self._witnesses = Witnesses(self._layout, network, self._host, lapsed)
+        self._witnesses.ask_if_due()
+
+    def _take_over(self, notices: Notices) -> None:
+        """Any of the standbys concerned adds the version for them all."""
+        network = self._network
+        if self._witnesses.lapsed.isdisjoint(self._probes.targets) or self._awaits_reports(notices):
+            return
+        parts = network.parts
+        taken = [name for name, why in rules.obstacles(network, notices).items() if why is None]
+        if any(parts[name].standby == self._host for name in taken):
+            lost = sorted({parts[name].host for name in taken})
+            version = Version.of(rules.after_take_over(network, notices, taken))
+            if self._board.append(version, notices.head, lost=lost, taken=taken):
+                log.warning(
+                    "takes %d parts from %s: %s", len(taken), ", ".join(lost), " ".join(taken)
+                )
+                self._adopt(version)
+
+    def _awaits_reports(self, notices: Notices) -> bool:
+        reports = rules.current_reports(self._network, notices).values()
+        is_early = time.monotonic() < self._lapsed_at_s + GATHER_FOR_S
+        return is_early and not all(self._witnesses.lapsed <= {*r.lapsed} for r in reports)
+
+    def _send_back(self, notices: Notices) -> None:
+        network = self._network
+        if unserved := self._returns.ready(network, rules.may_return(network, notices, self._host)):
+            version = Version.of(rules.after_return(network, unserved, self._custody.holds()))
+            if self._board.append(version, notices.head):
+                log.warning("sends back %s, whose links wait", " ".join(unserved))
+                self._adopt(version)

@@ -1,0 +1,149 @@
+"""A host is lost, and its parts serve elsewhere with no operator."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from entlink import Client
+from entlink.runtime import linux
+from entlink.runtime.parts import locks
+from entlink.runtime.takeover import rules
+from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
+from tests.support.commands import await_link, command
+from tests.support.sites import SPARE, A, B, C
+from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order, link_state
+
+TRIANGLE = CHAIN | {("a", "c"): FAST}
+
+
+def finished_order(site, node, peer):
+    with (
+        Client(site.first.credential(node, "alice"), timeout_s=PATIENCE_S) as alice,
+        Client(site.first.credential(peer, "bob"), timeout_s=PATIENCE_S) as bob,
+    ):
+        bob.accept("*/alice")
+        order = alice.create_measure(peer, "bob", pairs=5, min_fidelity=0.9, deadline_ms=60_000)
+        with ThreadPoolExecutor() as pool:
+            assert all(pool.map(list, (order, bob.receive(timeout_s=PATIENCE_S))))
+    eventually(lambda: state_of(site, node, order.name) == "fulfilled")
+    return order.name
+
+
+def state_of(site, node, order):
+    with Client(site.first.credential(node, "operator"), timeout_s=PATIENCE_S) as client:
+        return client.look_up(order).state
+
+
+def waits(site, node):
+    return (report := site.report(node)) and any(end.awaits_operator for end in report.links)
+
+
+@pytest.mark.parametrize("host", [A, B])
+def test_a_key_order_outlives_the_host_of_either_end(make_site, host):
+    site = make_site(KEY_CHAIN)
+    earlier, parts = finished_order(site, "a", "b"), site.latest.parts_on(host)
+    with key_order(site.first, KEY_PAIRS, restarts=True) as key:
+        key.await_progress()
+        site.lose(host)
+    assert site.latest.parts_on(SPARE) == parts
+    assert [state_of(site, node, earlier) for node in "ab"] == ["fulfilled"] * 2
+
+
+def test_a_lease_lapses_by_itself(make_site):
+    site = make_site(lease_s=2)
+    site.kill(B)
+    eventually(lambda: B not in site.board.notices().leased)
+
+
+def test_a_paused_host_wakes_up_as_the_standby(make_site):
+    site = make_site(KEY_CHAIN)
+    with key_order(site.first, KEY_PAIRS, restarts=True) as key:
+        key.await_progress()
+        site.running[A].signal_host(signal.SIGSTOP)
+        site.await_take_over(A)
+    site.running[A].signal_host(signal.SIGCONT)
+    eventually(lambda: not site.running[A].pids())
+    eventually(lambda: A in site.board.notices().leased)
+    await_link(site.first, "a", "b")
+    assert site.latest.nodes["a"].hosts == [SPARE, A]
+
+
+def test_without_a_spare_the_other_hosts_take_the_parts(make_site):
+    site = make_site(spares=())
+    site.lose(A)
+    assert site.latest.nodes["a"].host == C
+    await_link(site.first, "a", "b")
+
+
+def test_programs_run_on_the_processor_that_was_taken_over(site, capsys):
+    site.lose(A)
+    assert site.latest.processors["processor.0"].host == SPARE
+    eventually(lambda: '"processor.0":"up"' in site.said(capsys, "status", "--json"))
+
+
+def test_a_planned_move_back_loses_no_pair(make_site, capsys):
+    site = make_site()
+    site.lose(B)
+    site.start(B)
+    await_link(site.first, "a", "b")
+    await_link(site.first, "b", "c")
+    site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+    with key_order(site.first, KEY_PAIRS) as key:
+        key.may_end.set()
+        key.await_progress()
+        assert "b moves from" in site.said(capsys, "move", "--from", SPARE, status=0)
+    assert site.latest.nodes["b"].hosts == [B, SPARE]
+
+
+def test_a_clean_stop_suspends_the_take_over(site, capsys):
+    site.running.pop(B).close()
+    assert rules.obstacles(site.latest, site.board.notices()) == {}
+    site.lapse(B, what="resting")
+    site.await_take_over(B)
+    await_link(site.first, "a", "b")
+
+
+def test_a_slow_boot_after_a_power_cut_moves_nothing(site, capsys):
+    site.kill(A, B, C, SPARE)
+    site.lapse(A, B, C, SPARE)
+    site.start(A, C, SPARE)
+    site.await_reports(lambda report: report.lapsed == [B])
+    eventually(lambda: "as no neighbour runs with" in site.said(capsys, "status"))
+    site.start(B)
+    await_link(site.first, "a", "b")
+    assert site.latest.incarnations == {}
+
+
+def test_a_stopped_node_stays_stopped_on_its_standby(site):
+    assert command(site.layout(C), "stop", "c") == 0
+    eventually(lambda: site.board.notices().reports[C].holds)
+    site.lose(C)
+    eventually(site.layout(SPARE).hold("c", "stopped").exists)
+    assert not locks.is_running(site.layout(SPARE), "c")
+    site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+    assert command(site.layout(SPARE), "start", "c") == 0
+    await_link(site.first, "b", "c")
+
+
+def test_neighbours_that_were_lost_together_return_to_their_disks(make_site):
+    site = make_site(TRIANGLE)
+    earlier = finished_order(site, "a", "b")
+    site.lose(A, B)
+    await_link(site.first, "a", "c")
+    eventually(lambda: waits(site, "a"))
+    site.start(A, B)
+    eventually(lambda: [site.latest.nodes[node].host for node in "ab"] == [A, B])
+    eventually(lambda: link_state(site.first, "a", "b") == "idle")  # It first needs test pairs.
+    await_link(site.first, "a", "b")
+    await_link(site.first, "a", "c")
+    assert state_of(site, "b", earlier) == "fulfilled"
+
+
+def test_a_warden_that_dies_is_replaced(site):
+    launcher = locks.holder(site.layout(SPARE), locks.supervisor_name(SPARE))
+    _, warden = linux.family_of(launcher)
+    os.kill(warden, signal.SIGKILL)
+    site.lose(B)
+    await_link(site.first, "a", "b")

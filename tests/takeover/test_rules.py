@@ -1,0 +1,154 @@
+"""The rules of take-over, on random networks and with no etcd."""
+
+import copy
+import itertools
+from collections import Counter
+from random import Random
+
+import pytest
+
+from entlink.model.names import ends_of, links_at
+from entlink.runtime.config import publishing, standbys
+from entlink.runtime.config.board import HostReport, Notices, Version
+from entlink.runtime.config.memory import VersionMemory
+from entlink.runtime.config.network import ApplicationEntry, Revision, Takeover
+from entlink.runtime.setup import TakeoverPlan, plan_network
+from entlink.runtime.takeover import rules
+from tests.support.cluster import CHAIN, FAST
+
+HOSTS = [f"10.0.0.{number}" for number in range(1, 9)]
+LOST, SPARE = HOSTS[0], "10.0.0.9"
+SEEDS = range(20)
+
+
+def planned(links, spares=(SPARE,), hosts=HOSTS, capacity=None):
+    network = plan_network(links, hosts=hosts)
+    TakeoverPlan(Takeover(("https://etcd.invalid",)), spares, capacity).apply_to(network)
+    network.revision = Revision().next()
+    return network
+
+
+def drawn(seed, spares=(SPARE,), capacity=None):
+    pairs = list(itertools.combinations((f"n{number:02}" for number in range(40)), 2))
+    return planned(dict.fromkeys(Random(seed).sample(pairs, 70), FAST), spares, HOSTS, capacity)
+
+
+def notices_without(network, *lost):
+    """Every other host runs, and each of its nodes has its links' whole history."""
+    reports = {
+        host: HostReport(
+            network.revision.without_ancestors(),
+            silent=list(lost),
+            whole={node: list(links_at(node, network.links)) for node in network.parts_on(host)},
+        )
+        for host in network.hosts
+    }
+    return Notices(network.revision, reports, network.hosts.keys() - lost, set(), set())
+
+
+def taken(network, notices):
+    return [part for part, why in rules.obstacles(network, notices).items() if why is None]
+
+
+def after_losing(network, *hosts):
+    notices = notices_without(network, *hosts)
+    return rules.after_take_over(network, notices, taken(network, notices))
+
+
+@pytest.mark.parametrize("spares", [(), (SPARE,)])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_take_over_empties_the_host_and_needs_no_new_secret_or_port(seed, spares):
+    network = drawn(seed, spares)
+    before = copy.deepcopy(network)
+    after = after_losing(network, LOST)
+    assert network == before and after.parts_on(LOST) == []
+    assert after.incarnations == dict.fromkeys(network.parts_on(LOST), 1)
+    assert all(after.parts_held_by(host) == network.parts_held_by(host) for host in network.hosts)
+    assert after.revision.descends_from(network.revision)
+    standbys.settle(settled := Version.parse(Version.of(after).data, "").network)
+    assert settled == after
+    for node in network.nodes.keys() & after.incarnations.keys():
+        beside = {
+            network.nodes[end].host for k in links_at(node, network.links) for end in ends_of(k)
+        }
+        assert after.nodes[node].host not in beside or beside == network.hosts.keys()
+    assert spares or max(Counter(at.host for at in after.nodes.values()).values()) <= 7
+
+
+OBSTACLES = {
+    "it has a lease": lambda notices: notices.leased.add(LOST),
+    "it was stopped cleanly": lambda notices: notices.resting.add(LOST),
+    "it answers probes": lambda notices: notices.reports[SPARE].silent.clear(),
+    "the standby has no lease": lambda notices: notices.leased.remove(SPARE),
+    "the standby is behind": lambda notices: setattr(
+        notices.reports[SPARE], "revision", Revision()
+    ),
+    "most have no lease": lambda notices: notices.leased.difference_update(HOSTS[:5]),
+    "all have restarted": lambda notices: [each.whole.clear() for each in notices.reports.values()],
+}
+
+
+@pytest.mark.parametrize("obstacle", OBSTACLES)
+def test_one_obstacle_keeps_every_part_where_it_is(obstacle):
+    notices = notices_without(network := drawn(0), LOST)
+    OBSTACLES[obstacle](notices)
+    assert taken(network, notices) == []
+
+
+def test_a_standby_takes_only_what_fits_has_secrets_and_has_not_just_moved():
+    notices = notices_without(network := drawn(0, capacity=2), LOST)
+    nodes = [part for part in network.parts_on(LOST) if part in network.nodes]
+    notices.cooling.add(nodes[0])
+    notices.reports[SPARE].lacks.append(nodes[1])
+    assert [part for part in taken(network, notices) if part in nodes] == nodes[2:4] != nodes[2:]
+
+
+def test_a_disk_that_is_revived_twice_still_counts_as_its_first_incarnation():
+    network = planned(CHAIN, hosts=HOSTS[:3])
+    for _ in range(2):
+        network = after_losing(network, network.nodes["b"].host)
+        assert rules.may_return(network, notices_without(network), SPARE) == ["b"]
+        network = rules.after_return(network, {"b": ["a:b"]}, {})
+        assert not any(
+            rules.may_return(network, notices_without(network), h) for h in network.hosts
+        )
+    assert [*map(network.incarnations_of_ends, network.links)] == [(0, 0), (4, 0)]
+
+
+def test_a_host_starts_without_etcd_only_if_its_neighbours_standbys_agree_too():
+    network = planned({("a", "b"): FAST}, spares=HOSTS[2:4], hosts=HOSTS[:2])
+    network.nodes["a"].standby, network.nodes["b"].standby = HOSTS[2:4]
+    same, later = network.revision.without_ancestors(), network.revision.next()
+    both = dict.fromkeys(HOSTS[2:4], same)
+    assert rules.may_start_without_etcd(network, HOSTS[0], both)
+    assert not rules.may_start_without_etcd(network, HOSTS[0], {HOSTS[2]: same})
+    assert not rules.may_start_without_etcd(network, HOSTS[0], both | {HOSTS[1]: later})
+
+
+def test_a_version_descends_only_from_its_ancestors():
+    line = list(itertools.accumulate(range(100), lambda at, _: at.next(), initial=Revision()))
+    for one, other in itertools.product(line, repeat=2):
+        assert one.descends_from(other.without_ancestors()) == (one.number >= other.number)
+    assert not line[-1].descends_from(line[60].next())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_an_edit_and_a_take_over_give_the_same_file_in_either_order(seed):
+    def edited(network):
+        rng, network = Random(seed), copy.deepcopy(network)
+        for node in rng.sample(sorted(network.nodes), 15):
+            network.nodes[node].applications["key"] = ApplicationEntry(weight=3)
+        for link in rng.sample(sorted(network.links), 5):
+            del network.links[link]
+        return network
+
+    latest = after_losing(base := drawn(seed), LOST)
+    assert publishing.rebased(edited(base), base, latest) == edited(latest)
+
+
+def test_the_memory_has_the_last_version_that_was_written():
+    memory = VersionMemory()
+    assert memory.is_empty
+    for data in (b"first and longest", b"second", b"third"):
+        memory.write(data)
+        assert memory.read() == data
