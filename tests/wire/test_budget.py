@@ -31,6 +31,19 @@ def test_only_lateness_that_lasts_slows_the_repeats():
     assert budget_after(10_000, 10_000, *[0] * 8).pause_ns == 0
 
 
+def test_greetings_to_an_absent_end_give_way_to_a_little_lateness():
+    counts = []
+    for late_ms in (0, 2):
+        network = Network()
+        network.dialer.channel.budget, network.listener.cut = budget_after(late_ms, late_ms), True
+        network.run(10 * SECOND)
+        counts.append(len(network.dialer.sent))
+    assert counts[0] >= 40 and counts[1] <= 8
+    network.listener.cut = False
+    network.listener.restart()
+    assert network.run(SECOND, until=lambda: network.dialer.channel.agreed) < 10 * MS
+
+
 @pytest.mark.parametrize("has_session", [True, False])
 def test_a_late_process_seldom_repeats_and_still_gets_through(has_session):
     network = Network().connect() if has_session else Network()

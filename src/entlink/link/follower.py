@@ -138,7 +138,8 @@ class Follower:
             told |= news
             end.peer.send(replace(timing, lags=news), pace)
         if end.hardware.device.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
-            end.alarms.setdefault((self._retime_device, None), now + RETIME_EVERY_NS)
+            pause_ns = RETIME_EVERY_NS + end.peer.budget.idle_pause_ns
+            end.alarms.setdefault((self._retime_device, None), now + pause_ns)
 
     def _retime_device(self, _: None, now: int) -> None:
         """Little else is answered on that channel, so nothing would show a slow spell's end."""

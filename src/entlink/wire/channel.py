@@ -86,6 +86,7 @@ class Channel(SealedStream):
     `Replaced` if the other end knows of this one's successor.
     """
 
+    budget: RepeatBudget
     clock: RemoteClock | None
     """Bounds on the other end's clock, for a caller that wants them kept."""
 
@@ -198,7 +199,7 @@ class Channel(SealedStream):
             return
         for route in routes:
             out.append((route, self._handshake.announcement(now)))
-        greetings = self._handshake.transmit(now, self.budget.pause_ns)
+        greetings = self._handshake.transmit(now, self.budget)
         out += [(self.route, greeting) for greeting in greetings]
         self._greet_at = self._handshake.wake_at
 

@@ -33,6 +33,7 @@ from zlib import crc32
 from entlink._native import MAX_RETRY_NS
 from entlink.model.incarnations import UNMOVED, Parties, Replaced
 from entlink.model.time import MS, NEVER
+from entlink.wire.budget import RepeatBudget
 from entlink.wire.header import (
     GREETING_NUMBER,
     HEADER,
@@ -134,7 +135,7 @@ class Handshake:
         """A greeting that answers nothing. It disturbs no session that both ends are in."""
         return self._greeting(secret or self.secrets[0], _NO_CHALLENGE, now, (0, 0))
 
-    def transmit(self, now: int, pause_ns: int) -> list[bytes]:
+    def transmit(self, now: int, budget: RepeatBudget) -> list[bytes]:
         raise NotImplementedError
 
     def _check_parties(self, greeting: Greeting, secret: bytes, now: int) -> None:
@@ -160,7 +161,9 @@ class Handshake:
         self.wake_at = -NEVER
         self._retry_ns = FIRST_RETRY_NS
 
-    def _back_off(self, now: int, pause_ns: int) -> None:
+    def _back_off(self, now: int, budget: RepeatBudget) -> None:
+        """An end that has long been absent will greet this one when it starts."""
+        pause_ns = budget.idle_pause_ns if self._retry_ns == MAX_RETRY_NS else budget.pause_ns
         self.wake_at = now + max(self._retry_ns, pause_ns)
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 
@@ -201,10 +204,10 @@ class Dialer(Handshake):
             self._start_greeting()
         super().use(secrets)
 
-    def transmit(self, now: int, pause_ns: int) -> list[bytes]:
+    def transmit(self, now: int, budget: RepeatBudget) -> list[bytes]:
         if now < self.wake_at:
             return []
-        self._back_off(now, pause_ns)
+        self._back_off(now, budget)
         return [self._greeting(self.secrets[0], _NO_CHALLENGE, now, self._echo)]
 
     def _greeted(self, greeting: Greeting, secret: bytes, now: int) -> Agreement | None:
@@ -235,14 +238,14 @@ class Listener(Handshake):
         super().__init__(name, secrets, random_bytes)
         self._knocks: deque[tuple[Greeting, bytes, int]] = deque(maxlen=_MAX_UNANSWERED_KNOCKS)
 
-    def transmit(self, now: int, pause_ns: int) -> list[bytes]:
+    def transmit(self, now: int, budget: RepeatBudget) -> list[bytes]:
         offers = [
             self._greeting(secret, knock.challenge, now, (knock.stamp, receipt))
             for knock, secret, receipt in self._knocks
         ]
         self._knocks.clear()
         if now >= self.wake_at:
-            self._back_off(now, pause_ns)
+            self._back_off(now, budget)
             return offers or [self.announcement(now)]
         return offers
 

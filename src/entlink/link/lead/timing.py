@@ -129,4 +129,5 @@ class Timings:
         for channel in self._end.channels:
             if channel.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
                 channel.probe()
-                self._end.alarms[self._retime_channels, None] = now + RETIME_EVERY_NS
+                pause_ns = RETIME_EVERY_NS + channel.budget.idle_pause_ns
+                self._end.alarms[self._retime_channels, None] = now + pause_ns
