@@ -8,7 +8,9 @@ from msgspec import Struct
 from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
 
-NETWORK_ACTIONS = frozenset({"cut", "loss", "duplicate", "reorder", "delay"})
+UNREACHABLE = "unreachable"
+"""Nothing at all gets to the address that is its target. A `cut_host` is made of these."""
+NETWORK_ACTIONS = frozenset({"cut", "loss", "duplicate", "reorder", "delay", UNREACHABLE})
 HARDWARE_ACTIONS = frozenset({"dark", "dim", "noisy", "disk_slow"})
 """What a process does to its own link or disk."""
 EVERYTHING = "*"

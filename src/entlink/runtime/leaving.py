@@ -11,7 +11,6 @@ def obstacles(report: Report, *, is_move: bool) -> list[str]:
     return [
         f"{'an unknown number of' if count is None else count} {what} on the link to {link.peer}"
         for link in report.links
-        if not link.awaits_operator
         for count, what in (
             (link.held_qubits - link.standing_qubits, "qubits held"),
             (link.stored_orders, "stored orders"),

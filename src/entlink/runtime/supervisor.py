@@ -57,8 +57,12 @@ class Supervisor:
         record_truth: bool = True,
         pin: bool = True,
         release: str = "",
+        cpu_share: float = 1,
     ) -> None:
-        """With take-over, the host names its `release` in etcd."""
+        """With take-over, the host names its `release` in etcd.
+
+        Several hosts that are tried on one machine each have a `cpu_share` of it.
+        """
         self.layout = layout
         self._schedule_file = layout.run / f"{locks.supervisor_name(host)}.faults.json"
         self._lock = threading.RLock()
@@ -82,7 +86,7 @@ class Supervisor:
         self._connection = Connection(ours.detach())
         options = PartOptions(seed, record_truth, True, self._schedule_file)
         try:
-            self._exchange((layout, host, options, pin, release))
+            self._exchange((layout, host, options, pin, release, cpu_share))
             self._call(Fleet.start_all)
         except BaseException:
             self.close()
@@ -164,8 +168,9 @@ class Supervisor:
         self._call(Fleet.resume, part)
 
     def signal_host(self, number: int) -> None:
-        """Kill, pause or wake every process at once. No other method may run during a pause."""
-        for pid in linux.family_of(self._launcher.pid):
+        """Kill, pause or wake every process. A pause spares the launcher, so that it answers."""
+        launcher, *others = linux.family_of(self._launcher.pid)
+        for pid in others if number == signal.SIGSTOP else (launcher, *others):
             with suppress(ProcessLookupError):
                 os.kill(pid, number)
 

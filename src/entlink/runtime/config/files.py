@@ -62,6 +62,13 @@ def _check_version(path: object, version: int) -> None:
         raise NetworkError(f"{path} has version {version}, and this release reads {VERSION}")
 
 
+def stamp(path: Path) -> int:
+    """It changes with a file, or with any file that is renamed into a folder."""
+    with suppress(OSError):
+        return path.stat().st_ctime_ns
+    return 0
+
+
 def write(path: Path, data: bytes, mode: int) -> None:
     write_all({path: data}, mode)
 

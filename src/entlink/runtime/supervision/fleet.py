@@ -81,7 +81,14 @@ class Fleet:
     """A `target` is a node, a station, or a link, which stands for its station."""
 
     def __init__(
-        self, loop: Loop, layout: Layout, host: str | None, options: PartOptions, *, pin: bool
+        self,
+        loop: Loop,
+        layout: Layout,
+        host: str | None,
+        options: PartOptions,
+        *,
+        pin: bool,
+        cpu_share: float = 1,
     ) -> None:
         self._loop = loop
         self._layout = layout
@@ -106,7 +113,7 @@ class Fleet:
         """Why each part that awaits a restart has failed."""
         self._reaped_cpu_s: defaultdict[str, float] = defaultdict(float)
         cpus = list(os.sched_getaffinity(0))
-        self._cpus = min(len(cpus), linux.cpu_quota())
+        self._cpus = min(len(cpus), linux.cpu_quota()) * cpu_share
         shared = memoryview(mmap.mmap(-1, 8 * SHARED_CELLS))
         self._gauge = cast(MutableSequence[float], shared.cast("d"))
         """Shared across each fork."""

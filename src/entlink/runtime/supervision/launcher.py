@@ -45,13 +45,13 @@ class Launcher:
         self._loop = Loop()
         self._grace_s: float | None = None
         self.status = 0
-        layout, host, options, pin, release = owner.recv()
+        layout, host, options, pin, release, cpu_share = owner.recv()
         layout = layout_for(layout, host)
         linux.create_files_for_owner_of(layout.directory)
         locks.claim(layout, locks.supervisor_name(host))
         self._desk = Desk(self._loop, layout, locks.supervisor_name(host), self._answer_command)
         options.schedule_file.unlink(missing_ok=True)
-        self._fleet = Fleet(self._loop, layout, host, options, pin=pin)
+        self._fleet = Fleet(self._loop, layout, host, options, pin=pin, cpu_share=cpu_share)
         self._loop.watch(owner.fileno(), self._answer)
         # The owner's own forks may keep its end of the socket open after it is gone.
         self._loop.watch(linux.pidfd_open(owner_pid), self._abandon)

@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
 
 from entlink.runtime.config import files, versions
 from entlink.runtime.config.board import Version
@@ -49,13 +48,13 @@ class Custody:
 
     def tend(self) -> None:
         """Follow what an operator has copied into the folder."""
-        if _stamp(self._layout.secrets("").parent) != self._secrets_stamp:
+        if files.stamp(self._layout.secrets("").parent) != self._secrets_stamp:
             had, entry = self.secrets, self.version.network.hosts.get(self._host)
             self._check_secrets()
             if entry and had != self.secrets == entry.secrets:  # The copy is complete.
                 log.info("has its new secrets")
                 self._reload_parts()
-        if self.is_confirmed and _stamp(self._layout.network_file) != self._file_stamp:
+        if self.is_confirmed and files.stamp(self._layout.network_file) != self._file_stamp:
             self._save(self.version)
 
     def holds(self) -> dict[str, tuple[Hold, ...]]:
@@ -75,7 +74,7 @@ class Custody:
             is_saved = all(files.read_bytes(path) == version.data for path in paths)
         if not is_saved:
             versions.keep(self._layout, version, version.data)
-        self._file_stamp = _stamp(self._layout.network_file)
+        self._file_stamp = files.stamp(self._layout.network_file)
 
     def _carry_holds(self, version: Version) -> None:
         layout, network, before = self._layout, version.network, self.version.network
@@ -88,17 +87,10 @@ class Custody:
                     files.write(layout.hold(node, hold), b"", files.PRIVATE)
 
     def _check_secrets(self) -> None:
-        self._secrets_stamp = _stamp(self._layout.secrets("").parent)
+        self._secrets_stamp = files.stamp(self._layout.secrets("").parent)
         network, keyrings = self.version.network, {}
         for part in (held := network.parts_held_by(self._host)):
             with suppress(NetworkError):
                 keyrings[part] = load_keyring(self._layout, part)
         self.lacks = [part for part in held if part not in keyrings]
         self.secrets = versions.fingerprint(network, self._host, keyrings)
-
-
-def _stamp(path: Path) -> int:
-    """It changes with the file, or with any file that is renamed into the folder."""
-    with suppress(OSError):
-        return path.stat().st_ctime_ns
-    return 0

@@ -41,12 +41,14 @@ class _Probe(Struct):
 class Probes:
     """Silence is counted in rounds and not in seconds, so a pause of this host blames no other."""
 
-    def __init__(self, own: Endpoint, key: bytes, revision: Revision) -> None:
+    def __init__(
+        self, own: Endpoint, key: bytes, revision: Revision, is_cut_off: Callable[[str], bool]
+    ) -> None:
         self.revision = revision
         """The version that this host says it has."""
         self.targets: Mapping[str, Endpoint] = {}
         """The owner replaces this as a whole."""
-        self.is_cut_off: Callable[[], bool] = bool
+        self._is_cut_off = is_cut_off
         self.heard: dict[str, Revision] = {}
         """The version of each host that has answered."""
         self._host, self._key, self._run = own.host, key, os.urandom(8)
@@ -89,7 +91,7 @@ class Probes:
                     self._answered[probe.answerer] = probe.round
 
     def _send(self, probe: _Probe, address: tuple[str, int]) -> None:
-        if not self.is_cut_off():
+        if not self._is_cut_off(address[0]):
             with suppress(OSError):
                 self._socket.sendto(
                     seal(self._key, _PURPOSE, msgspec.msgpack.encode(probe)), address

@@ -57,11 +57,11 @@ class Returns:
                 waiting[node] = links
                 self._leaving.setdefault(node, (time.monotonic(), report.draining))
         self._call_off(network, self._leaving.keys() - waiting.keys())
-        drained = self._inspect(network, waiting, lambda client: client.drain(pause=True))
-        self._ready = (
-            network.revision,
-            {r.node: waiting[r.node] for r in drained if self._is_idle(r)},
+        idle = {r.node: waiting[r.node] for r in reports if r.node in waiting and self._is_idle(r)}
+        self._inspect(
+            network, waiting.keys() - idle.keys(), lambda client: client.drain(pause=True)
         )
+        self._ready = network.revision, idle
 
     def _is_idle(self, report: Report) -> bool:
         for_s = time.monotonic() - self._leaving[report.node][0]

@@ -11,7 +11,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.addresses import LOOPBACK, Endpoint
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Notices, Version
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
@@ -22,6 +22,7 @@ from entlink.runtime.parts import control
 from entlink.runtime.parts.control import WardenOptions
 from entlink.runtime.takeover import rules
 from entlink.runtime.takeover.custody import Custody
+from entlink.runtime.takeover.cuts import InjectedCuts
 from entlink.runtime.takeover.probes import Probes
 from entlink.runtime.takeover.returns import Returns
 from entlink.runtime.takeover.upgrades import Upgrades
@@ -67,7 +68,8 @@ class Warden:
         self._trouble = ""
         entry = self._network.hosts.get(host)
         own = Endpoint(host, entry.port if entry else 0)
-        self._probes = Probes(own, self._board.key, self._network.revision)
+        self._cuts = InjectedCuts(options.schedule_file)
+        self._probes = Probes(own, self._board.key, self._network.revision, self._cuts.hides)
         self._aim_probes()
 
     @property
@@ -78,6 +80,7 @@ class Warden:
     def step(self) -> None:
         trouble = ""
         try:
+            self._cuts.read_if_new()
             self._custody.tend()
             self._consult_etcd()
         except (NetworkError, OSError) as error:
@@ -108,6 +111,8 @@ class Warden:
         return self._custody.version.network
 
     def _consult_etcd(self) -> None:
+        if self._cuts.hides(LOOPBACK):
+            raise EtcdDown("an injected fault has cut this host off from etcd")
         notices = self._board.notices()
         try:
             self._follow(notices)
