@@ -11,11 +11,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from entlink.cli import numbers
 from entlink.cli.delays import add_delays, timing_of
 from entlink.cli.errors import CommandError
 from entlink.lab.bench.ending import DEFAULT_DRAIN_S
 from entlink.lab.bench.errors import BenchError
+from entlink.lab.bench.host_faults import DEFAULT_HOSTS, MAX_HOSTS, hosting_for
 from entlink.lab.bench.leftovers import count_leftovers
 from entlink.lab.bench.local import replay
 from entlink.lab.bench.outputs import Outputs
@@ -42,6 +45,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="with --virtual: replay the links in N separate parts (default: by their number)",
     )
+    parser.add_argument(
+        "--hosts",
+        type=int,
+        choices=range(1, MAX_HOSTS + 1),
+        metavar="N",
+        help=f"run as N hosts, with take-over (default: {DEFAULT_HOSTS} if a fault strikes a host)",
+    )
+    parser.add_argument(
+        "--standbys",
+        type=int,
+        choices=range(MAX_HOSTS + 1),
+        metavar="N",
+        help="spare hosts; with none, the others share a lost one's parts (default: 1)",
+    )
     add_delays(parser)
 
 
@@ -55,7 +72,8 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError("--retention applies only to real processes")
     with expected_failures():
         scenario = read_scenario(args.folder, virtual=args.virtual)
-        timing = timing_of(args)
+        hosting = hosting_for(scenario.faults, args.hosts, args.standbys)
+        settings, timing = replace(settings, hosting=hosting), timing_of(args)
         outputs.begin(scenario, args.folder)
         if args.virtual:
             usage = _replay_virtually(scenario, outputs, settings, args.parts, timing)

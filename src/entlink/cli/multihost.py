@@ -12,6 +12,8 @@ from pathlib import Path
 
 from entlink.cli import numbers
 from entlink.cli.bench import add_settings, expected_failures, print_summary, say, settings_of
+from entlink.cli.errors import CommandError
+from entlink.lab.bench.host_faults import hosting_for
 from entlink.lab.bench.multihost.kit import Kit, prepare
 from entlink.lab.bench.multihost.merge import find_shares, merge
 from entlink.lab.bench.multihost.share import ShareFolder, run_share
@@ -66,6 +68,8 @@ def run(args: argparse.Namespace) -> int:
 def _prepare(args: argparse.Namespace) -> int:
     title, hosts = args.folder.resolve().name, [host.strip() for host in args.hosts.split(",")]
     scenario = read_scenario(args.folder)
+    if hosting_for(scenario.faults):
+        raise CommandError("only `entlink bench` can strike a whole host")
     for kit in prepare(title, scenario, settings_of(args), hosts, args.base_port, args.out):
         print(kit.folder)
     return 0

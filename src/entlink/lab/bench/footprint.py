@@ -7,8 +7,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from entlink.lab.bench.hosts import Site, layouts_of
 from entlink.runtime.config.network import is_hardware
-from entlink.runtime.supervisor import Supervisor
 
 SAMPLE_EVERY_S = 60
 MB = 1e6
@@ -26,18 +26,18 @@ class Footprint(Struct, frozen=True):
     """Logs, and the simulators' state."""
 
 
-def measure_footprint(supervisor: Supervisor, nodes: Iterable[str]) -> Footprint:
-    layout = supervisor.layout
+def measure_footprint(supervisor: Site, nodes: Iterable[str]) -> Footprint:
+    layouts = layouts_of(supervisor.layout)
     memory = supervisor.memory_mb_by_part()
     nodes_mb = [mb for part, mb in memory.items() if not is_hardware(part)]
-    disks_mb = [_folder_mb(layout.node_disk(node)) for node in nodes]
+    disks_mb = [sum(_folder_mb(each.node_disk(node)) for each in layouts) for node in nodes]
     return Footprint(
         nodes_memory_mb=sum(nodes_mb),
         stations_memory_mb=sum(mb for part, mb in memory.items() if is_hardware(part)),
         largest_node_memory_mb=max(nodes_mb, default=0),
         nodes_disk_mb=sum(disks_mb),
         largest_node_disk_mb=max(disks_mb, default=0),
-        other_disk_mb=_folder_mb(layout.logs) + _folder_mb(layout.nature),
+        other_disk_mb=sum(_folder_mb(each.logs) + _folder_mb(each.nature) for each in layouts),
     )
 
 

@@ -4,12 +4,12 @@ import threading
 from collections.abc import Callable, Iterable
 
 from entlink.lab.audit import records
+from entlink.lab.bench.hosts import Site
 from entlink.lab.bench.outages import OutageStep
 from entlink.model.time import SECOND
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
 from entlink.runtime.supervision.disks import Snapshot
-from entlink.runtime.supervisor import Supervisor
 
 
 class Injector:
@@ -17,7 +17,7 @@ class Injector:
 
     def __init__(
         self,
-        supervisor: Supervisor,
+        supervisor: Site,
         steps: Iterable[OutageStep],
         record: Callable[[records.Fault], None],
     ) -> None:

@@ -6,12 +6,13 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from entlink.lab.bench.host_faults import Hosting
 from entlink.lab.bench.outages import STATION_OUTAGES
 from entlink.lab.scenario import Scenario
 from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.faults import EVERYTHING
-from entlink.runtime.setup import DEFAULT_RETENTION_S, create_network
+from entlink.runtime.setup import DEFAULT_RETENTION_S, TakeoverPlan, create_network
 
 
 class Settings(Struct, frozen=True):
@@ -23,6 +24,8 @@ class Settings(Struct, frozen=True):
     retention_s: float = DEFAULT_RETENTION_S
     workers: int | None = None
     """For each node that has at least so many links."""
+    hosting: Hosting | None = None
+    """Without it, one machine is one host, and nothing is taken over."""
 
 
 def create_network_for(
@@ -31,6 +34,7 @@ def create_network_for(
     settings: Settings,
     hosts: Iterable[str] = (),
     base_port: int | None = None,
+    takeover: TakeoverPlan | None = None,
 ) -> Layout:
     named = (fault.target for fault in scenario.faults if fault.action in STATION_OUTAGES)
     layout = create_network(
@@ -42,6 +46,7 @@ def create_network_for(
         own_station=[target for target in named if target != EVERYTHING],
         policy=settings.policy,
         retention_s=settings.retention_s,
+        takeover=takeover,
     )
     links = Counter(end for link in scenario.links for end in (link.a, link.b))
     if (count := settings.workers) and (hubs := [node for node in links if links[node] >= count]):

@@ -11,6 +11,8 @@ from pathlib import Path
 from entlink.lab.bench.ending import SETTLE_S
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.footprint import SAMPLE_EVERY_S, measure_footprint
+from entlink.lab.bench.host_injector import HostInjector
+from entlink.lab.bench.hosts import LocalHosts, Site
 from entlink.lab.bench.injector import Injector
 from entlink.lab.bench.leftovers import inspect_nodes
 from entlink.lab.bench.load.pool import Pool, deal
@@ -50,17 +52,20 @@ def open_stage(
     here = {name for name, part in network.parts.items() if host in (None, part.host)}
     stations = {name: link.station for name, link in network.links.items() if link.station in here}
     nodes = [node for node in network.nodes if node in here]
+    seed = settings.seed
+    supervisor = LocalHosts(layout, seed) if network.takeover else Supervisor(layout, host, seed)
     with (
-        Supervisor(layout, host, settings.seed) as supervisor,
+        supervisor,
         Recorder(next_part(parts), clock) as recorder,
     ):
-        injector = Injector(
-            supervisor, process_steps(scenario.faults, nodes, stations), recorder.write
-        )
+        steps = process_steps(scenario.faults, nodes, stations)
+        injectors: list[Injector | HostInjector] = [Injector(supervisor, steps, recorder.write)]
+        if isinstance(supervisor, LocalHosts):
+            injectors.append(HostInjector(supervisor, scenario.faults, recorder.write))
         with Pool(
             scenario, deal(scenario, here, settings.generators), layout, parts, clock
         ) as pool:
-            yield ReplayStage(scenario, nodes, supervisor, pool, injector)
+            yield ReplayStage(scenario, nodes, supervisor, pool, injectors)
 
 
 class ReplayStage:
@@ -68,13 +73,13 @@ class ReplayStage:
         self,
         scenario: Scenario,
         nodes: list[str],
-        supervisor: Supervisor,
+        supervisor: Site,
         pool: Pool,
-        injector: Injector,
+        injectors: list[Injector | HostInjector],
     ) -> None:
         self.supervisor = supervisor
         self._scenario, self._nodes = scenario, nodes
-        self._pool, self._injector = pool, injector
+        self._pool, self._injectors = pool, injectors
         self._next_progress_s = 0.0
 
     @property
@@ -99,8 +104,8 @@ class ReplayStage:
         last_order_s = self._scenario.last_order_s
         self._pool.begin(start_ns)
         self.supervisor.set_faults(self._scenario.faults, start_ns)
-        with ThreadPoolExecutor(1) as thread:
-            faults = thread.submit(self._injector.run, start_ns)
+        with ThreadPoolExecutor(len(self._injectors)) as threads:
+            faults = [threads.submit(injector.run, start_ns) for injector in self._injectors]
 
             def watch_until(until_s: float, *, or_idle: bool = False) -> None:
                 while (now_s := (now_ns() - start_ns) / SECOND) < until_s:
@@ -116,22 +121,25 @@ class ReplayStage:
                             watch_until(until_s)
                 watch_until(last_order_s + drain_s, or_idle=alone)
             finally:
-                self._injector.call_off()
-            faults.result()
+                for injector in self._injectors:
+                    injector.call_off()
+            for each in faults:
+                each.result()
         self._finish(usage, start_ns)
         return usage
 
-    def _is_idle(self, now_s: float, faults: Future[None], say: Say) -> bool:
+    def _is_idle(self, now_s: float, faults: list[Future[None]], say: Say) -> bool:
         """Look in on everything, and say how it is going from time to time."""
         reports = self._pool.poll()
-        if faults.done():
-            faults.result()
+        for done in filter(Future.done, faults):
+            done.result()
         tally = sum((Counter(report.tally) for report in reports), Counter[str]())
         if now_s >= self._next_progress_s + PROGRESS_EVERY_S:
             self._next_progress_s = now_s - now_s % PROGRESS_EVERY_S
             counts = (f"{tally[key]:,} {key}" for key in ("fulfilled", "failed", "refused", "open"))
             say(f"{now_s:5.0f} s of {self._scenario.last_order_s:.0f}: {', '.join(counts)}")
-        return faults.done() and not tally["open"] and not any(r.unsubmitted for r in reports)
+        are_over = all(map(Future.done, faults))
+        return are_over and not tally["open"] and not any(r.unsubmitted for r in reports)
 
     @contextmanager
     def _measuring(self, usage: Usage) -> Iterator[None]:
@@ -167,6 +175,12 @@ class ReplayStage:
         usage.ended_ns = now_ns()
         usage.generators = self._pool.stop()
         usage.crashes = [str(death) for death in self.supervisor.deaths()]
+        for injector in self._injectors:
+            if isinstance(injector, HostInjector):
+                usage.host_outages, usage.mistaken_moves = (
+                    injector.outages,
+                    injector.mistaken_moves(),
+                )
 
 
 def _minutes_left(start_ns: int, last_order_s: float) -> Iterator[tuple[int, float]]:

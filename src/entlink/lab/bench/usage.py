@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from entlink.lab.bench.footprint import Footprint
+from entlink.lab.bench.host_faults import HostOutage
 from entlink.lab.bench.leftovers import Leftovers
 from entlink.lab.bench.load.generator import LoadProgress
 
@@ -29,5 +30,7 @@ class Usage(Struct):
     """By the minute at whose end each was taken."""
     generators: list[LoadProgress] = []
     crashes: list[str] = []
+    host_outages: list[HostOutage] = []
+    mistaken_moves: int = 0
     leftovers: Leftovers = Leftovers()
     ended_ns: int = 0

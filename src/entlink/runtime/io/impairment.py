@@ -9,7 +9,7 @@ from random import Random
 from msgspec import Struct
 
 from entlink.model.time import MS, NEVER
-from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault, Timeline
+from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, UNREACHABLE, Fault, Timeline
 from entlink.wire.datagram import Datagram, Route
 
 REORDER_HOLD_NS = (1 * MS, 10 * MS)
@@ -103,6 +103,8 @@ class Impairment:
         spared = {"loss": 1.0, "duplicate": 1.0, "reorder": 1.0}
         delay_ms = 0.0
         for fault in self._active:
+            if fault.action == UNREACHABLE and fault.target == route.address[0]:
+                spared["loss"] = 0.0
             if not (route.classical and self._hits(fault, route)):
                 continue
             if fault.action == "cut":

@@ -7,6 +7,7 @@ from itertools import chain, islice, zip_longest
 from msgspec import Struct
 
 from entlink.lab.audit.report import AuditReport, Chances, Violation
+from entlink.lab.bench.host_faults import HostOutage
 from entlink.lab.bench.leftovers import Leftovers, add_leftovers
 from entlink.lab.bench.load.generator import LATENESS_STEP_NS
 from entlink.lab.bench.report.recovery import LEAVES_LINKS_SERVING, Recovery, recoveries
@@ -107,6 +108,9 @@ class Figures(Struct, kw_only=True):
     faults: list[Recovery]
     impairments: list[Fault] = []
     """The other faults, under which links go on serving."""
+    host_outages: list[HostOutage] = []
+    mistaken_moves: int = 0
+    """How often a part was taken from a host that no fault had struck."""
     leftovers: Leftovers
     crashes: list[str]
     chances: Chances
@@ -188,6 +192,8 @@ def compute_figures(
         minutes=timeline(results, usages, seconds),
         faults=recoveries(scenario, results, deliveries_s),
         impairments=[f for f in scenario.faults if f.action in LEAVES_LINKS_SERVING],
+        host_outages=[outage for usage in usages for outage in usage.host_outages],
+        mistaken_moves=sum(usage.mistaken_moves for usage in usages),
         leftovers=add_leftovers([usage.leftovers for usage in usages]),
         crashes=[crash for usage in usages for crash in usage.crashes],
         chances=report.chances,

@@ -107,6 +107,7 @@ def headlines(figures: Figures) -> list[tuple[str, str]]:
         "Clocks": figures.hosts > 1
         and f"{figures.hosts} hosts, related to within {figures.clock_error_ms:.2f} ms",
         "Faults": _recovery(figures),
+        "Hosts": figures.settings.hosting and not figures.virtual and _take_overs(figures),
         "Impaired": _counts(Counter(fault.action for fault in figures.impairments)),
         "Left over": (left.held_qubits or left.open_orders or left.silent_nodes)
         and f"{left.held_qubits} qubits and {left.open_orders} orders "
@@ -161,6 +162,16 @@ def _punctuality(figures: Figures) -> str:
         f"{figures.late_while_frozen} outcomes late in them" if figures.late_while_frozen else "",
     ]
     return "; ".join(filter(None, parts))
+
+
+def _take_overs(figures: Figures) -> str:
+    told = [
+        f"{each.action} at {each.at_s:g} s: {each.moved} of {each.parts} parts moved"
+        + (f" after {each.moved_after_s:.1f} s" if each.moved_after_s else "")
+        + (f", and served after {each.serving_after_s:.1f} s" if each.serving_after_s else "")
+        for each in figures.host_outages[:MAX_LISTED]
+    ]
+    return "; ".join([*told, f"{figures.mistaken_moves} moved by mistake"])
 
 
 def _recovery(figures: Figures) -> str:
