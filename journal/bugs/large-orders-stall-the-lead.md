@@ -19,3 +19,7 @@ while a large order was open at one of its nodes. So the audit was right: the la
 The largest change was 1.9 deviations to the safe side, where two emitters fill 300 qubits just as the first come back.
 
 **Tests.** tests/virtual/test_large_orders.py and tests/policy/test_service.py.
+
+**What was left.** On a host that withheld much of its CPU time, one of three runs still had `share_denied`. Its records were not kept. Its nodes
+refused 1,750 orders for `queue`, `qubits` or `disk`, on links that were half idle and with syncs that were slow only for want of a CPU. A refusal now names
+the nodes' slowest step if they take 30% of the order's time and half as much as the queue does. It names the disk only if a sync takes twice as long as a hand-over.

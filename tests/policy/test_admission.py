@@ -217,3 +217,14 @@ def test_flows_that_take_all_places_for_standing_orders_leave_the_next_one(monke
             number += 1
         assert quote.cause is Cause.PLACES
     assert admit("a/z", 0).reason is None
+
+
+@pytest.mark.parametrize(("step_ms", "sync_ms"), [(7, 15), (3, 5)])
+def test_a_node_that_is_short_of_cpu_blames_neither_its_disk_nor_a_brief_queue(step_ms, sync_ms):
+    policy = policy_for(link(qubits=100, success_prob=5e-4, decay_ms=700))
+    step, sync = (Delay(ms * MS * 2 // 3, ms * MS) for ms in (step_ms, sync_ms))
+    delays = Delays(step, step, step, 2 * step.usual_ns, sync, 0, 100 * US, is_cpu_short=True)
+    terms = replace(SENSING, deadline_ms=60, hold_ms=2)
+    while not (quote := policy.quote(job(terms, now=NOW - 15 * MS, delays=delays), NOW)).reason:
+        assert policy.admit(job(replace(terms, deadline_ms=45)), NOW).reason is None
+    assert quote.cause is Cause.CPU

@@ -121,6 +121,8 @@ def refusal(
         cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
     elif cause is Cause.COLD and job.judge_at:
         cause = Cause.QUEUE  # The job has lost its time waiting for the one in front.
+    elif cause in (Cause.QUEUE, Cause.QUBITS) and _is_mostly_software(job, clear_ns):
+        cause = _slowest_step(job.delays)
     is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
     is_crowded_out |= cause is Cause.QUBITS and clear_ns < MS
     if schedule.bookings.active:
@@ -151,6 +153,20 @@ def refusal(
     return Quote(chance, reason.get(cause, Reason.OVERLOADED), retry_ms, offers, cause)
 
 
+def _is_mostly_software(job: Job, clear_ns: float) -> bool:
+    """Whether the nodes take much of the job's time, even beside the orders in front."""
+    delays = job.delays
+    software_ns = sum(delays.sync) + delays.queueing_ns + 2 * (delays.hand_over_ns + delays.peer_ns)
+    return software_ns > max(0.3 * job.terms.deadline_ns, clear_ns / 2)
+
+
+def _slowest_step(delays: Delays) -> Cause:
+    """On a full machine a sync waits for a CPU, like every other step, and does so three times."""
+    if delays.sync.slow_ns > max(delays.queueing_ns, 2 * delays.hand_over_ns):
+        return Cause.DISK
+    return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
+
+
 def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     """Why the job's chance is too low."""
     terms, delays = job.terms, job.delays
@@ -175,11 +191,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     ):
         return Cause.NOISY
     no_disk = delays._replace(sync=Delay(), saving=Delay())
-    # On a full machine a sync waits for a CPU, like every other step.
-    other_ns = max(delays.queueing_ns, delays.hand_over_ns)
-    if delays.sync.slow_ns > other_ns and would_do(schedule.rate, no_disk, is_warm):
-        return Cause.DISK
-    return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
+    return _slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
 
 
 def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
