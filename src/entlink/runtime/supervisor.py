@@ -243,7 +243,9 @@ class Supervisor:
             }
             if not waiting or time.monotonic() > deadline_s:
                 return waiting
-            time.sleep(POLL_S)
+            # Each round wakes every part that is not done, which a slow start cannot afford.
+            waited_s = time.monotonic() - (deadline_s - timeout_s)
+            time.sleep(min(POLL_S + waited_s / 10, 1))
 
     def _call(
         self, method: Callable[Concatenate[Fleet, P], T], *arguments: P.args, **_: P.kwargs
