@@ -33,6 +33,9 @@ failed, with 1 to 265 late outcomes.
   unverified, never passed. The audit is unchanged, and a long call into C still fails it. A kernel that counts CPU time without ticks behaves as before.
 - **The generator's own work went before outcomes.** In the near misses, a thawed process first made every overdue release, and only then told an outcome.
   It now tells the outcomes that are due after each release and each submission.
+- **Brief waits were not seen.** With those two mended, one of three such runs still had an outcome that was 0.5 ms late, and no freeze that accounted for it. By its code, the generator
+  could miss the first 2 ms of a wait, since it expected to wake only for its own timer, and every wait of under 1 ms. An outcome's margin is 4 ms. It now expects to wake for
+  the clients' timers too. While one is due, it records waits of 0.1 ms, if the kernel says that the thread has not slept meanwhile.
 
 tests/bench/test_freezes.py has a test of each.
 

@@ -3,12 +3,14 @@
 import json
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
+from unittest.mock import Mock
 
 import pytest
 
 from entlink.cli import main
-from entlink.lab.bench.load import pool
+from entlink.lab.bench.load import freezes, pool
 from entlink.lab.scenario import Link, Order, Scenario, write_scenario
+from entlink.model.time import MS, NEVER, US
 from entlink.runtime.faults import Fault
 from tests.support import hold_ups
 from tests.support.hold_ups import HOLD_UP_S
@@ -36,6 +38,27 @@ def test_so_is_one_whose_virtual_machine_was_stopped_unseen():
     with ProcessPoolExecutor(1, get_context("spawn")) as process:
         frozen_s, _ = process.submit(hold_ups.watch_an_unseen_stop).result()
     assert frozen_s > 0.9 * HOLD_UP_S
+
+
+@pytest.mark.parametrize(
+    ("outcome_at", "sleeps", "frozen_us"), [(0, False, 3000), (0, True, 0), (NEVER, False, 0)]
+)
+def test_brief_waits_for_a_cpu_count_while_an_outcome_is_due(
+    monkeypatch, outcome_at, sleeps, frozen_us
+):
+    """The process runs for 0.2 ms between alarms that it handles 0.8 ms apart."""
+    now, records = 0, []
+    monkeypatch.setattr(freezes, "signal", Mock())
+    monkeypatch.setattr(freezes, "linux", Mock(now_ns=lambda: now))
+    cpu = Mock(thread_time_ns=lambda: now // 4, clock_gettime_ns=lambda _: 0)
+    monkeypatch.setattr(freezes, "time", cpu)
+    monkeypatch.setattr(freezes, "_count_sleeps", lambda: now * sleeps)
+    watch = freezes.FreezeWatch(records.append)
+    watch.expect(2 * MS, now, outcome_at)
+    for _ in range(6):
+        now += 800 * US
+        watch._on_alarm()
+    assert sum(record.until - record.t for record in records) == frozen_us * US
 
 
 @pytest.mark.parametrize(

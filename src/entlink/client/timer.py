@@ -47,6 +47,11 @@ class Timer:
         self._handle: asyncio.TimerHandle | None = None
         self._precise: TimerFd | None = None
 
+    @property
+    def earliest(self) -> int:
+        """No timer of this loop is due before this."""
+        return self._all.earliest
+
     def set(self, at: int) -> None:
         """Replaces the earlier time. NEVER cancels it."""
         self.at = at

@@ -7,6 +7,7 @@ A thawed process has a backlog, and each of its applications waits while the oth
 """
 
 import asyncio
+import resource
 import signal
 import time
 from collections.abc import Callable
@@ -19,6 +20,8 @@ from entlink.runtime import linux
 
 ALARM_EVERY_NS = MS // 2
 SHORTEST_NS = 1 * MS
+SHORTEST_WAIT_NS = MS // 10
+"""While an outcome is due, briefer waits for a CPU count too, as a few can use up its margin."""
 BACKLOG_AFTER_NS = 100 * MS
 """A shorter freeze leaves little backlog, and on a shared CPU many would excuse a slow client."""
 LONGEST_DOUBTFUL_NS = 20 * MS
@@ -37,6 +40,8 @@ class FreezeWatch:
         self.loop: asyncio.AbstractEventLoop | None = None
         """The one that its applications share."""
         self._record = record
+        self._outcome_at = NEVER
+        self._sleeps: int | None = None  # The thread had slept so often by the last alarm.
         self._since = NEVER, 0, 0
         """From when the process should be running, and its CPU time and ticks until then."""
 
@@ -47,9 +52,13 @@ class FreezeWatch:
     def __exit__(self, *_: object) -> None:
         signal.setitimer(signal.ITIMER_REAL, 0)
 
-    def expect(self, at: int, now: int) -> None:
-        """The loop will call this again by `at`, unless something holds it up."""
-        wait_ns = max(at - now, 0)
+    def expect(self, at: int, now: int, outcome_at: int = NEVER) -> None:
+        """The loop will call this again by `at`, unless something holds it up.
+
+        A client may have to tell an outcome at `outcome_at`.
+        """
+        wait_ns = max(min(at, outcome_at) - now, 0)
+        self._outcome_at, self._sleeps = outcome_at, _count_sleeps() if now >= outcome_at else None
         self._since = now + wait_ns, time.thread_time_ns(), time.clock_gettime_ns(USER_TICKS_CLOCK)
         first_s, every_s = (wait_ns + ALARM_EVERY_NS) / SECOND, ALARM_EVERY_NS / SECOND
         signal.setitimer(signal.ITIMER_REAL, first_s, every_s)
@@ -65,7 +74,9 @@ class FreezeWatch:
         was_seen_running = ticks_ns - ticks_before_ns > LONGEST_TICK_NS
         if SHORTEST_NS < ran_until - since <= (LONGEST_DOUBTFUL_NS if was_seen_running else NEVER):
             self._record(Frozen(since, "*", "*", ran_until, doubtful=True))
-        if now - ran_until > SHORTEST_NS:
+        sleeps_before, self._sleeps = self._sleeps, _count_sleeps()
+        is_urgent = now >= self._outcome_at and self._sleeps == sleeps_before
+        if now - ran_until > (SHORTEST_WAIT_NS if is_urgent else SHORTEST_NS):
             self._record(Frozen(ran_until, "*", "*", now))
             self.count += 1
             self.longest_ns = max(self.longest_ns, now - ran_until)
@@ -77,3 +88,8 @@ class FreezeWatch:
         """Work that has piled up in a freeze takes no longer than that did."""
         if (until := min(linux.now_ns(), limit)) - thawed_at > SHORTEST_NS:
             self._record(Frozen(thawed_at, "*", "*", until, doubtful=True))
+
+
+def _count_sleeps() -> int:
+    """A thread that has not slept can only have spent its time running, or waiting for a CPU."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw

@@ -153,7 +153,7 @@ class _Generator:
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
         self._timer, self._timer_at = TimerFd(), NEVER
         asyncio.get_running_loop().add_reader(self._timer.fd, self._wake)
-        self._keep_deadlines = Timer(asyncio.get_running_loop(), self._wake).ring_overdue
+        self._deadlines = Timer(asyncio.get_running_loop(), self._wake)
         self._applications: dict[Seat, _Application] = {}
         self._not_yet_accepting = assignment.seats
 
@@ -211,6 +211,7 @@ class _Generator:
                 self._set_timer(at - self._ahead_ns)
 
     def _wake(self) -> None:
+        self._deadlines.ring_overdue()
         now, due, releases = linux.now_ns(), self._due, self._releases
         while releases and releases[0][0] - self._ahead_ns <= now:
             at, _, application = heapq.heappop(releases)
@@ -218,17 +219,17 @@ class _Generator:
                 self._release(application, max(at, now))
                 self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
-                self._keep_deadlines()
+                self._deadlines.ring_overdue()
         if due and due[-1][0] <= now:  # One at a time, so that decaying pairs need not wait.
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
             application.player.submit(row, order)
             application.connection.flush()
-            self._keep_deadlines()
+            self._deadlines.ring_overdue()
         next_order = due[-1][0] if due else NEVER
         next_release = releases[0][0] - self._ahead_ns if releases else NEVER
         self._set_timer(min(next_order, next_release, now + self._watch_every_ns))
-        self._freezes.expect(self._timer_at, linux.now_ns())
+        self._freezes.expect(self._timer_at, linux.now_ns(), self._deadlines.earliest)
         if gc.get_count()[0] > OBJECTS_PER_COLLECTION:
             gc.collect(1)
 
