@@ -41,7 +41,7 @@ def test_so_is_one_whose_virtual_machine_was_stopped_unseen():
 
 
 @pytest.mark.parametrize(
-    ("outcome_at", "sleeps", "frozen_us"), [(0, False, 3000), (0, True, 0), (NEVER, False, 0)]
+    ("outcome_at", "sleeps", "frozen_us"), [(0, False, 3600), (0, True, 0), (NEVER, False, 0)]
 )
 def test_brief_waits_for_a_cpu_count_while_an_outcome_is_due(
     monkeypatch, outcome_at, sleeps, frozen_us
