@@ -36,6 +36,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Planning from the virtual cluster](planning.md)
 - [Stored reservations](reservations.md)
 - [Admitting only what a node has the time for](overload.md)
+- [Booking an order's time in advance](booking-time.md)
 
 ## Processes and speed
 

@@ -1,6 +1,6 @@
 # Admitting only what a node has the time for
 
-This replaces the limits of [a full machine](full-machine.md). docs/protocol.md has the rule as it ships.
+This replaces the limits of [a full machine](full-machine.md). The pressure described here has in turn been replaced by [booked time](booking-time.md).
 
 ## The problem
 

@@ -72,7 +72,7 @@ def test_it_levels_off_keeps_what_it_admits_and_its_refusals_name_the_cpu(hub):
 
 
 def test_orders_that_have_run_out_of_time_do_not_wait_behind_a_patient_one():
-    line, refused = Line(Load(), ()), []
+    line, refused = Line("b", Load(), ()), []
     for name, until in (("a/app/patient", 700 * MS), ("a/app/hasty", 200 * MS)):
         request = Request(Ticket(name, "app", PAIR, (), 1), 0, "client", 0)
         line.join("a:b", request, lambda asked, _, now: refused.append(asked.ticket.name), until, 0)

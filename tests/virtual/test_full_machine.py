@@ -50,6 +50,16 @@ def test_a_full_machine_refuses_more_and_keeps_what_it_admits():
     audited(cluster, unverified=["owed_orders_refused_for_cpu"])
 
 
+def test_a_sudden_flood_fails_hardly_any_of_the_first_orders():
+    links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(60)]
+    cluster = Cluster(links)
+    cluster.confine(2, turn_ns=200 * US)
+    admitted = [order for order in offer(cluster, 60, for_s=0.7, links=links) if order.chance]
+    assert len(admitted) > 50
+    assert share_fulfilled(admitted) >= 0.98
+    audited(cluster, unverified=["owed_orders_refused_for_cpu"])
+
+
 def test_it_refuses_the_heaviest_users_first():
     cluster, random = Cluster(LINKS, ("modest", "flood")), Random(0)
     cluster.confine(2, turn_ns=400 * US)
@@ -89,12 +99,20 @@ def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=4
 
 @pytest.mark.parametrize(
     ("ends", "turn_us", "per_s"),
-    [("ab", 600, 50), ("ba", 600, 50), ("ab", 900, 50), ("ab", 900, 150), ("ba", 900, 150)],
+    [
+        ("ab", 300, 50),
+        ("ba", 300, 50),
+        ("ab", 600, 50),
+        ("ba", 600, 50),
+        ("ab", 900, 50),
+        ("ab", 900, 150),
+        ("ba", 900, 150),
+    ],
 )
 def test_a_flood_on_a_crowded_machine_leaves_room_whether_or_not_it_is_thinned(
     ends, turn_us, per_s
 ):
-    modest = beside_a_flood(link(), per_s, ends, turn_us * US, is_thinned=per_s > 50)
+    modest = beside_a_flood(link(), per_s, ends, turn_us * US, is_thinned=turn_us > 300)
     assert share_fulfilled(modest) > 0.95
     assert not any(order.declined and order.declined.cause == "cpu" for order in modest)
 

@@ -37,6 +37,7 @@ def tell(cluster, strain):
 def test_a_flood_hardly_reaches_the_node_which_still_counts_every_refusal(cluster, seen):
     orders = []
     for pause_s in [0.01] * 199 + [1.1, 0.01]:
+        tell(cluster, Strain(60 * SECOND))
         orders.append(cluster.app("a").order("b", ONE_PAIR))
         cluster.run(pause_s)
     assert {(order.declined.reason, order.declined.cause) for order in orders} == {

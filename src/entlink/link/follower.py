@@ -153,11 +153,8 @@ class Follower:
 
     def _open(self, fact: records.Fact, slot: Slot | None, now: int) -> None:
         end = self._end
-        if (order := end.replica.receive(fact)) is None:
-            return
-        if order.side == records.RECEIVER and order.record.revision == order.record.opened:
-            end.ration.order_came(end.host.line.wait_ns(now), now)  # The order skipped this line.
-        end.opened(order, slot, now)
+        if order := end.replica.receive(fact):
+            end.opened(order, slot, now)
 
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):

@@ -49,7 +49,7 @@ class Host:
     """The link of every order that was placed here, and that its lead has yet to answer."""
 
     def __post_init__(self) -> None:
-        self.line = Line(self.load, self.link_of_order)
+        self.line = Line(self.node, self.load, self.link_of_order)
 
 
 class Applications(Protocol):

@@ -2,6 +2,7 @@
 
 Handing over comes first, then arming, and then new orders. Each calm turn takes one such step. So
 the orders in front finish, and those behind are judged on the time that they really have left.
+A new order also waits until the time that earlier ones have booked is over.
 """
 
 from collections import deque
@@ -15,11 +16,12 @@ from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
 from entlink.model.time import MS, NEVER
 from entlink.wire.peer_messages import Request
+from entlink.wire.records import Ticket
 
 CALM_LINKS = 8
 """A turn is calm if no more links than this have news."""
 _LONGEST_UNARMED_NS = 30 * MS
-_JAMMED_NS = 60 * MS
+_JAMMED_NS, _JAMMED_ORDERS = 30 * MS, 8
 _WAITS_PART = 0.7
 MAX_IN_LINE = MAX_OPEN_PER_LINK
 """One flow may have this many orders in line, counting those that nobody awaits any more."""
@@ -39,7 +41,7 @@ class _Waiting(NamedTuple):
     link: str
     request: Request
     judge: Judge
-    since: int
+    is_new: bool
     until: int
 
 
@@ -49,7 +51,7 @@ def last_call(request: Request, placed_at: int) -> int:
 
 
 class Line:
-    def __init__(self, load: Load, open_orders: Collection[str]) -> None:
+    def __init__(self, node: str, load: Load, open_orders: Collection[str]) -> None:
         self.unarmed: dict[Arming, int] = {}
         """Since when each end has had a grant to arm."""
         self.flows: dict[str, deque[_Waiting]] = {}
@@ -59,44 +61,72 @@ class Line:
         self.has_run_long = False
         """Whether the last step was so slow that the node must read its clock before it sends."""
         self.cpu_ns: Callable[[], int] = lambda: 0
+        self._own_flows = f"{node}/"
         self._load = load
         self._open_orders = open_orders
-        self._head_since = self._expires_at = NEVER
+        self._turn_at = 0  # of the next new order, if its time has been booked
+        self._expires_at = NEVER
         self._armings = Samples(in_spells=True)
         self._allowances: dict[str, Allowance] = {}  # of the flows that have had slow steps
-        self._last_flow, self._shared_until = "", 0
+        self._last_flow, self._served, self._shared_until = "", "", 0
 
     @property
     def wake_at(self) -> int:
         """When there is a step to take, if there is any."""
-        return 0 if self.unarmed else min(self._expires_at, *map(self._ready_at, self.flows))
+        if self.unarmed:
+            return 0
+        ready_at = min(map(self._ready_at, self.flows)) if self._allowances else 0
+        return min(self._expires_at, max(ready_at, self._turn_at))
 
-    def must_wait(self, flow: str, now: int) -> bool:
+    def must_wait(self, flow: str, weight: float, now: int) -> bool:
         """Call for each new order. If it need not join the line, the caller judges it now."""
         is_taken, self.is_taken = self.is_taken, True
         if flow != self._last_flow:
             self._shared_until = now + MEMORY_NS if self._last_flow else 0
             self._last_flow = flow
-        return is_taken or bool(self.flows or self.unarmed) or flow in self._allowances
+        is_own = flow.startswith(self._own_flows)
+        wait_ns = self._load.order_came(flow, weight, is_own, now)
+        if wait_ns > 0 or is_taken or self.flows or self.unarmed or flow in self._allowances:
+            return True
+        self._load.book(is_own, now, at_once=True)
+        return False
 
-    def wait_ns(self, now: int) -> int:
-        """How long the orders in front have waited for the node. A flow's own rest is left out."""
-        return now - min(now, self._head_since, *self.unarmed.values())
-
-    def is_jammed(self, now: int) -> bool:
-        """Whether an order that a peer has admitted must not get in ahead of those in line."""
-        return self.wait_ns(now) > _JAMMED_NS
+    def let_in(self, ticket: Ticket, now: int) -> bool:
+        """Book the time for an order that a peer has admitted, unless there is far too little."""
+        load = self._load
+        wait_ns = load.order_came(flow_of(ticket.name), ticket.weight, False, now)
+        if wait_ns > _JAMMED_NS and load.wait_ns(False, -_JAMMED_ORDERS, now) > 0:
+            return False
+        load.book(False, now, at_once=True)
+        return True
 
     def arming_ns(self, now: int) -> int:
         """How long an admitted order may wait to be armed."""
         return self._armings.delay.slow_ns if now - self._armings.at < MEMORY_NS else 0
 
-    def join(self, link: str, request: Request, judge: Judge, until: int, now: int) -> None:
-        waiting = self.flows.setdefault(flow_of(request.ticket.name), deque())
-        if len(waiting) >= MAX_IN_LINE:
+    def join(
+        self,
+        link: str,
+        request: Request,
+        judge: Judge,
+        until: int,
+        now: int,
+        *,
+        is_new: bool = True,
+    ) -> None:
+        """A new order is refused at once if its turn would come too late."""
+        flow = flow_of(request.ticket.name)
+        own = len(self.flows.get(flow, ()))
+        # The cost may yet fall, so only half of the orders in front count.
+        ahead, load = (own + len(self.flows)) // 2, self._load
+        is_own = flow.startswith(self._own_flows)
+        turn_at = max(now + load.wait_ns(is_own, ahead, now), self._turn_at)
+        if own >= MAX_IN_LINE or (is_new and turn_at > max(until, now)):
             judge(request, True, now)
         else:
-            waiting.append(_Waiting(link, request, judge, now, until))
+            self.flows.setdefault(flow, deque()).append(
+                _Waiting(link, request, judge, is_new, until)
+            )
             self._expires_at = min(self._expires_at, max(until, now + MS))
 
     def charge(self, flow: str, began_cpu_ns: int, now: int) -> None:
@@ -124,9 +154,7 @@ class Line:
         elif is_calm:
             links.append(self._take_one(now))
         if not self.flows:
-            self._head_since = self._expires_at = NEVER
-        else:
-            self._head_since = NEVER if self.wake_at > now else min(self._head_since, now)
+            self._expires_at, self._turn_at = NEVER, 0
         return links
 
     def _refuse_expired(self, now: int) -> list[str]:
@@ -157,16 +185,31 @@ class Line:
 
     def _take_one(self, now: int) -> str:
         """Judge the next order that is ready, if there is one, and return its link."""
+        if self._served in self.flows:  # Flows that have come since its last turn go before it.
+            self.flows[self._served] = self.flows.pop(self._served)
         for flow in self.flows:
             if self._ready_at(flow) <= now:
+                if self.flows[flow][0].is_new and not self._take_turn(flow, now):
+                    break
                 waiting, began_ns = self.flows.pop(flow), self.cpu_ns()
-                link, request, judge, self._head_since, _ = waiting.popleft()
+                link, request, judge, _, _ = waiting.popleft()
                 if waiting:
                     self.flows[flow] = waiting
+                self._served = flow
                 judge(request, False, now)
                 self.charge(flow, began_ns, now)
                 return link
         return ""
+
+    def _take_turn(self, flow: str, now: int) -> bool:
+        """Whether a new order's turn has come. The line has booked one turn at most."""
+        turn_at = self._turn_at or self._load.book(flow.startswith(self._own_flows), now)
+        if turn_at > now:
+            self._turn_at = turn_at
+            return False
+        self._turn_at = 0
+        self._load.begin()
+        return True
 
     def _ready_at(self, flow: str) -> int:
         return allowance.ready_at if (allowance := self._allowances.get(flow)) else 0

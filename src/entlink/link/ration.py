@@ -7,7 +7,7 @@ order equally often for its weight, so those that ask most are refused first.
 from dataclasses import dataclass
 from zlib import crc32
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from entlink.link.load import CALM, Load
 from entlink.model.names import flow_of
@@ -21,6 +21,9 @@ from entlink.wire.records import Ticket
 _LONGEST_WAIT_NS = 2 * SECOND
 """A refusal names no later time to retry, as the overload may be over by then."""
 _LONGEST_STANDING_NS = SECOND
+_WATCH_NS = 10 * SECOND
+"""For so long after a gap the flows are still told apart, as the gap may well come back."""
+_LONGEST_LEASE_NS = 1500 * MS
 _MOST_CREDIT = 2
 _HEAD_START_NS = SECOND // 4
 """Every flow counts as having paused for so long when a gap begins."""
@@ -38,7 +41,7 @@ class _Flow:
 class Ration:
     def __init__(self, load: Load, peer: Channel) -> None:
         self.theirs = self._told = CALM
-        self._theirs_began_at = 0
+        self._heard_at = self._theirs_until = self._since = self._watched_until = 0
         self._load = load
         self._peer = peer
         self._flows: dict[str, _Flow] = {}  # of this node's applications
@@ -51,36 +54,44 @@ class Ration:
             return own
         return Strain(*map(max, astuple(own), astuple(theirs)))
 
-    def is_peer_silent(self, now: int) -> bool:
-        return self._load.is_silent(self._peer, now, self.theirs.trip_ns)
-
     def new_session(self) -> None:
         self.theirs = self._told = CALM
         self.tell()
 
     def tell(self) -> None:
-        """A small change is not worth a datagram, and waits for the link's next order."""
-        if self._load.strain.is_far_from(self._told, 4):
-            self._send(Pace.TWICE if self._load.strain.trip_ns else Pace.URGENT)
+        """Long waits are worth a datagram. All else waits for the link's next order."""
+        if self._load.strain.waits != self._told.waits:
+            self._send(Pace.TWICE)
 
-    def order_came(self, line_ns: int, now: int) -> None:
-        self._load.order_came(line_ns, now)
+    def order_came(self, now: int) -> None:
+        if self.theirs.gap_ns and now > self._theirs_until:
+            self._end_their_gap()
         if self._load.strain != self._told:
             self._send(Pace.LATER)
 
     def peer_says(self, strain: Strain, now: int) -> None:
-        if not self.theirs.gap_ns:
-            self._theirs_began_at = now
-        self.theirs = CALM if strain == CALM else strain
+        """A gap lapses unless it is renewed, so a busy node never has to tell all of its peers."""
+        self.theirs, self._heard_at = CALM if strain == CALM else strain, now
+        self._theirs_until = now + min(2 * strain.gap_ns + _HEAD_START_NS, _LONGEST_LEASE_NS)
 
     def objection(self, ticket: Ticket, now: int, withheld: int = 0) -> Quote | None:
         """A flow earns credit only in the pauses between its orders, so a new gap acts at once.
 
         Its client has `withheld` so many orders since the last, because a refusal still stood.
         """
-        if not (self._load.strain.gap_ns or self.theirs.gap_ns):
+        if self._load.strain.gap_ns:
+            self._load.review(now)
+        if self.theirs.gap_ns and now > self._theirs_until:
+            self._end_their_gap()
+        if gap_ns := max(self._load.strain.gap_ns, self.theirs.gap_ns):
+            if now > self._watched_until:
+                own_since = self._load.began_at if self._load.strain.gap_ns else now
+                their_since = self._heard_at if self.theirs.gap_ns else now
+                self._since = min(own_since, their_since) - _HEAD_START_NS
+            self._watched_until = now + _WATCH_NS
+        elif now > self._watched_until:
             return None
-        gap_ns, since = self._gap()
+        since = self._since
         if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
             # Flows start with unlike credits, or a crowd of them would all pass at one moment.
             flow = self._flows[name] = _Flow(
@@ -89,7 +100,7 @@ class Ration:
         pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
         flow.pause_ns += (pause_ns // (1 + withheld) - flow.pause_ns) // 4
         flow.refused += withheld
-        earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns
+        earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns if gap_ns else 1
         flow.credit = min(flow.credit + earned, _MOST_CREDIT)
         if flow.credit >= 1:
             flow.credit -= 1
@@ -100,7 +111,9 @@ class Ration:
     def refuses_for_ns(self, quote: Quote, now: int) -> int:
         """How long the flow's next orders would get this objection too. A new gap may be brief."""
         wait_ns = int((quote.retry_after_ms or 1) - 1) * MS
-        return min(wait_ns, now - self._gap()[1], _LONGEST_STANDING_NS)
+        if self.theirs.gap_ns > self._load.strain.gap_ns:
+            wait_ns = min(wait_ns, self._theirs_until - now)
+        return min(wait_ns, now - self._since, _LONGEST_STANDING_NS)
 
     def stands_for(self, ticket: Ticket) -> int:
         """Count an order that got through, plus its flow's refusals since the last that did."""
@@ -109,11 +122,8 @@ class Ration:
         refused, flow.refused = flow.refused, 0
         return 1 + refused
 
-    def _gap(self) -> tuple[int, int]:
-        """The wider of the two ends' gaps, and the time from which flows earn credit under it."""
-        own = self._load.strain.gap_ns, self._load.began_at
-        gap_ns, began_at = max(own, (self.theirs.gap_ns, self._theirs_began_at))
-        return gap_ns, began_at - _HEAD_START_NS
+    def _end_their_gap(self) -> None:
+        self.peer_says(replace(self.theirs, gap_ns=0), 0)
 
     def _send(self, pace: Pace) -> None:
         self._told = self._load.strain

@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-SHARED_CELLS = 4
+SHARED_CELLS = 10
 
 
 class Machine(NamedTuple):
@@ -11,7 +11,7 @@ class Machine(NamedTuple):
     """The node's share of it, up to one."""
     nodes: int
     cells: MutableSequence[float]
-    """The state of the gauge that its nodes share. An update that is overwritten does no harm."""
+    """The state of its nodes' shared capacity. An update that is overwritten does no harm."""
 
     @property
     def is_crowded(self) -> bool:

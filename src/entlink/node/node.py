@@ -213,8 +213,8 @@ class Node:
         self._host.end_kept_drain = end_kept_drain
 
     def use_stopwatch(self, cpu_ns: Callable[[], int]) -> None:
-        """With a stopwatch, each flow pays for the time that its orders take to judge."""
-        self._host.line.cpu_ns = cpu_ns
+        """With a stopwatch, the node admits only as many orders as it has the time for."""
+        self._host.line.cpu_ns = self.load.cpu_ns = cpu_ns
 
     def note_restored(self, noted: Callable[[], None]) -> None:
         """The node has started from a backup. `noted` is called once its disk records that."""

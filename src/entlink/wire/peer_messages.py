@@ -83,14 +83,8 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
     """The least mean time that the sender allows between a flow's orders, for a weight of one."""
     waits: Delay = Delay()
     """How long its work waits for a CPU, if that is long."""
-    trip_ns: int = 0
-    """What both may add to a round trip, or to a sync on its thread."""
     was_late: bool = False
     """Whether its timers have lately run late, which swells the delays that it measures."""
-
-    def is_far_from(self, other: "Strain", factor: int) -> bool:
-        low, high = sorted((self.gap_ns, other.gap_ns))
-        return high > factor * low or (self.waits, self.trip_ns) != (other.waits, other.trip_ns)
 
 
 # To the lead

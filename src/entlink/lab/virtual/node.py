@@ -162,6 +162,7 @@ class NodeProcess(Process):
         self._note_sharing(config.reserve)
         try:
             self.node = self._open_node(config)
+            self.node.use_stopwatch(lambda: self.cpu_ns)
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
             if self.timing.lifelines:

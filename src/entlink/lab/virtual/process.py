@@ -51,6 +51,7 @@ class Process(ABC):
         self.alive = False
         self.cpus: Cpus | None = None
         """Without any, its turns take no time."""
+        self.cpu_ns = 0
         self._life = 0
         self._kills = 0
         self._pauses = 0
@@ -180,6 +181,7 @@ class Process(ABC):
 
     def _compute(self, cpus: Cpus) -> int:
         cost_ns = int(self.rng.expovariate(1 / cpus.turn_ns))
+        self.cpu_ns += cost_ns
         return cpus.book(cost_ns, self.loop.now) + cost_ns
 
     def _proceed(self) -> None:

@@ -103,7 +103,7 @@ class SharedLog:
         return f"the disk is too slow: a sync takes {self.disk.sync_ns / SECOND:.2g} s"
 
     def is_stuck(self, now: int) -> bool:
-        patience_ns = _DELAYS_ORDERS_NS + self._load.strain.trip_ns
+        patience_ns = _DELAYS_ORDERS_NS + self._load.sync_excuse_ns(now)
         return self._began_at is not None and now - self._began_at >= patience_ns
 
     def hurry(self) -> None:
@@ -166,7 +166,7 @@ class SharedLog:
             self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
-        sync_ns -= self._load.strain.trip_ns
+        sync_ns -= self._load.sync_excuse_ns(now)
         self.disk = (
             SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else DiskState(sync_ns=coarse(sync_ns))
         )

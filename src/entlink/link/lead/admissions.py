@@ -64,8 +64,8 @@ class Admissions:
         if ticket.name in self._in_line:
             return
         line, flow = self._end.host.line, flow_of(ticket.name)
-        must_wait = line.must_wait(flow, now)
-        self._end.ration.order_came(line.wait_ns(now) if must_wait else 0, now)
+        must_wait = line.must_wait(flow, ticket.weight, now)
+        self._end.ration.order_came(now)
         if self._epochs.active and (must_wait or ticket.terms.periods):
             self._put_off(request, None, now, self._last_call(request, now))
         else:
@@ -86,7 +86,8 @@ class Admissions:
         """Join the node's line, to be judged or to take the next step of the `work`."""
         end, turn = self._end, partial(self._take_turn, work, self._epochs.current)
         self._in_line[request.ticket.name] = request
-        end.host.line.join(end.link, request, turn, until or last_call(request, now), now)
+        until = until or last_call(request, now)
+        end.host.line.join(end.link, request, turn, until, now, is_new=work is None)
 
     def _take_turn(
         self,

@@ -84,12 +84,12 @@ class Placing:
                 asked.is_in_line = earlier.is_in_line
             elif end.leads:
                 end.role.tell(request, now)
-            elif (line := end.host.line).must_wait(flow, now):
+            elif (line := end.host.line).must_wait(flow, ticket.weight, now):
                 asked.is_in_line = True
-                end.ration.order_came(line.wait_ns(now), now)
+                end.ration.order_came(now)
                 line.join(end.link, request, self._ask_late, last_call(request, now), now)
             else:
-                end.ration.order_came(0, now)
+                end.ration.order_came(now)
                 end.role.tell(request, now)
 
     def is_asking(self, name: str, client: str, submitted: int) -> bool:

@@ -39,11 +39,17 @@ class Receiving:
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
             self._end.cancel(order, receiver, now)
-        elif not self._end.leads and self._end.host.line.is_jammed(now):  # Nor did it know this.
+        elif not self._end.leads and not self._has_time(order.record.ticket, now):
             self._end.cancel(order, Reason.OVERLOADED, now)
         else:
             self._accept(order, receiver, Pace.LATER)
             self._readers.open(order, receiver)
+
+    def _has_time(self, ticket: Ticket, now: int) -> bool:
+        """The lead has admitted an order that did not wait in this node's line."""
+        has_time = self._end.host.line.let_in(ticket, now)
+        self._end.ration.order_came(now)
+        return has_time
 
     def adopt_orphans(self, now: int) -> None:
         """Give the orders that nobody is reading to a client of their receiver."""

@@ -34,6 +34,8 @@ ORDERS_PER_PROCESS_S = 250
 """On a full machine a process gets only a small part of a core."""
 MOST_HANDOVERS = {"keep": 100, "measure": 4}
 """Counted for one order. Measured pairs come in batches."""
+CPUS_PER_PROCESS = 3
+"""A node that wakes on a generator's CPU waits for it, so most CPUs must have none."""
 SEATS_PER_PROCESS = 2000
 BURST_PER_PROCESS = 16
 """Orders that are due in one millisecond."""
@@ -59,7 +61,7 @@ def deal(scenario: Scenario, nodes: Collection[str], processes: int | None) -> l
             len(work) / SEATS_PER_PROCESS,
             max(due_by_ms.values(), default=0) / BURST_PER_PROCESS,
         )
-        processes = max(2, min(math.ceil(wanted), len(os.sched_getaffinity(0))))
+        processes = max(2, min(math.ceil(wanted), len(os.sched_getaffinity(0)) // CPUS_PER_PROCESS))
     shares: list[list[Seat]] = [[] for _ in range(min(processes, len(work)))]
     loads = [(0, index) for index in range(len(shares))]
     for seat, handovers in work.most_common():

@@ -1,0 +1,35 @@
+# Booking an order's time in advance
+
+This replaces the pressure of [the first gap](overload.md), which commit 5492cd0e has. docs/protocol.md has the rule as it ships.
+
+## The problem
+
+That rule had only feedback: late timers widened a gap between each flow's orders. But most of an order's work comes 10 to 100 ms after its
+admission. A sudden flood was therefore admitted before anything ran late, and those orders failed. On 5 cores, `exchange` at loads 3 to 6 kept
+69 to 96%, and served 19 to 98 orders a second, with almost none in its first half second.
+
+Unless they say otherwise, the figures are single runs of 3 to 8 s on real processes, on 5 cores of a shared virtual machine. Like runs differ by 20%.
+
+## What each step gained
+
+| Step, each on top of the last | `exchange --load 3`: orders a second, kept | `tidewater --scale 0.16 --load 20` |
+|---|---|---|
+| The pressure | 58 and 98; 93 and 96% | 165, 97.7% |
+| Orders book a measured cost, first guessed at 1.5 ms | 35, 71% | 178, 93.7% |
+| A refusal stands at the client, and the gap is the cube of the excess | 156, 91% | 156, 94.4% |
+| The machine's first guess is 15 ms | | 274, 99.0% |
+| Gaps lapse, and are not announced. Very late timers raise the price at once. | 73 and 193; 99.5% | 174, 99.8% |
+
+- **Refusals filled the hub.** It could admit nothing while 3,000 of its own clients' orders a second reached it.
+- **We guessed the first cost far too low.** A node's first orders cost about twice its later ones, as it takes 300 page faults and has no plans yet.
+  A guess that is too high costs a tenth of a second at half speed. One that is too low fails a third of the first orders.
+- **Telling peers was a load of its own.** Each of 256 neighbours woke four times a second to see whether its machine's gap had changed.
+- **An exponential gap rose too slowly.** At twice the capacity it took 0.7 s, and the lines held that much work.
+- **A gap must not be wider than all flows need.** With 12 flows it overshot to 16 s, and a virtual hub stood idle for half of the time.
+- **An order counts when its turn comes.** Counting it when it booked made orders seem cheap in the first 0.1 s.
+
+## How a flood broke `share_denied`
+
+The audit reported it once, in a run whose records are lost, and eight further runs of that code did not. So this cause is read from the audit's rule, and not from a record.
+Orders that are refused for `cpu` are not owed service. On a flooded hub the only owed orders are then those that were admitted, unanswered or refused as `link_down`. Our runs had up to
+3,800 unanswered ones, and one had 2 owed orders, both unserved. Six of those on one link are a violation. So the remedy is that every order gets its answer in time, and the last runs above had none unanswered.
