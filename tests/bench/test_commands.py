@@ -16,6 +16,7 @@ from entlink.cli import main
 from entlink.lab.audit import records
 from entlink.lab.audit.check import audit_folder
 from entlink.lab.audit.evidence.files import read_truth
+from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.bench.multihost.kit import Kit, prepare
 from entlink.lab.bench.outages import NODE_OUTAGES, STATION_OUTAGES
 from entlink.lab.bench.outputs import Outputs
@@ -76,7 +77,8 @@ def test_every_fault_action_on_real_processes(tmp_path, capsys):
         *(Fault(0, action, "*", 2, 0.01) for action in ("loss", "duplicate", "reorder")),
         Fault(1, "delay", "c", 0.5, 3),
     ]
-    assert {fault.action for fault in faults} == {
+    # Those of whole hosts need etcd, and are in tests/takeover/test_replay.py.
+    assert {fault.action for fault in faults} | HOST_ACTIONS == {
         name for name, action in ACTIONS.items() if not action.virtual_only
     }
     write_scenario(Scenario(LINKS, ORDERS, faults), tmp_path / "in")

@@ -24,10 +24,14 @@ A, B, C, SPARE = "127.0.1.1", "127.0.1.2", "127.0.1.3", "127.0.1.4"
 AN_HOUR = 3600
 
 
-def start_etcd(folder, *tls_options):
+def need_etcd():
     """CI sets the variable, so that it cannot skip these tests unnoticed."""
     if not (shutil.which("etcd") or os.environ.get("ENTLINK_TEST_ETCD")):
         pytest.skip("etcd is not installed")
+
+
+def start_etcd(folder, *tls_options):
+    need_etcd()
     return LocalEtcd(folder, tls_options)
 
 
@@ -36,7 +40,7 @@ class Site:
 
     def __init__(self, folder, stack, links, hosts=(A, B, C), spares=(SPARE,), lease_s=AN_HOUR):
         self.etcd = stack.enter_context(start_etcd(folder / "etcd"))
-        plan = TakeoverPlan(Takeover((self.etcd.url,), lease_s, min(lease_s, AN_HOUR)), spares)
+        plan = TakeoverPlan(Takeover((self.etcd.url,), lease_s, AN_HOUR), spares)
         apps = {node: APPS for ends in links for node in ends}
         self.first = create_network(
             folder / "first", links, apps, hosts=hosts, tls=True, takeover=plan

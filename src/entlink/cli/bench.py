@@ -160,6 +160,7 @@ def _replay_virtually(
             say(f"{told_s:5.0f} s of {scenario.last_order_s:.0f}")
 
     seed, drain_s, policy = settings.seed, settings.drain_s, settings.policy
+    timing = replace(timing, hosting=settings.hosting or timing.hosting)
     reports = replay_in_parts(
         scenario, outputs.folder, seed, drain_s, policy, progress, parts, timing
     )

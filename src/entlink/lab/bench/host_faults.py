@@ -78,10 +78,11 @@ def host_strikes(faults: Iterable[Fault], network: Network) -> list[tuple[Fault,
 
 
 def audit_records(
-    action: str, network: Network, host: str, spell: tuple[int, int], moved_at: Mapping[str, int]
+    fault: Fault, network: Network, host: str, spell: tuple[int, int], moved_at: Mapping[str, int]
 ) -> Iterator[records.Fault]:
     """The fault of a part that is taken over ends with its move, and excuses nothing after that."""
-    (since, until), (of_node, of_station) = spell, _AS_FAULTS_OF_PARTS[action]
+    (since, until), (of_node, of_station) = spell, _AS_FAULTS_OF_PARTS[fault.action]
+    yield records.Fault(since, until, fault.action, fault.target)  # This one excuses nothing.
     victims = [(node, node, of_node, "move") for node in network.nodes]
     victims += [
         (at.station, link, of_station, "move_station") for link, at in network.links.items()

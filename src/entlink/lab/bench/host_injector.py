@@ -63,9 +63,7 @@ class HostInjector:
             self._end(fault.action, host)
         limit = now_ns() + REJOIN_WITHIN_NS
         self._watch_while(watch, lambda: now_ns() < limit and watch.is_away)
-        for record in audit_records(
-            fault.action, watch.before, host, (since, now_ns()), watch.moved_at
-        ):
+        for record in audit_records(fault, watch.before, host, (since, now_ns()), watch.moved_at):
             self._record(record)
         self._watch_while(watch, lambda: now_ns() < limit and watch.awaits_service)
         self.outages.append(watch.outage)

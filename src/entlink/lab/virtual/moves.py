@@ -106,7 +106,7 @@ class Moves:
 
     def vouch(self, link: str) -> None:
         """The operator keeps their word, and so first switches off the ends' former processes."""
-        founders = {link: self.placement.incarnations_of_ends(link)}
+        founders = {link: self.placement.counted_ends(link)}
         self.placement = replace(self.placement, founders=self.placement.founders | founders)
         for node in ends_of(link):
             for process in self.former.get(node, ()):

@@ -15,6 +15,8 @@ class Placement(Struct, frozen=True):
     """For each part that has moved, the address of each of its incarnations."""
     founders: dict[str, tuple[int, int]] = {}
     """For each link that the operator has vouched for."""
+    revived: dict[str, dict[str, int]] = {}
+    """By node and link, the incarnation that a node counts as after its return."""
 
     def incarnation(self, part: str) -> Incarnation:
         return Incarnation(len(self.stays[part]) - 1 if part in self.stays else 0, part)
@@ -22,6 +24,13 @@ class Placement(Struct, frozen=True):
     def incarnations_of_ends(self, link: str) -> tuple[int, int]:
         lead, follower = ends_of(link)
         return self.incarnation(lead).number, self.incarnation(follower).number
+
+    def counted(self, link: str, node: str) -> int:
+        return self.revived.get(node, {}).get(link, self.incarnation(node).number)
+
+    def counted_ends(self, link: str) -> tuple[int, int]:
+        lead, follower = ends_of(link)
+        return self.counted(link, lead), self.counted(link, follower)
 
     def former_addresses(self, address: Address) -> list[Address]:
         """Where the part that is now at `address` has been."""
@@ -43,14 +52,16 @@ class Placement(Struct, frozen=True):
 
     def _of_end(self, node: str, end: LinkEnd) -> LinkEnd:
         link, station = link_name(node, end.peer), self.incarnation(end.parties.station.part)
-        are_founders = self.founders.get(link, (0, 0)) == self.incarnations_of_ends(link)
+        are_founders = self.founders.get(link, (0, 0)) == self.counted_ends(link)
         ends = self.incarnation(node), self.incarnation(end.peer)
+        counted = self.counted(link, node), self.counted(link, end.peer)
+        revived = None if counted == (ends[0].number, ends[1].number) else counted
         return replace(
             end,
             peer_address=self._address(end.peer, end.peer_address),
             station_address=self._address(station.part, end.station_address),
             device_address=self._address(station.part, end.device_address),
-            parties=LinkParties(*ends, station, station, are_founders),
+            parties=LinkParties(*ends, station, station, are_founders, revived),
         )
 
     def _address(self, part: str, first: Address) -> Address:

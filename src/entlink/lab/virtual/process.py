@@ -11,6 +11,7 @@ from entlink.lab.virtual.cpus import Cpus
 from entlink.lab.virtual.loop import TRUE_CLOCK, Clock, SystemClock, VirtualLoop
 from entlink.lab.virtual.network import VirtualNetwork
 from entlink.lab.virtual.timing import Timing
+from entlink.model.config import Address
 from entlink.model.incarnations import Replaced
 from entlink.model.time import NEVER, SECOND
 from entlink.system.clock import MAX_OVERSLEEP_NS
@@ -52,6 +53,8 @@ class Process(ABC):
         self.cpus: Cpus | None = None
         """Without any, its turns take no time."""
         self.cpu_ns = 0
+        self.reaches: Callable[[Address], bool] | None = None
+        """Without it, no host is ever cut off."""
         self._life = 0
         self._kills = 0
         self._pauses = 0
@@ -159,6 +162,8 @@ class Process(ABC):
             self.loop.trace(self.name, event)
 
     def _send(self, network: VirtualNetwork, node: str | None, datagrams: list[Datagram]) -> Turn:
+        if reaches := self.reaches:
+            datagrams = [each for each in datagrams if reaches(each[0].address)]
         if self._traps:
             sent = self.rng.randint(0, len(datagrams))
             network.send(node, datagrams[:sent])

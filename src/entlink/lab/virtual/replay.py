@@ -8,9 +8,11 @@ from pathlib import Path
 import msgspec
 
 from entlink.lab.audit.records import HISTORY, TRUTH
+from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.scenario import Fault, Link, Order, Scenario
 from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.hosts import strike_hosts
 from entlink.lab.virtual.timing import Timing
 from entlink.model.time import SECOND
 from entlink.runtime.config import files
@@ -69,8 +71,9 @@ def play(
             links, applications, seed=seed, timing=timing, policy=policy, warm_up_ns=WARM_UP_NS
         )
         for fault in scenario.faults:
-            if _concerns(fault, cluster):
+            if _concerns(fault, cluster) and fault.action not in HOST_ACTIONS:
                 cluster.faults.schedule(fault)
+        strike_hosts(cluster, scenario.links, scenario.faults, timing.hosting, seed)
         _play(cluster, rows, end_s, progress)
         if only:
             cluster.loop.run_until(cluster.start_ns + round(end_s * SECOND))

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from entlink.lab.bench.host_faults import Hosting
 from entlink.model.time import MS, US
 
 
@@ -43,6 +44,8 @@ class Timing(Struct, frozen=True):
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
     lifelines: bool = False
     """Whether a node can tell if a client lives, as on one machine."""
+    hosting: Hosting = Hosting()
+    """It matters only to faults that strike a whole host."""
     workers: int = 1
     """How many processes each node has."""
 

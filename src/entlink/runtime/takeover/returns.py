@@ -9,13 +9,12 @@ import time
 from collections.abc import Iterable
 from functools import partial
 
-from entlink.model.names import link_name
 from entlink.runtime import leaving
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
-from entlink.runtime.takeover import local_nodes
+from entlink.runtime.takeover import local_nodes, rules
 from entlink.runtime.takeover.errands import Errand
 from entlink.wire.client_messages import Report
 
@@ -53,7 +52,7 @@ class Returns:
             if node not in answer.first_runs or all(end.has_whole_history for end in report.links):
                 if node in answer.started:
                     self._staying[node] = network.incarnation(node).number
-            elif links := waiting_links(network, report):
+            elif links := rules.waiting_links(network, node, report.links):
                 waiting[node] = links
                 self._leaving.setdefault(node, (time.monotonic(), report.draining))
         self._call_off(network, self._leaving.keys() - waiting.keys())
@@ -83,18 +82,3 @@ class Returns:
         reports: list[Report] = []
         local_nodes.inspect(self._layout, network, nodes, reports.append, first)
         return reports
-
-
-def waiting_links(network: Network, report: Report) -> list[str]:
-    """The node's links that wait, provided that all its others would serve on after its move."""
-    waiting = []
-    for end in report.links:
-        link = link_name(report.node, end.peer)
-        if end.incarnation != network.incarnation(report.node).number or link not in network.links:
-            return []
-        is_vouched_for = network.links[link].founders == network.incarnations_of_ends(link)
-        if end.awaits_operator and not is_vouched_for:
-            waiting.append(link)
-        elif not end.has_whole_history or end.state == "catching_up" or "peer" in end.unreached:
-            return []
-    return waiting

@@ -6,12 +6,13 @@ time and unsaved outcomes, but the incarnations still let just one pair of ends 
 
 import copy
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
-from entlink.model.names import ends_of
+from entlink.model.names import ends_of, link_name
 from entlink.runtime.config.board import HostReport, Notices
 from entlink.runtime.config.layout import Hold
 from entlink.runtime.config.network import Arrival, Network, Revision
+from entlink.wire.client_messages import LinkReport
 
 
 def lapsed_hosts(network: Network, notices: Notices) -> set[str]:
@@ -115,6 +116,23 @@ def may_return(network: Network, notices: Notices, host: str) -> list[str]:
         and entry.standby in reports
         and node not in reports[entry.standby].lacks
     ]
+
+
+def waiting_links(network: Network, node: str, ends: Iterable[LinkReport]) -> list[str]:
+    """The node's links that wait, provided that all its others would serve on after its move."""
+    waiting = []
+    for end in ends:
+        link = link_name(node, end.peer)
+        if end.incarnation != network.incarnation(node).number:
+            return []
+        if link not in network.links:  # A removed link never waits.
+            continue
+        is_vouched_for = network.links[link].founders == network.incarnations_of_ends(link)
+        if end.awaits_operator and not is_vouched_for:
+            waiting.append(link)
+        elif not end.has_whole_history or end.state == "catching_up" or "peer" in end.unreached:
+            return []
+    return waiting
 
 
 def after_return(

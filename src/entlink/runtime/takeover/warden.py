@@ -44,11 +44,12 @@ def run_warden(layout: Layout, options: WardenOptions) -> None:
     os.umask(0o077)
     start_logging("warden", None)
     warden = Warden(layout, options)
-    while True:
+    while not warden.has_new_port:  # Its successor listens there.
         warden.step()
         if caught := signal.sigtimedwait(control.SIGNALS, warden.pause_s):
             if caught.si_signo in control.STOP:
-                return warden.stop()
+                warden.stop()
+                return
             if caught.si_signo == control.TRUST_FILES:
                 warden.start_without_etcd("on the operator's word")
 
@@ -67,7 +68,7 @@ class Warden:
         self._has_offered = False
         self._trouble = ""
         entry = self._network.hosts.get(host)
-        own = Endpoint(host, entry.port if entry else 0)
+        self._address = own = Endpoint(host, entry.port if entry else 0)
         self._cuts = InjectedCuts(options.schedule_file)
         self._probes = Probes(own, self._board.key, self._network.revision, self._cuts.hides)
         self._aim_probes()
@@ -76,6 +77,11 @@ class Warden:
     def pause_s(self) -> float:
         is_hurried = self._witnesses.lapsed and time.monotonic() < self._lapsed_at_s + HURRY_FOR_S
         return HURRIED_POLL_S if is_hurried else POLL_S
+
+    @property
+    def has_new_port(self) -> bool:
+        entry = self._network.hosts.get(self._host)
+        return entry is not None and entry.port != self._address.port
 
     def step(self) -> None:
         trouble = ""

@@ -12,7 +12,7 @@ STOPS_STATION = _LOSES_DEVICES | {"kill_station"}
 _STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect"})
 _STOPS_A_PART = STOPS_NODE | STOPS_STATION | _STOPS_AN_APPLICATION | {
     "pause", "snapshot", "disk_full", "disk_error", "pause_station", "recalibrate",
-    "read_error", "unlink", "vouch",
+    "read_error", "unlink", "vouch", "wait",
 }  # fmt: skip
 _COUNT_PATIENCE_NS = SECOND // 2
 """A restarted end gives its station a second at least. A handshake can take half of that."""

@@ -10,6 +10,7 @@ from entlink.lab.audit import records
 from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.promises.outcomes import PEER_RETURN_NS
 from entlink.lab.audit.report import AuditReport
+from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.computing import basis_for, parity_of
 from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
@@ -205,10 +206,10 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
     """
     now, actions = cluster.loop.now, {strike.fault.action for strike in case.strikes}
     deadlines = [r.deadline_at or 0 for r in cluster.history if isinstance(r, records.Submitted)]
-    death_unseen = "kill_app" in actions and actions & NODE_KILLS
+    death_unseen = "kill_app" in actions and actions & (NODE_KILLS | HOST_ACTIONS)
     if not (death_unseen or any(both_disks_lost(case.strikes, link) for link in cluster.links)):
         return max([now, *deadlines]) + VERDICT_GRACE_NS
-    if actions & {"power_cut_station", "move_station"}:
+    if actions & {"power_cut_station", "move_station", *HOST_ACTIONS}:
         deadlines += [now + request.terms.deadline_ns for request in case.requests]
     return max([now, *deadlines]) + SILENT_HOLDER_NS
 

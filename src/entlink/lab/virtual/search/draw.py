@@ -18,6 +18,7 @@ from entlink.lab.virtual.search import amnesia
 from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
+from entlink.lab.virtual.search.hosts import with_host_outages
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
 from entlink.lab.virtual.search.noise import with_noise
@@ -147,6 +148,11 @@ def draw_moves_case(seed: int) -> Case:
     return _with_enough_retention(with_moves(Random(f"moves/{seed}"), case))
 
 
+def draw_hosts_case(seed: int) -> Case:
+    case = _perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed)
+    return _with_enough_retention(with_host_outages(Random(f"hosts/{seed}"), case))
+
+
 def _on_one_machine(case: Case) -> Case:
     return replace(case, timing=replace(case.timing, lifelines=True))
 
@@ -173,6 +179,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "overdue": draw_overdue_case,
     "programs": draw_programs_case,
     "moves": draw_moves_case,
+    "hosts": draw_hosts_case,
 }
 
 

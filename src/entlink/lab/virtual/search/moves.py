@@ -30,6 +30,11 @@ def with_moves(rng: Random, case: Case) -> Case:
         moves = list(_one_move(rng, link, movers, at_s))
         strikes += moves
         at_s = rng.choice((at_s, at_s + moves[0].fault.for_s, moves[0].fault.until_s + _CALM_S))
+    return outlasting(case, strikes)
+
+
+def outlasting(case: Case, strikes: list[Strike]) -> Case:
+    """The case with these strikes, and with patient orders that have the time to outlast them."""
     habits = case.habits
     if any(both_disks_lost(strikes, each.name) for each in case.links):
         habits = {who: replace(each, retries=False) for who, each in habits.items()}

@@ -6,6 +6,7 @@ from random import Random
 from typing import TypeVar
 
 from entlink.lab.audit import records
+from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.scenario import Link
 from entlink.lab.virtual.injector import (
     APPLICATION_ACTIONS,
@@ -22,7 +23,7 @@ from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 
 T = TypeVar("T")
 
-LOSES_DISK = ("wipe", "rollback", "corrupt", "move", "move_back")
+LOSES_DISK = ("wipe", "rollback", "corrupt", "move", "move_back", *sorted(HOST_ACTIONS))
 WEIGHTS = {
     "kill": 4, "power_cut": 3, "pause": 3, "wipe": 3, "rollback": 4, "corrupt": 1,
     "disk_full": 2, "disk_slow": 1, "disk_error": 1, "rekey": 2,

@@ -12,8 +12,10 @@ from msgspec import Struct
 
 from entlink.lab.audit import records
 from entlink.lab.audit.report import AuditReport
+from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.hosts import strike_hosts
 from entlink.lab.virtual.search import checks
 from entlink.lab.virtual.search.attrition import bounds_of
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling
@@ -87,7 +89,10 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
 def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
     """Run until the last order is placed and the last fault is over."""
     for strike in case.strikes:
-        cluster.faults.schedule(strike.fault, strike.moment)
+        if strike.fault.action not in HOST_ACTIONS:
+            cluster.faults.schedule(strike.fault, strike.moment)
+    faults = [strike.fault for strike in case.strikes]
+    strike_hosts(cluster, case.links, faults, case.timing.hosting, case.seed)
     for request in case.requests:
         requester = cluster.app(request.node, request.app)
         cluster.at(request.at_s, requester.post, _place, requester, request)

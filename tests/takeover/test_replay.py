@@ -1,0 +1,36 @@
+"""`entlink bench` strikes whole hosts."""
+
+import json
+
+import pytest
+
+from entlink.cli import main
+from entlink.lab.bench.host_faults import HOST_ACTIONS
+from entlink.lab.scenario import Fault, Link, Order, Scenario, write_scenario
+from tests.support.sites import need_etcd
+
+LINKS = [Link(leaf, "z", 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for leaf in "abcd"]
+ORDERS = [Order(0, "key", link.a, "z", "measure", 1_000_000, 0.9, 1e8, False, 0) for link in LINKS]
+
+
+def bench(folder, faults, *options):
+    write_scenario(Scenario(LINKS, ORDERS, faults), folder / "in")
+    return main(["bench", str(folder / "in"), "--out", str(folder / "out"), *options])
+
+
+@pytest.mark.parametrize("options", [(), ("--virtual",), ("--virtual", "--parts", "2")])
+def test_key_orders_outlive_every_fault_of_a_host(tmp_path, options):
+    if not options:
+        need_etcd()
+    actions = enumerate(sorted(HOST_ACTIONS))
+    faults = [Fault(1 + 2.5 * number, action, "abcd"[number], 4) for number, action in actions]
+    assert bench(tmp_path, faults, "--hosts", "5", "--drain", "15", *options) == 0
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["failure_reasons"].keys() <= {"cancelled"} and report["crashes"] == []
+    assert options or [each["action"] for each in report["host_outages"]] == sorted(HOST_ACTIONS)
+
+
+def test_two_faults_of_one_host_must_not_overlap(tmp_path, capsys):
+    faults = [Fault(1, "cut_host", "a", 4), Fault(2, "kill_host", "*", 1)]
+    assert bench(tmp_path, faults, "--virtual") == 2
+    assert "strike one host at once" in capsys.readouterr().err
