@@ -12,10 +12,11 @@ from entlink.cli import main
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.etcd import Etcd, Put
+from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError, NotReady
-from tests.support.cluster import eventually
+from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C, start_etcd
 
@@ -57,6 +58,34 @@ def test_a_host_without_a_new_secret_serves_on_and_is_named(site, capsys, tmp_pa
     site.export(A, C, SPARE)
     await_link(site.first, "a", "c")
     eventually(lambda: "needs new secrets" not in site.said(capsys, "status"))
+
+
+def test_a_removed_link_is_settled_before_any_export(site, capsys):
+    with (
+        Client(site.first.credential("a", "alice"), timeout_s=PATIENCE_S) as alice,
+        Client(site.first.credential("b", "bob"), timeout_s=PATIENCE_S) as bob,
+    ):
+        bob.accept("*/alice")
+        order = alice.create_measure("b", "bob", pairs=10**6, min_fidelity=0.9, deadline_ms=1e7)
+        site.said(capsys, "link", "remove", "a:b", status=0)
+        list(order)
+        assert order.outcome().reason == "no_such_link"
+    site.export(A)
+    (at_a,), (at_b,) = (
+        node_config(site.latest, node, load_keyring(site.layout(host), node)).removed_links
+        for node, host in (("a", A), ("b", B))
+    )
+    assert at_a.peer_secrets == at_b.peer_secrets != ()
+
+
+def test_a_standby_takes_over_with_rotated_secrets(site, capsys):
+    for phase in ("prepare", "switch", "retire"):
+        assert "export to them" in site.said(capsys, "rotate", phase, status=0)
+        site.export(A, B, C, SPARE)
+        eventually(lambda: "needs new secrets" not in site.said(capsys, "status"))
+    await_link(site.first, "a", "b")
+    site.lose(B)
+    await_link(site.first, "a", "b")
 
 
 def test_a_revoked_token_does_not_come_back_with_its_name(site, tmp_path):

@@ -97,6 +97,28 @@ def test_a_planned_move_back_loses_no_pair(make_site, capsys):
     assert site.latest.nodes["b"].hosts == [B, SPARE]
 
 
+def test_a_node_moves_to_a_third_host_once_that_stands_by_for_it(site, capsys):
+    move = "move", "b", "--to", (new := "127.0.1.5")
+    with key_order(site.first, KEY_PAIRS) as key:
+        key.may_end.set()
+        assert "is now the standby" in site.said(capsys, *move, status=2)
+        assert f"First export to {new}" in site.said(capsys, *move, status=2)
+        site.export(new)
+        site.start(new)
+        eventually(lambda: new in site.board.notices().leased)
+        site.said(capsys, *move, status=0)
+    assert site.latest.nodes["b"].hosts == [new, B] and site.latest.incarnations == {"b": 1}
+
+
+def test_a_host_that_is_gone_for_good_leaves_the_network(site, capsys):
+    site.lose(B)
+    site.said(capsys, "takeover", "setup", "--capacity", 7, status=0)
+    assert site.latest.nodes["b"].standby == B
+    site.said(capsys, "takeover", "setup", "--standby", "", status=0)
+    assert {host: at.capacity for host, at in site.latest.hosts.items()} == {A: 7, C: 7, SPARE: 7}
+    assert all(part.standby for part in site.latest.parts.values())
+
+
 def test_a_clean_stop_suspends_the_take_over(site, capsys):
     site.running.pop(B).close()
     assert rules.obstacles(site.latest, site.board.notices()) == {}

@@ -20,9 +20,11 @@ from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, announce, reload_here
 from entlink.model.names import ends_of
+from entlink.monitor.hosts import views
 from entlink.monitor.probe import NodeProbe, Reading, ask_each
 from entlink.runtime.config import changes, incarnations, placement
 from entlink.runtime.config.addresses import machine
+from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -60,6 +62,8 @@ def run(args: argparse.Namespace) -> int:
     network = load_network(layout)
     hosts = _destinations(network, _chosen_parts(network, args), args.to)
     changes.check_moves(network, hosts)
+    if network.takeover:
+        _prepare_hosts(layout, network, hosts, may_be_down=args.force)
     readings = _ask_around(layout, network, hosts)
     running = [node for node in hosts if isinstance(readings.get(node), Report)]
     have_run = incarnations.parts_that_may_have_run(layout, network) | {*running}
@@ -86,6 +90,27 @@ def run(args: argparse.Namespace) -> int:
         )
     reload_here(layout)
     return 0
+
+
+def _prepare_hosts(
+    layout: Layout, network: Network, hosts: Mapping[str, str], *, may_be_down: bool
+) -> None:
+    """With etcd a move takes effect at once, so a part goes only to a standby that is ready."""
+    parts, have_run = network.parts, incarnations.parts_that_may_have_run(layout, network)
+    hosts = {part: host for part, host in hosts.items() if part in have_run and parts[part].standby}
+    if new := {part: host for part, host in hosts.items() if host != parts[part].standby}:
+        announce(layout, changes.set_standbys(layout, new))
+        raise CommandError(
+            f"nothing has moved yet, but {min(new.values())} is now the standby of those parts. "
+            "Export, hand out the rewritten credentials, and run this again"
+        )
+    unready = [
+        view.name
+        for view in views(network, Board(layout, network).notices())
+        if view.name in hosts.values() and (view.state != "up" or view.needs_secrets)
+    ]
+    if unready and not may_be_down:
+        raise CommandError(f"nothing was moved. First export to {', '.join(unready)}, and start it")
 
 
 def _say_what_follows(layout: Layout, before: Network, hosts: Mapping[str, str]) -> None:

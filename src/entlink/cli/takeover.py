@@ -75,7 +75,7 @@ def plan_of(args: argparse.Namespace, present: Takeover | None = None) -> Takeov
     settings = present or Takeover(())
     settings = replace(settings, etcd=tuple(args.etcd or settings.etcd))
     tls_files = args.etcd_ca, args.etcd_cert, args.etcd_key
-    return TakeoverPlan(settings, args.standby or (), args.capacity, tls_files)
+    return TakeoverPlan(settings, args.standby, args.capacity, tls_files)
 
 
 def network_with_takeover(layout: Layout) -> Network:
@@ -97,7 +97,8 @@ def _set_up(args: argparse.Namespace) -> None:
     announce(layout, changes.use_takeover(layout, plan))
     if not present:
         print("Export to every host, and restart each.")
-    print("Hand out the rewritten credentials, which name the standbys.")
+    if not present or args.standby is not None:
+        print("Hand out the rewritten credentials, which name the standbys.")
 
 
 def _restore(args: argparse.Namespace) -> None:

@@ -49,8 +49,8 @@ LINKS_PER_STATION = (4, 150)
 
 class TakeoverPlan(NamedTuple):
     settings: Takeover
-    spares: Sequence[str] = ()
-    """Without any, the other hosts share a lost one's parts."""
+    spares: Sequence[str] | None = None
+    """Without any, the other hosts share a lost one's parts. None keeps the present standbys."""
     capacity: int | None = None
     tls_files: tuple[Path | None, Path | None, Path | None] = None, None, None
     """They are copied to `Layout.etcd_tls_files`."""
@@ -58,11 +58,14 @@ class TakeoverPlan(NamedTuple):
     def connect(self, network: Network) -> None:
         self._check_tls_files()
         network.takeover = self.settings
-        check_network(replace(network, hosts=dict.fromkeys(self.spares, HostEntry(1))))
+        check_network(replace(network, hosts=dict.fromkeys(self.spares or (), HostEntry(1))))
 
     def apply_to(self, network: Network) -> None:
         self.connect(network)
-        standbys.assign_all(network, self.spares, self.capacity)
+        if self.spares is not None or not network.hosts:
+            standbys.assign_all(network, self.spares or ())
+        for entry in network.hosts.values():
+            entry.capacity = self.capacity or entry.capacity
 
     def write_files(self, layout: Layout) -> None:
         given = zip(layout.etcd_tls_files, self.tls_files, strict=True)

@@ -240,6 +240,14 @@ def move_parts(layout: Layout, hosts: Mapping[str, str], have_run: Iterable[str]
         upkeep.follow_addresses(layout, network)
 
 
+def set_standbys(layout: Layout, hosts: Mapping[str, str]) -> list[str]:
+    with _editing(layout) as (network, left):
+        parts = network.parts
+        for part, host in hosts.items():
+            parts[part].standby = host
+        return _save(layout, network, left)
+
+
 def vouch_for(layout: Layout, links: Iterable[str]) -> None:
     """Name the present ends of these links as their founders, on the operator's word."""
     with _editing(layout) as (network, left):

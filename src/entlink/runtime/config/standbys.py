@@ -12,7 +12,7 @@ from entlink.runtime.config.network import HostEntry, Network
 from entlink.runtime.errors import NetworkError
 
 
-def assign_all(network: Network, spares: Sequence[str], capacity: int | None) -> None:
+def assign_all(network: Network, spares: Sequence[str]) -> None:
     """Choose every standby afresh: among the `spares`, or without any among the other hosts."""
     working = [part.host for part in network.parts.values()]
     if len({*map(addresses.machine, [*working, *spares])}) < 2:
@@ -22,9 +22,9 @@ def assign_all(network: Network, spares: Sequence[str], capacity: int | None) ->
         part.port, part.standby = next(ports) if part.port in seen else part.port, ""
         seen.add(part.port)
     _add_hosts(network, [*working, *spares])
+    network.hosts = {host: network.hosts[host] for host in (*working, *spares)}
     for host, entry in network.hosts.items():
         entry.is_spare = host in spares
-        entry.capacity = entry.capacity if capacity is None else capacity
     settle(network)
 
 
