@@ -51,6 +51,14 @@ def test_promises_hold_while_orders_pass_between_clients(tmp_path):
     assert "MISSED" not in results.values(), results
 
 
+def test_promises_hold_with_every_node_split(tmp_path):
+    run.whole_network(tmp_path, 1, 6, fault_gap_s=0.4, link_count=2, calm_s=3, split=True)
+    findings = judge(files.read([tmp_path]))
+    broken = [check for check in findings.broken if not check.startswith(NEED_A_QUIET_MACHINE)]
+    assert not broken, str(findings)
+    assert findings.passed["1.3 ends agree"] and findings.passed["7.3 one node across its links"]
+
+
 def test_timers_run_while_a_record_is_synced(tmp_path, monkeypatch):
     record = Record(tmp_path / "out" / "records", "app", durable=True)
     timer_ran, waits = threading.Event(), []

@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from . import disks
 from .echo import echo
 from .firewall import Firewall
 from .network import HUB, Layout
-from .processes import Process
+from .processes import STOP_TIMEOUT_S, Process
 from .record import Record, now
 
 DURATIONS_S = [0.01, 0.05, 0.3, 0.3, 1, 2, 4]
@@ -22,6 +24,7 @@ PROCESS_FAULTS = [
     *["wipe node", "rollback node", "pause station", "pause app"],
 ]
 HUB_FAULTS = ["kill hub", "pause hub", "wipe hub", "rollback hub"]
+WORKER_FAULTS = ["kill worker", "pause worker"] * 2
 DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams", "jumble datagrams"]
 DROPPED = {"cut": 1, "lose": 0.3, "jumble": 0.3}
 LOSES_DISK = ("wipe", "rollback", "corrupt")
@@ -72,6 +75,8 @@ class Faults:
         with self._during(action, target) as name:
             if what == "datagrams":
                 await self._drop(name, action, target, for_s)
+            elif what == "worker":
+                await self._upset_worker(action, self._processes[target], for_s)
             else:
                 await self._upset(action, target, for_s)
 
@@ -103,7 +108,7 @@ class Faults:
         nodes, stations = list(self._layout.nodes), list(self._layout.stations)
         apps = [name for name in self._processes if "/" in name]
         named = {"node": nodes, "station": stations, "app": apps, "datagrams": nodes + stations}
-        named["hub"] = [HUB]
+        named |= {"hub": [HUB], "worker": nodes}
         return [name for name in named[what] if name not in self._busy]
 
     def _forget_caught_up(self) -> None:
@@ -135,6 +140,21 @@ class Faults:
         else:
             await asyncio.sleep(for_s)
         self._firewall.lift(name)
+
+    async def _upset_worker(self, action: str, node: Process, for_s: float) -> None:
+        """A node whose worker is killed must end by itself, so that it can be started again."""
+        if not (workers := node.workers()):
+            return
+        os.kill(pid := self._rng.choice(workers), SIGSTOP if action == "pause" else SIGKILL)
+        await asyncio.sleep(for_s)
+        if action == "pause":
+            if pid in node.workers():
+                os.kill(pid, SIGCONT)
+            return
+        await asyncio.to_thread(node.wait, STOP_TIMEOUT_S)
+        self._record.observe("0.2 nothing crashes", node.exit_code() == -SIGKILL, f"worker {pid}")
+        node.kill()
+        node.start()
 
     async def _upset(self, action: str, target: str, for_s: float) -> None:
         process = self._processes[target]

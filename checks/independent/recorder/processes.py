@@ -40,12 +40,21 @@ class Process:
     @contextlib.contextmanager
     def disk_full(self) -> Iterator[None]:
         """Its writes fail, but for those so near the start of a file that it can still log."""
-        pid = self._child.pid
-        _limit_files(pid, self._log.stat().st_size + ROOM_TO_LOG)
+        pids = [self._child.pid, *self.workers()]
+        for pid in pids:
+            _limit_files(pid, self._log.stat().st_size + ROOM_TO_LOG)
         try:
             yield
         finally:
-            _limit_files(pid, resource.RLIM_INFINITY)
+            for pid in pids:
+                _limit_files(pid, resource.RLIM_INFINITY)
+
+    def workers(self) -> list[int]:
+        """The processes that a node of several workers has started."""
+        with contextlib.suppress(OSError, AttributeError):
+            pid = self._child.pid
+            return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+        return []
 
     def signal(self, number: int) -> None:
         if self._child:
@@ -69,15 +78,27 @@ class Process:
         self.signal(signal.SIGSTOP)
         while self._child and self._child.poll() is None and not _is_stopped(self._child.pid):
             pass
+        for pid in self.workers():
+            os.kill(pid, signal.SIGSTOP)
+            while not _is_stopped(pid):
+                pass
 
     def resume(self) -> None:
+        for pid in self.workers():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
         self.signal(signal.SIGCONT)
 
     def kill(self) -> None:
         if self._child:
+            workers = self.workers()
             self._child.kill()
             self._child.wait()
             self._child = None
+            for pid in workers:
+                with contextlib.suppress(OSError):
+                    while not _is_stopped(pid):
+                        pass
 
     def stop(self) -> bool:
         """Returns whether SIGTERM was enough."""

@@ -10,7 +10,7 @@ from random import Random
 
 from . import disks, load, network, probes, spanning
 from .application import PATIENCE_S, SECOND, SETTLE_S
-from .faults import DISK_FAULTS, HUB_FAULTS, Faults
+from .faults import DISK_FAULTS, HUB_FAULTS, WORKER_FAULTS, Faults
 from .firewall import Firewall
 from .network import Layout
 from .processes import Process
@@ -36,11 +36,14 @@ def whole_network(
     disk_faults: bool = False,
     tunable: bool = False,
     heirs: bool = False,
+    split: bool = False,
 ) -> None:
     """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
     firewall = Firewall(BACKGROUND_LOSS) if datagram_faults else None
     network.create(out / "network", ALL_APPS, link_count, hub, tunable)
+    if split:
+        network.command(out / "network", "workers", "3").check_returncode()
     layout = Layout(out / "network")
     record = Record(out / "records", "conductor", role="conductor", seed=seed)
     service, apps = network.service_processes(layout, seed, out / "logs", heirs), {}
@@ -69,6 +72,7 @@ def whole_network(
                 layout, service | victims, firewall, record, Random(seed), out / "disks"
             )
             more_kinds = HUB_FAULTS * hub + DISK_FAULTS * disk_faults + UPHEAVALS * heirs
+            more_kinds += WORKER_FAULTS * split
             asyncio.run(faults.run(faults_until, fault_gap_s, more_kinds))
         _wait_for(apps, until, record)
         for name, process in service.items():

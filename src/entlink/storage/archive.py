@@ -53,7 +53,7 @@ class Archive:
         self._secret, self._floor, self._forgotten = extent.secret, extent.floor, extent.forgotten
         self._highest = extent.highest
         self._segments = Segments(disk, extent.end)
-        self._names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
+        self.names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
         self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
         self._batches: deque[IndexBatch] = deque()
         self._damaged: dict[int, str] = {}  # the link of each place that has failed since the start
@@ -82,7 +82,7 @@ class Archive:
         if self._last_found and self._last_found[0] == name:
             return self._last_found[1]
         found: dict[str, ArchivedOrder | None] = {}
-        for place in self._names.places(self._names.key(name)):
+        for place in self.names.places(self.names.key(name)):
             if place < self._floor:
                 break
             if (entry := self._entry_at(place)) is None:
@@ -142,7 +142,7 @@ class Archive:
     def add(self, rows: Sequence[Row]) -> None:
         """They are durable at once, but a start finds them only if given the new `extent`."""
         placed = zip(self._segments.append(rows), rows, strict=True)
-        listing = Listing.of(placed, self._names.key)
+        listing = Listing.of(placed, self.names.key)
         self._last_found = None
         self._index(listing)
         self._tail.extend(listing)
@@ -158,7 +158,7 @@ class Archive:
                 links.append(link)
             self._floor = batches[0].place if batches else self._segments.end
         self._last_found = None
-        self._names.sweep(self._floor)
+        self.names.sweep(self._floor)
         for link in set(links):
             self._links[link].forget(self._floor)
         self._holes = [hole for hole in self._holes if hole[1] > self._floor]
@@ -177,7 +177,7 @@ class Archive:
     def _check_and_index(self, known_holes: list[tuple[int, int]], running_ns: int) -> None:
         spans = self._segments.spans(self._floor)
         for key, link, position, place in [each for span in spans for each in self._load(*span)]:
-            later = [at for at in self._names.places(key) if at > place]
+            later = [at for at in self.names.places(key) if at > place]
             if place >= self._floor and all(self._owner_of(at)[0] != link for at in later):
                 self._note_damage(link, position, place)  # as it has not been filed again
         self._note_holes(known_holes)
@@ -243,7 +243,7 @@ class Archive:
 
     def _list_afresh(self, data: bytes, start: int, end: int) -> Listing:
         found = list(scan(data, start))
-        listing = Listing.of(((place, row) for place, _, row in found), self._names.key)
+        listing = Listing.of(((place, row) for place, _, row in found), self.names.key)
         ends = [start, *(following for _, following, _ in found)]
         starts = [*(place for place, _, _ in found), end]
         if holes := [gap for gap in zip(ends, starts, strict=True) if gap[0] != gap[1]]:
@@ -253,7 +253,7 @@ class Archive:
         return listing
 
     def _index(self, listing: Listing) -> None:
-        self._names.extend(listing.names)
+        self.names.extend(listing.names)
         for link, index in listing.links.items():
             self._links[link].extend(index)
         self._batches += [batch for batch in listing.batches if batch.place >= self._floor]
@@ -270,7 +270,7 @@ class Archive:
             return None
 
     def _is_replaced(self, entry: ArchivedOrder, place: int) -> bool:
-        places = self._names.places(self._names.key(entry.name))
+        places = self.names.places(self.names.key(entry.name))
         later = (self._entry_at(at) for at in places if at > place)
         return any(each and (each.name, each.link) == (entry.name, entry.link) for each in later)
 

@@ -41,15 +41,26 @@ class NameIndex:
         self._mask = size - 1
         self._distinct = size
         self._count = 0
-        self._modulus = secret % (1 << 29) | 1 << 29 | 1  # one digit of a Python integer, for speed
+        self.modulus = secret % (1 << 29) | 1 << 29 | 1  # one digit of a Python integer, for speed
         self._swept = 0
+        self.watcher: Callable[[int], None] | None = None
+        """It is given each key that is looked up."""
 
-    def key(self, name: str) -> int:
+    def key(self, name: str, modulus: int = 0) -> int:
         """The same at every start. Without the secret, no client can choose names that collide."""
-        return (int.from_bytes(name.encode()) << 32) % self._modulus
+        return (int.from_bytes(name.encode()) << 32) % (modulus or self.modulus)
+
+    def keys_by_bucket(self) -> Iterator[list[int]]:
+        """The table may grow meanwhile, as a split moves keys only to a later bucket."""
+        index = 0
+        while index < self._distinct:
+            yield [key for (key,) in _KEY_OF_NAMED.iter_unpack(self._buckets[index])]
+            index += 1
 
     def places(self, key: int) -> list[int]:
         """Newest first. Rarely, one is of another name."""
+        if self.watcher:
+            self.watcher(key)
         bucket, packed = self._buckets[key & self._mask], _KEY.pack(key)
         if packed not in bucket:
             return []

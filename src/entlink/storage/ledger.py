@@ -23,6 +23,7 @@ from entlink.storage.disk import (
     ForeignDisk,
     NewerFormat,
 )
+from entlink.storage.index import NameIndex
 from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
@@ -114,6 +115,15 @@ class DiskLedger:
     @property
     def links(self) -> Iterable[str]:
         return self._archive.extent.forgotten
+
+    @property
+    def name_index(self) -> NameIndex:
+        return self._archive.names
+
+    @property
+    def unarchived_names(self) -> Iterable[str]:
+        """Those that are filed, and are not yet in the index."""
+        return self._unarchived
 
     def recover(self) -> list[bytes]:
         """The records found at start. They are handed over once, and not kept."""

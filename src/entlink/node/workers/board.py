@@ -1,4 +1,4 @@
-"""The memory that a node's workers share: a few numbers about each client's connection.
+"""The memory that a node's workers share: numbers about each connection, and marks of names.
 
 Every cell has one writer, and there is no lock, so a worker that is paused holds nobody up.
 """
@@ -8,7 +8,8 @@ from collections import deque
 from threading import Lock
 
 SLOTS_PER_WORKER = 4096
-_CELL_BYTES = 4
+MARKS = 1 << 22
+"""With an hour of a busy worker's orders, a tenth of these are in use."""
 
 
 class Board:
@@ -16,8 +17,10 @@ class Board:
 
     def __init__(self, workers: int) -> None:
         self._width = workers + 1
-        size = workers * SLOTS_PER_WORKER * self._width * _CELL_BYTES
-        self._cells = memoryview(mmap.mmap(-1, size)).cast("i")
+        self._cells = _shared_numbers(workers * SLOTS_PER_WORKER * self._width)
+        # marks.py explains these three, which have an item for each worker.
+        self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]
+        self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)
 
     def slots_of(self, worker: int) -> deque[int]:
         """The slots for the connections that this worker takes."""
@@ -62,7 +65,7 @@ class SharedIncoming(set[str]):
         """
         self.publish(reserved=1)
         self._reserving.append(self)
-        _finish_writes()
+        finish_writes()
         return sum(self._counts) - self._published
 
     def publish(self, reserved: int = 0) -> None:
@@ -72,11 +75,15 @@ class SharedIncoming(set[str]):
         self._published = count
 
 
+def _shared_numbers(count: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, 4 * count)).cast("i")
+
+
 _fence = Lock()
 _fence.acquire()
 
 
-def _finish_writes() -> None:
+def finish_writes() -> None:
     """A CPU may read before its earlier writes show, but not across a release and an acquire."""
     _fence.release()
     _fence.acquire()

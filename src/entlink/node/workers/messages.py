@@ -24,13 +24,13 @@ class Greeting(_Message):
     worker: int
 
 
-class CheckNames(_Message):
-    names: list[str]
+class CheckName(_Message):
+    name: str
 
 
-class NamesChecked(_Message):
-    names: list[str]
-    taken: list[str]
+class NameChecked(_Message):
+    name: str
+    is_taken: bool
 
 
 class MoveHalves(_Message):
@@ -65,7 +65,7 @@ class StepsRun(_Message):
 
 
 Message = (
-    Lane | Greeting | CheckNames | NamesChecked | MoveHalves | HalvesMoved | ReleaseHalves
+    Lane | Greeting | CheckName | NameChecked | MoveHalves | HalvesMoved | ReleaseHalves
     | RunSteps | StepsRun
 )  # fmt: skip
 Tell = Callable[[int, Message], None]

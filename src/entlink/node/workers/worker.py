@@ -11,17 +11,19 @@ from typing import Any, Protocol
 import msgspec
 
 from entlink.model.config import NodeConfig
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.names import link_name
 from entlink.node.node import Node, Output
 from entlink.node.workers import messages
 from entlink.node.workers.board import SharedIncoming
+from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import Greeting, Lane, Message
 from entlink.node.workers.names import ClaimingOrdering
 from entlink.node.workers.qubits import SharedHalves, SharedProcessor
 from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
 from entlink.node.workers.switchboard import Switchboard
-from entlink.storage.interface import Ledger
+from entlink.storage.ledger import DiskLedger
 from entlink.wire.client_messages import Error
 
 WORKERS = ".workers"
@@ -49,13 +51,14 @@ class Worker(Node):
     def __init__(
         self,
         config: NodeConfig,
-        ledger: Ledger,
+        ledger: DiskLedger,
         random_bytes: Callable[[int], bytes],
         now: int,
         share: Share,
     ) -> None:
         """`config` is the whole node's. Call `join` before anything else."""
         super().__init__(share.of(config), ledger, random_bytes, now)
+        self._marks, self._renew_at = NameMarks(ledger, share), now
         self.streams: Streams
         self._share = share
         worker, division, board = share
@@ -70,15 +73,17 @@ class Worker(Node):
         self._has_new_input = False
 
         links, tell = self.links, self._tell
-        self._names = names = ClaimingOrdering(links, self._clients, self._host, share, tell)
+        self._names = names = ClaimingOrdering(
+            links, self._clients, self._host, self._marks, share, tell
+        )
         self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
         processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
         self._requests.ordering = names
         self._programs.halves = halves
         self._note_links(config)
         self._handlers: dict[type, Callable[[int, Any, int], None]] = {
-            messages.CheckNames: names.check,
-            messages.NamesChecked: names.checked,
+            messages.CheckName: names.check,
+            messages.NameChecked: names.checked,
             messages.MoveHalves: halves.move_for,
             messages.HalvesMoved: halves.moved,
             messages.ReleaseHalves: halves.release_for,
@@ -130,8 +135,9 @@ class Worker(Node):
                 output.writes[index] = number, homed.sift(data, now)
         for number in output.closes:
             self._forget(number)
-        if self._names.unasked:
-            self._names.ask()
+        if now >= self._renew_at and not output.writes:
+            self._renew_at = now + HOUSEKEEPING_NS
+            self._marks.renew((self._host.link_of_order, self._host.link_of_request))
         if (self._has_new_input or self._clients.outbox) and not output.more:
             output.wake_at = now
         return output

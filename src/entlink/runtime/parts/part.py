@@ -123,7 +123,8 @@ class _Part:
         except Replaced as replaced:
             log.warning("stopping, as %s", replaced)
             self._abandon()
-            incarnations.note_successor(self._layout, self._name, replaced.successor)
+            with files.locked(self._layout.run):  # All of a node's workers may write it at once.
+                incarnations.note_successor(self._layout, self._name, replaced.successor)
         except Exception as error:
             expected = isinstance(error, NetworkError | OSError)
             log.critical("cannot go on: %s", error, exc_info=not expected)

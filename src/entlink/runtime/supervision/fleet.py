@@ -166,8 +166,11 @@ class Fleet:
         child = self._children.get(part := self.part_for(target))
         if child is None or child.paused:
             return False
-        workers = _halt(part, child, signal.SIGSTOP)
-        while not all(map(linux.stands_still, workers)):
+        os.kill(child.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        while running := [pid for pid in _workers(part, child) if not linux.stands_still(pid)]:
+            for pid in running:  # Their parent stands still, so it reaps none of them.
+                os.kill(pid, signal.SIGSTOP)
             time.sleep(0.001)
         child.paused = True
         return True
@@ -315,7 +318,7 @@ class Fleet:
 
     def _mourn(self, part: str, _events: int) -> None:
         child = self._children[part]
-        if not _has_ended(child, deadline_s=0):
+        if not _has_ended(child.ended, deadline_s=0):
             return  # The event was for a descriptor that has since been closed.
         self._hear(child)
         status = self._reap(part)
@@ -356,14 +359,23 @@ class Fleet:
                 os.kill(child.pid, signal.SIGCONT)
             deadline_s = time.monotonic() + grace_s
             for child in children.values():
-                _has_ended(child, deadline_s)
+                _has_ended(child.ended, deadline_s)
         for part, child in children.items():
-            if _workers(part, child):  # None may outlive this call, as its disk may be replaced.
-                linux.kill_after(workers := _halt(part, child, signal.SIGKILL), 0)
-                self._reaped_cpu_s[part] += sum(map(linux.cpu_s, workers))
-            os.kill(child.pid, signal.SIGKILL)
+            self._kill(part, child)
         for part in children:
             self._reap(part)
+
+    def _kill(self, part: str, child: _Child) -> None:
+        """The kernel ends its workers too. They are waited for, as their disk may be replaced."""
+        ending = []
+        for pid in _workers(part, child):
+            with suppress(OSError):  # It has just ended.
+                ending.append(linux.pidfd_open(pid))
+                self._reaped_cpu_s[part] += linux.cpu_s(pid)
+        os.kill(child.pid, signal.SIGKILL)
+        for ended in ending:
+            _has_ended(ended, time.monotonic() + STOP_GRACE_S)
+            os.close(ended)
 
     def _reap(self, part: str) -> int:
         child = self._children.pop(part)
@@ -384,16 +396,7 @@ def _workers(part: str, child: _Child) -> list[int]:
     return [] if is_hardware(part) else linux.children(child.pid)
 
 
-def _halt(part: str, child: _Child, for_workers: int) -> list[int]:
-    """Stop the process, so that it reaps none of its workers, and send those a signal."""
-    os.kill(child.pid, signal.SIGSTOP)
-    os.waitid(os.P_PID, child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-    for pid in (workers := _workers(part, child)):
-        os.kill(pid, for_workers)
-    return workers
-
-
-def _has_ended(child: _Child, deadline_s: float) -> bool:
+def _has_ended(ended: int, deadline_s: float) -> bool:
     poller = select.poll()
-    poller.register(child.ended, select.POLLIN)
+    poller.register(ended, select.POLLIN)
     return bool(poller.poll(max(deadline_s - time.monotonic(), 0) * 1000))

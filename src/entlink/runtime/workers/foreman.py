@@ -64,6 +64,7 @@ class Foreman:
         self._layout, self._settings, self._options, self._cpus = layout, settings, options, cpus
         self._workers: list[_Forked] = []
         self._standing_still: list[Caller] = []
+        self._end: Exception | None = None
         folder = layout.node_disk(settings.name)
         self._disk_lock = disk_swap.lock(folder)  # It is held until the last worker has ended.
         division = ledgers.division_in(folder)
@@ -145,6 +146,8 @@ class Foreman:
             os.kill(worker.pid, number)
 
     def _call_all(self, question: Question) -> list[Caller]:
+        if self._end:  # A reload has taken it for a refusal.
+            raise self._end
         calls = (desk.call(self._layout, worker.name, question) for worker in self._workers)
         return [caller or self._end_with_workers() for caller in calls]
 
@@ -179,7 +182,8 @@ class Foreman:
                 log.error("its worker %s was killed by signal %d", name, -code)
                 signal.raise_signal(signal.SIGKILL)
             error = error or last_word or (f"its worker {name} failed" if code else None)
-        raise NetworkError(error) if error else Stopped
+        self._end = self._end or (NetworkError(error) if error else Stopped())
+        raise self._end
 
     def _end_workers(self) -> list[tuple[str, int, str | None]]:
         """Returns each one's name, its exit code or minus its signal, and its last word."""

@@ -1,0 +1,276 @@
+"""A node of several workers is one node to its clients, even while a worker stands still."""
+
+import json
+import math
+from random import Random
+
+import pytest
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.sweep import sweep
+from entlink.lab.virtual.timing import Timing
+from entlink.node.workers import routes, switchboard
+from entlink.node.workers.division import Division
+from entlink.wire import channel
+from entlink.wire import client_messages as wire
+from entlink.wire.header import channel_prefix
+from tests.support.disks import acknowledged, restart
+from tests.support.processors import PERFECT, Programmer, op
+from tests.support.raw_client import RawClient, terms
+from tests.support.virtual import ONE_PAIR, SENSING, audited, key, link, run_to_end
+from tests.virtual.test_programs import measured_in_link, stored
+
+HUB, PEERS = "m", "abyz"
+WORKERS = len(PEERS) + 1  # Each link has its own, and so has the processor.
+HOMES = pytest.mark.parametrize("home", range(WORKERS))
+
+
+def star(seed=1, **hardware):
+    links = [link(*sorted((HUB, peer)), **hardware) for peer in PEERS]
+    timing = Timing(workers=WORKERS)
+    return Cluster(links, ("app", "raw"), seed=seed, timing=timing, processor=PERFECT)
+
+
+@pytest.fixture
+def cluster():
+    return star()
+
+
+def client_at(cluster, home, name="raw", kind=RawClient, app="raw"):
+    cluster.nodes[HUB].home = home
+    client = kind(cluster, HUB, app, name)
+    cluster.nodes[HUB].home = None
+    client.answer_pings()
+    cluster.run(0.01)
+    return client
+
+
+def order(client, peer, order_id="o", **changes):
+    fields = {"id": order_id, "peer": peer, "receiver": "raw", "terms": terms(**changes)}
+    return client.line("order", submitted=client.cluster.loop.now, **fields)
+
+
+def how(answer):
+    return answer["quote"]["reason"] if "quote" in answer else answer["type"]
+
+
+@pytest.mark.parametrize("draw", DRAWS)
+def test_no_seed_breaks_a_promise_with_every_node_split(draw):
+    results = sweep(range(12), jobs=1, draw=draw, split=True)
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+
+
+@pytest.mark.parametrize(("links", "workers"), [(0, 3), (1, 4), (5, 5), (100, 8), (257, 16)])
+def test_a_division_is_even_and_takes_each_channel_to_its_link(links, workers):
+    names = [f"hub:n{number}" for number in range(links)]
+    division = Division.even(names, workers)
+    assert len(division.workers) == workers
+    assert division.most_links(names) == math.ceil(links / workers)
+    for name in names:
+        station, device = channel.station_channel_name, channel.device_channel_name
+        channels = channel.peer_channel_name(name), station(name, "hub"), device(name, "hub")
+        found = {division.worker_for(channel_prefix(each)) for each in channels}
+        assert found == {division.worker_of(name)}
+
+
+def test_one_client_orders_and_receives_on_every_link(cluster):
+    assert len({cluster.nodes[HUB].worker_of(peer) for peer in PEERS}) == len(PEERS)
+    orders = [cluster.app(HUB).order(peer, SENSING) for peer in PEERS]
+    orders += [cluster.app(peer).order(HUB, key(100)) for peer in PEERS]
+    assert set(run_to_end(cluster, *orders)) == {"fulfilled"}
+    cluster.run(0.1)
+    report = cluster.inspect(HUB)
+    assert [(each.peer, each.counters["fulfilled"]) for each in report.links] == [
+        (peer, 1) for peer in PEERS
+    ]
+    assert (report.workers, report.clients) == (WORKERS, 3)
+    assert sum(report.wait_ms_buckets.values()) == len(PEERS)
+    assert [each.peer for each in cluster.app(HUB).ask(wire.GetLinks).links] == list(PEERS)
+    for each in orders:
+        assert cluster.operator(HUB).ask(wire.LookUp, order=each.name).state == "fulfilled"
+    audited(cluster)
+
+
+@pytest.mark.parametrize("order_id", ["o", "raw-1"])
+def test_an_id_is_in_use_on_every_other_link(cluster, order_id):
+    client = client_at(cluster, 0)
+    answers = [how(client.answer_to(order(client, p, order_id, mode="keep"))) for p in PEERS[:1]]
+    cluster.run(1)
+    answers += [how(client.answer_to(order(client, p, order_id, mode="keep"))) for p in PEERS[1:]]
+    assert answers == ["acknowledged"] + ["id_in_use"] * 3
+
+
+@pytest.mark.parametrize("pairs", [10, 10_000], ids=["archived", "open"])
+@pytest.mark.parametrize("then", ["later", "restart", "wipe"])
+@pytest.mark.parametrize("own_id", [None, "o"])
+def test_an_id_stays_in_use(cluster, pairs, then, own_id):
+    first = cluster.app(HUB, "raw").order("a", key(pairs, 600_000), id=own_id)
+    cluster.run(1)
+    if then == "later":
+        cluster.inject("dark", "a:m", for_s=200)
+        cluster.run(150)
+    elif then == "restart":
+        cluster.inject("kill", HUB, for_s=0)
+    else:
+        restart(cluster, {HUB: None})
+    cluster.run(0.3)
+    client = client_at(cluster, 0)
+    assert how(client.answer_to(order(client, "z", first.name.split("/")[2]))) == "id_in_use"
+
+
+def test_the_marks_of_forgotten_orders_grow_stale():
+    cluster = Cluster([link(), link("a", "c")], timing=Timing(workers=3), retention_s=1)
+    hub, app = cluster.nodes["a"], cluster.app("a")
+    assert run_to_end(cluster, app.order("b", ONE_PAIR, id="o")) == ["fulfilled"]
+    marks = hub.worker_of("c").node._marks
+    assert marks.others_with("a/app/o") == [hub.worker_of("b").index]
+    cluster.run(150)
+    assert marks.others_with("a/app/o") == []
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_id_that_is_placed_on_all_links_at_once_makes_one_order(seed):
+    cluster, rng = star(seed), Random(seed)
+    clients = [client_at(cluster, rng.randrange(WORKERS), peer) for peer in PEERS]
+    cluster.inject("pause", HUB, rng.choice([0, 0.0003, 0.01]), value=rng.randint(1, WORKERS))
+    for client, peer in rng.sample([*zip(clients, PEERS, strict=True)], len(PEERS)):
+        client.write(order(client, peer))
+        cluster.run(rng.choice([0, 0.0001]))
+    cluster.run(0.1)
+    answers = [e for c in clients for e in c.of_type("acknowledged") + c.of_type("refused")]
+    assert sorted(map(how, answers)) == ["acknowledged"] + ["id_in_use"] * 3
+
+
+@pytest.mark.parametrize("max_open", [1, 2])
+@HOMES
+def test_max_open_counts_the_orders_of_all_links(cluster, max_open, home):
+    cluster.app(HUB, "raw").kill()
+    for _ in range(2):  # A connection that has gone leaves no count behind.
+        receiver = client_at(cluster, home)
+        receiver.send("accept", ref=1, senders=["*/raw"], max_open=max_open)
+        cluster.run(0.01)
+        orders = [cluster.app(peer, "raw").order(HUB, key(1000)) for peer in PEERS]
+        cluster.run(0.1)
+        reasons = [each.declined.reason for each in orders if each.declined]
+        assert reasons == ["over_receiver_limit"] * (len(PEERS) - max_open)
+        for each in orders:
+            cluster.app(each.name[0], "raw").cancel(each)
+        cluster.run(0.1)
+        for ended in receiver.of_type("ended"):
+            receiver.send("ack", order=ended["order"], through=ended.get("through", 0))
+        receiver.close()
+        cluster.run(0.1)
+
+
+@HOMES
+def test_no_order_comes_in_before_the_answer_to_accept(cluster, home):
+    cluster.app(HUB, "raw").kill()
+    hub, receiver = cluster.nodes[HUB], client_at(cluster, home)
+    slow = next(w for w in hub.workers if w.index != home and w is not hub.worker_of("a"))
+    cluster.inject("pause", HUB, for_s=0.1, value=slow.index + 1)
+    receiver.send("accept", ref=1, senders=["*/raw"])
+    cluster.run(0.01)
+    cluster.app("a", "raw").order(HUB, key(1000))
+    cluster.run(0.2)
+    kinds = [event["type"] for event in receiver.events if event["type"] != "ping"]
+    assert kinds[:3] == ["welcome", "ok", "incoming"]
+
+
+@HOMES
+def test_a_cancel_by_name_finds_its_link_or_speaks_for_all(cluster, home):
+    placed = acknowledged(cluster, HUB, "y", key(4000))
+    client = client_at(cluster, home, app="app")
+    none = client.answer_to(client.line("cancel", ref=1, order="m/app/none"))
+    assert (none["unknown"], none["asked"]) == (True, list(PEERS))
+    cluster.inject("kill", "a", for_s=100)
+    assert client.answer_to(client.line("cancel", ref=2, order="m/app/none"))["code"] == "busy"
+    cancel = client.line("cancel", ref=3, order=placed.name)
+    assert client.answer_to(cancel) == {"type": "ok", "ref": 3}
+    assert run_to_end(cluster, placed) == ["failed: cancelled"]
+
+
+def test_a_paused_worker_holds_up_no_other_link_and_is_never_answered_for(cluster):
+    hub, stuck = cluster.nodes[HUB], acknowledged(cluster, HUB, "a", key(2000))
+    home = hub.worker_of("z").index
+    client = client_at(cluster, home, app="app")
+    hub.home = home
+    cluster.inject("disconnect", HUB, for_s=0)
+    cluster.run(0.3)
+    cluster.inject("pause", HUB, for_s=5, value=hub.worker_of("a").index + 1)
+    for ref, kind in enumerate(("look_up", "cancel")):
+        client.send(kind, ref=ref, order="m/app/none")
+    client.send("sync", ref=2)
+    others = cluster.app(HUB).order("b", SENSING, id="own"), cluster.app("y").order(HUB, SENSING)
+    assert run_to_end(cluster, *others) == ["fulfilled"] * 2
+    cluster.run(4)
+    assert not [event for event in client.events if "ref" in event]
+    assert run_to_end(cluster, stuck) == ["fulfilled"]
+    assert sorted(event["ref"] for event in client.events if "ref" in event) == [0, 1, 2]
+    audited(cluster)
+
+
+def test_requests_that_await_a_paused_worker_are_bounded(cluster, monkeypatch):
+    monkeypatch.setattr(switchboard, "MAX_WAITING", 10)
+    client = client_at(cluster, 0)
+    cluster.inject("pause", HUB, for_s=5, value=2)
+    for ref in range(11):
+        client.send("get_links", ref=ref)
+    cluster.run(0.1)
+    assert client.closed and client.events[-1]["code"] == "busy"
+
+
+def test_an_ack_finds_its_order_when_the_switchboard_has_forgotten_it(cluster, monkeypatch):
+    monkeypatch.setattr(routes, "REMEMBERED_ORDERS", 1)
+    client = client_at(cluster, 0)
+    client.write(b"".join(order(client, peer, peer) for peer in PEERS))
+    cluster.run(0.5)
+    for peer in PEERS:
+        client.send("ack", order=f"m/raw/{peer}", through=10)
+    cluster.run(0.1)
+    assert len(client.of_type("complete")) == len(PEERS)
+
+
+@HOMES
+@pytest.mark.parametrize("bad", ["malformed", "too_large", "invalid"])
+def test_a_bad_request_ends_every_lane(cluster, home, bad):
+    client = client_at(cluster, home)
+    weightless = json.loads(order(client, "a")) | {"bases": [{"weight": 0}]}
+    lines = {"malformed": b"{\n", "too_large": bytes(70_000)}
+    client.write(lines.get(bad) or json.dumps(weightless).encode() + b"\n")
+    cluster.run(0.1)
+    assert client.closed and [error["code"] for error in client.of_type("error")] == [bad]
+    assert {len(core._clients.connections) for core in cluster.nodes[HUB].cores} == {2}
+
+
+def test_a_drain_covers_every_link(cluster):
+    assert isinstance(cluster.operator(HUB).ask(wire.Drain), wire.Ok)
+    assert cluster.inspect(HUB).draining
+    orders = [cluster.app(HUB).order(peer, ONE_PAIR) for peer in PEERS]
+    run_to_end(cluster, *orders)
+    assert {each.declined.reason for each in orders} == {"draining"}
+
+
+@HOMES
+def test_a_program_swaps_halves_of_two_workers_links(home):
+    """Each far half is measured in its link, by a worker that lacks the processor's channel."""
+    cluster = star(home, fidelity=1.0, decay_ms=1e12)
+    hub = client_at(cluster, home, kind=Programmer, app="app")
+    ends = [Programmer(cluster, peer) for peer in "az"]
+    halves = stored(cluster, HUB, "a", pairs=8), stored(cluster, HUB, "z", pairs=8)
+    for (left, move_left), (right, move_right) in zip(*halves, strict=True):
+        *_, parity = hub.run(move_left, move_right, op("cnot", left, right), op("measure", right))
+        assert measured_in_link(ends[0], left) ^ measured_in_link(ends[1], right) == parity
+        hub.run(op("release", left))
+
+
+def test_a_program_does_not_overtake_a_rotation_of_its_half():
+    cluster = star(fidelity=1.0, decay_ms=1e12)
+    hub, far = cluster.nodes[HUB], Programmer(cluster, "a")
+    client = client_at(cluster, hub.division.worker_of(HUB), kind=Programmer, app="app")
+    for pair, move in stored(cluster, HUB, "a", pairs=15):
+        flip = {"type": "rotate", "pair": pair, "axis": "x", "angle": math.pi}
+        client.ref += 2
+        program = client.line("run_program", ref=client.ref, operations=[move, op("measure", pair)])
+        client.write(client.line("operate", ref=client.ref - 1, actions=[flip]) + program)
+        assert client.answer(client.ref)[1] == 1 - measured_in_link(far, pair)
