@@ -12,4 +12,16 @@ share one `RepeatBudget`, which spaces their repeats by 32 times the lateness of
 **What we rejected.** A fixed number of repeats a second would slow the recovery of a hub whose links are all cut, although its machine is idle then. So would a longer back-off.
 Late timers tell the two cases apart.
 
+**A thousand nodes.** That mended 250 nodes, but 1,000 on three cores were still not ready after 72 s. A profile showed five more loops in which lateness made work.
+
+| Work | Change |
+|---|---|
+| Each new process searched a list of all parts for every link, and stations greeted nodes that had yet to be forked. | It uses a set, and stations start last. |
+| Every channel with a round trip over 4 ms was probed four times a second, and every absent end was greeted as often. | These wait 4 s once timers are 1 ms late. |
+| A sync that had waited for a CPU looked like a slow disk, which was then timed eight times a second. | This waits 4 s too. |
+| The supervisor asked every unready part for a report each 10 ms. | It backs off to 1 s. |
+| A late node set 20 timers a second to measure its lateness. | An idle one sets one every 2 s. |
+
+With all five it was ready in 39 s and calm 15 s later, under a profiler. Without the last one and the disk's it stayed at full CPU.
+
 **Test.** tests/wire/test_budget.py.

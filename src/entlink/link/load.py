@@ -19,6 +19,8 @@ _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
 _MANY_NODES, _MOST_FLOWS = 40, 16_384
 _LONG_WAIT_NS, _PROBES, _LATE_PROBES, _PROBE_EVERY_NS = 10 * MS, 12, 3, 50 * MS
+_IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
+"""The probes of many idle nodes would by themselves keep their machine late."""
 _WAITS_PER_SYNC, _BUSY_SYNC_NS = 4, 250 * MS
 _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
 """After one step or wait so long, others are likely, and a sync may have to outlast them."""
@@ -38,7 +40,7 @@ class Load:
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
         self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._capacities = {self._own: 1.0}  # with the weight of this node's timers in each
-        self._spent_ns = 0
+        self._spent_ns, self._asked_at = 0, -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
         self._probes = deque[int](maxlen=_PROBES)
         self._lately_ns, self._heavy_until = 0.0, -NEVER
@@ -95,6 +97,7 @@ class Load:
 
     def order_came(self, flow: str, weight: float, is_own: bool, now: int) -> int:
         """Count an order that asks for time, and return how long it would wait for its turn."""
+        self._asked_at = now
         if not self.review(now):
             return 0
         if len(self._ordered_at) >= _MOST_FLOWS:
@@ -129,7 +132,10 @@ class Load:
         self._probes.append(late_ns)
         if max(self._probes) < _LONG_WAIT_NS:
             self._probes.clear()
-        self.probe_at = now + _PROBE_EVERY_NS if self._probes else NEVER
+        is_known = late_ns > MS and len(self._probes) > _LATE_PROBES
+        is_idle = is_known and now - self._asked_at > _IDLE_AFTER_NS
+        pause_ns = _IDLE_PROBE_EVERY_NS if is_idle else _PROBE_EVERY_NS
+        self.probe_at = now + pause_ns if self._probes else NEVER
         if (waits := self._waits()) != self.strain.waits:
             self._restate(self.strain.gap_ns, waits)
             self.announce()
