@@ -4,34 +4,12 @@
  * session's buffers is kept across one.
  */
 
-#include "module.h"
-#include "session.h"
+#include "channel.h"
 
-/* The header, as in entlink/wire/header.py. Its last bytes are the nonce. */
-#define PREFIX_BYTES 9
-#define HEADER_BYTES 17
 #define NONCE_BYTES 12
-#define GREETING_NUMBER 0
 #define SILENCE_NS (100 * MS)
 /* An order with a deadline of 1 s waits 750 ms for its answer, and must then hear of a dead link. */
 #define DOWN_NS (600 * MS)
-
-typedef struct {
-    PyObject_HEAD
-    Ns pause_ns;
-} Pause;
-
-typedef struct {
-    PyObject_HEAD
-    PyObject *number; /* of the session, as Python reads it */
-    PyObject *route, *encode, *decode, *clock, *budget;
-    PyObject *seal, *open; /* Each maps a generation to its cipher, or is NULL without a session. */
-    uint64_t datagrams_a_key;
-    Ns wake_at, greet_at;
-    long long rejected;
-    uint8_t prefix[PREFIX_BYTES];
-    Session session;
-} Channel;
 
 static PyObject *bytes(const void *from, size_t size) {
     return PyBytes_FromStringAndSize(from, (Py_ssize_t)size);
@@ -89,25 +67,16 @@ static PyObject *take_messages(Channel *self) {
     return messages ? messages : fail_to_receive(self);
 }
 
-static PyObject *receive(Channel *self, PyObject *const *args, Py_ssize_t count) {
+/* Returns the messages that a sealed datagram completes. It must have a whole header. */
+PyObject *channel_open(Channel *self, const uint8_t *header, size_t sealed_size, Ns now) {
     char *data;
     Py_ssize_t size;
-    Ns now;
-    if (!expect(count, 2) || PyBytes_AsStringAndSize(args[0], &data, &size) < 0 ||
-        !read_time(args[1], &now))
-        return NULL;
-    if (size < HEADER_BYTES) return reject(self);
-    const uint8_t *header = (const uint8_t *)data;
-    uint64_t number = read_big_endian(header + PREFIX_BYTES, HEADER_BYTES - PREFIX_BYTES);
-    if (number == GREETING_NUMBER || memcmp(header, self->prefix, PREFIX_BYTES)) {
-        PyObject *done = PyObject_CallMethod((PyObject *)self, "_greeted", "OO", args[0], args[1]);
-        return succeeded(done) ? PyList_New(0) : fail_to_receive(self);
-    }
+    uint64_t number = number_of(header);
     Session *session = &self->session;
     if (!self->open) return reject(self);
     if (session_has_seen(session, number)) return PyList_New(0);
 
-    PyObject *sealed = bytes(header + HEADER_BYTES, (size_t)size - HEADER_BYTES);
+    PyObject *sealed = bytes(header + HEADER_BYTES, sealed_size - HEADER_BYTES);
     PyObject *frame = apply_cipher(self->open, number / self->datagrams_a_key, header, sealed);
     if (!frame || PyBytes_AsStringAndSize(frame, &data, &size) < 0) {
         Py_XDECREF(frame);
@@ -119,6 +88,21 @@ static PyObject *receive(Channel *self, PyObject *const *args, Py_ssize_t count)
     if (self->wake_at != NEVER || session->must_send || session->outbound.lost.count)
         self->wake_at = 0;
     return take_messages(self);
+}
+
+static PyObject *receive(Channel *self, PyObject *const *args, Py_ssize_t count) {
+    char *data;
+    Py_ssize_t size;
+    Ns now;
+    if (!expect(count, 2) || PyBytes_AsStringAndSize(args[0], &data, &size) < 0 ||
+        !read_time(args[1], &now))
+        return NULL;
+    if (size < HEADER_BYTES) return reject(self);
+    const uint8_t *header = (const uint8_t *)data;
+    if (number_of(header) != GREETING_NUMBER && !memcmp(header, self->prefix, PREFIX_BYTES))
+        return channel_open(self, header, (size_t)size, now);
+    PyObject *done = PyObject_CallMethod((PyObject *)self, "_greeted", "OO", args[0], args[1]);
+    return succeeded(done) ? PyList_New(0) : fail_to_receive(self);
 }
 
 static PyObject *send_message(Channel *self, PyObject *const *args, Py_ssize_t count,
@@ -194,22 +178,25 @@ static bool send_burst(Channel *self, const Burst *burst, PyObject *out) {
     return ok;
 }
 
+bool channel_transmit(Channel *self, Ns now, PyObject *out) {
+    if (now >= self->greet_at &&
+        !succeeded(PyObject_CallMethod((PyObject *)self, "_greet", "LO", (long long)now, out)))
+        return false;
+    if (self->seal) {
+        Burst burst;
+        bool has_budget = self->budget && Py_IS_TYPE(self->budget, budget_type);
+        session_transmit(&self->session, now, has_budget ? ((Budget *)self->budget)->pause_ns : 0,
+                         &burst);
+        if (!send_burst(self, &burst, out)) return false;
+    }
+    self->wake_at = least(self->greet_at, self->session.wake_at);
+    return true;
+}
+
 static PyObject *transmit(Channel *self, PyObject *const *args, Py_ssize_t count) {
     Ns now;
     if (!expect(count, 2) || !read_time(args[0], &now)) return NULL;
-    if (now < self->wake_at) return none();
-    if (now >= self->greet_at &&
-        !succeeded(PyObject_CallMethod((PyObject *)self, "_greet", "OO", args[0], args[1])))
-        return NULL;
-    if (self->seal) {
-        Burst burst;
-        bool has_budget = self->budget && PyObject_TypeCheck(self->budget, pause_type);
-        session_transmit(&self->session, now, has_budget ? ((Pause *)self->budget)->pause_ns : 0,
-                         &burst);
-        if (!send_burst(self, &burst, args[1])) return NULL;
-    }
-    self->wake_at = least(self->greet_at, self->session.wake_at);
-    return none();
+    return now < self->wake_at || channel_transmit(self, now, args[1]) ? none() : NULL;
 }
 
 static PyObject *probe(Channel *self, PyObject *Py_UNUSED(nothing)) {
@@ -222,9 +209,12 @@ static PyObject *probe(Channel *self, PyObject *Py_UNUSED(nothing)) {
 
 static PyObject *is_silent(Channel *self, PyObject *argument) {
     Ns now;
-    if (!read_time(argument, &now)) return NULL;
+    return read_time(argument, &now) ? PyBool_FromLong(channel_is_silent(self, now)) : NULL;
+}
+
+bool channel_is_silent(const Channel *self, Ns now) {
     Ns waited_ns = minus(now, self->session.silent_since);
-    return PyBool_FromLong(!self->seal || waited_ns > most(SILENCE_NS, 4 * self->session.rtt_ns));
+    return !self->seal || waited_ns > most(SILENCE_NS, 4 * self->session.rtt_ns);
 }
 
 static PyObject *is_unanswered(Channel *self, PyObject *argument, Ns least_ns) {
@@ -353,15 +343,4 @@ static PyType_Slot slots[] = {
 
 PyType_Spec channel_spec = {
     "entlink._native.SealedStream", sizeof(Channel), 0, Py_TPFLAGS_BASETYPE, slots,
-};
-
-static PyMemberDef pause_members[] = {
-    {"pause_ns", T_LONGLONG, offsetof(Pause, pause_ns), 0, NULL},
-    {0},
-};
-
-static PyType_Slot pause_slots[] = {{Py_tp_members, pause_members}, {0}};
-
-PyType_Spec pause_spec = {
-    "entlink._native.RepeatPause", sizeof(Pause), 0, Py_TPFLAGS_BASETYPE, pause_slots,
 };

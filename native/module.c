@@ -6,7 +6,7 @@
 
 #include "session.h"
 
-PyTypeObject *bounds_type, *pause_type;
+PyTypeObject *bounds_type, *budget_type, *channel_type, *channel_set_type, *port_type;
 
 bool expect(Py_ssize_t count, Py_ssize_t wanted) {
     if (count != wanted) PyErr_Format(PyExc_TypeError, "expected %zd arguments", wanted);
@@ -74,9 +74,11 @@ static PyModuleDef definition = {
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (bounds_type = add_type(module, &bounds_spec)) &&
-        (pause_type = add_type(module, &pause_spec)) &&
-        add_type(module, &channel_spec) && add_type(module, &poller_spec) &&
-        add_type(module, &port_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
+        (budget_type = add_type(module, &budget_spec)) &&
+        (channel_type = add_type(module, &channel_spec)) &&
+        (channel_set_type = add_type(module, &channel_set_spec)) &&
+        (port_type = add_type(module, &port_spec)) &&
+        add_type(module, &poller_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
         ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(MAX_DATAGRAMS_PER_TURN) &&
         ADD_NUMBER(WINDOW_DATAGRAMS) && PyModule_AddFunctions(module, heap_functions) == 0)
         return module;

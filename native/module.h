@@ -20,9 +20,9 @@ typedef struct {
     Bounds bounds;
 } BoundsObject;
 
-extern PyType_Spec bounds_spec, channel_spec, pause_spec, poller_spec, port_spec;
+extern PyType_Spec bounds_spec, budget_spec, channel_spec, channel_set_spec, poller_spec, port_spec;
 extern PyMethodDef heap_functions[];
-extern PyTypeObject *bounds_type, *pause_type;
+extern PyTypeObject *bounds_type, *budget_type, *channel_type, *channel_set_type, *port_type;
 
 #define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}
 #define PROPERTY(name, function) {name, (getter)function, NULL, NULL, NULL}
@@ -34,7 +34,9 @@ static inline PyObject *none(void) { return Py_NewRef(Py_None); }
 bool expect(Py_ssize_t count, Py_ssize_t wanted);
 bool read_time(PyObject *number, Ns *time);
 bool succeeded(PyObject *result); /* of a call: it takes that over */
+bool port_send(PyObject *port, PyObject *datagrams, Ns now);
 
+Ns port_wake_at(PyObject *port);
 Ns now_ns(void);
 
 /* The last step of a type's `tp_dealloc`. */

@@ -1,6 +1,6 @@
 /* Sleeping on an epoll until a time, and running the handlers of what is ready. */
 
-#include "module.h"
+#include "channel.h"
 
 #include <errno.h>
 #include <sys/epoll.h>
@@ -11,8 +11,12 @@
 
 typedef struct {
     PyObject_HEAD
-    PyObject *handlers, *sleep_ns;
-    int epoll, timer;
+    PyObject *handlers;
+    PyObject *port; /* This and its channels may be NULL. */
+    ChannelSet *channels;
+    double max_slew;
+    Ns max_oversleep_ns;
+    int epoll, timer, port_fd;
     Ns timer_at; /* NEVER once it has rung */
     long long turns;
     char was_full; /* whether more may have been ready in the last turn */
@@ -22,15 +26,11 @@ typedef struct {
 static bool set_timer(Poller *self, Ns until, bool *is_due) {
     struct itimerspec timer = {0}; /* which disarms it */
     if (until < NEVER) {
-        Ns left_ns = minus(until, now_ns()), sleep_ns;
+        Ns left_ns = minus(until, now_ns());
         if ((*is_due = left_ns <= 0)) return true;
-        PyObject *left = PyLong_FromLongLong(left_ns);
-        PyObject *asked = left ? PyObject_CallFunctionObjArgs(self->sleep_ns, left, NULL) : NULL;
-        bool ok = asked && read_time(asked, &sleep_ns);
-        Py_XDECREF(asked);
-        Py_XDECREF(left);
-        if (!ok) return false;
-        sleep_ns = most(sleep_ns, 1);
+        /* As `sleep_ns` of entlink/system/clock.py. */
+        double sure_ns = (double)plus(left_ns, self->max_oversleep_ns) * (1 - self->max_slew);
+        Ns sleep_ns = sure_ns > 1 && sure_ns < (double)left_ns ? (Ns)sure_ns : left_ns;
         timer.it_value = (struct timespec){sleep_ns / SECOND, sleep_ns % SECOND};
     }
     self->timer_at = until;
@@ -65,31 +65,60 @@ static bool dispatch(Poller *self, struct epoll_event event) {
     return ok;
 }
 
+/* Sends the channels' answers and repeats, when Python has had no news. */
+static bool tend_channels(Poller *self, Ns now) {
+    PyObject *out = PyList_New(0);
+    bool ok = out && channels_transmit(self->channels, now, out, out) &&
+              port_send(self->port, out, now);
+    Py_XDECREF(out);
+    return ok;
+}
+
 static PyObject *wait_until(Poller *self, PyObject *argument) {
     struct epoll_event events[MAX_EVENTS];
     Ns until;
     if (!read_time(argument, &until)) return NULL;
     if (!self->handlers) return PyErr_Format(PyExc_ValueError, "the poller has no epoll");
     self->turns++;
-    int ready;
-    bool is_due = false;
-    do { /* again if the timer rings early */
-        if (until != self->timer_at && !set_timer(self, until, &is_due)) return NULL;
-        if ((ready = sleep_once(self, is_due ? 0 : -1, events)) < 0) return NULL;
-    } while (!ready && now_ns() < until);
-    for (int i = 0; i < ready; i++)
-        if (!dispatch(self, events[i])) return NULL;
+    for (;;) { /* The timer may ring early, or for the channels alone. */
+        Ns wake_at = until;
+        if (self->channels)
+            wake_at = least(until, least(self->channels->wake_at, port_wake_at(self->port)));
+        bool is_due = false, has_news = false;
+        if (wake_at != self->timer_at && !set_timer(self, wake_at, &is_due)) return NULL;
+        int ready = sleep_once(self, is_due ? 0 : -1, events);
+        if (ready < 0) return NULL;
+        for (int i = 0; i < ready; i++) {
+            if (!dispatch(self, events[i])) return NULL;
+            has_news |= !self->channels || events[i].data.fd != self->port_fd;
+        }
+        Ns now = has_news || (self->channels && self->channels->has_news) ? until : now_ns();
+        if (now >= until) return none();
+        if (self->channels && !tend_channels(self, now)) return NULL;
+        if (self->channels && self->channels->has_news) return none();
+    }
+}
+
+static PyObject *tend(Poller *self, PyObject *args) {
+    PyObject *channels, *port;
+    if (self->channels) return PyErr_Format(PyExc_ValueError, "a poller tends one set of channels");
+    if (!PyArg_ParseTuple(args, "O!O!i", channel_set_type, &channels, port_type, &port,
+                          &self->port_fd))
+        return NULL;
+    self->port = Py_NewRef(port);
+    self->channels = (ChannelSet *)Py_NewRef(channels);
     return none();
 }
 
 static int init(Poller *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
-    PyObject *handlers, *sleep_ns;
+    PyObject *handlers;
+    long long max_oversleep_ns;
     if (self->handlers) return PyErr_Format(PyExc_ValueError, "a poller is made once"), -1;
-    if (!PyArg_ParseTuple(args, "iiO!O", &self->epoll, &self->timer, &PyDict_Type, &handlers,
-                          &sleep_ns))
+    if (!PyArg_ParseTuple(args, "iiO!dL", &self->epoll, &self->timer, &PyDict_Type, &handlers,
+                          &self->max_slew, &max_oversleep_ns))
         return -1;
     self->handlers = Py_NewRef(handlers);
-    self->sleep_ns = Py_NewRef(sleep_ns);
+    self->max_oversleep_ns = max_oversleep_ns;
     self->timer_at = NEVER;
     return 0;
 }
@@ -98,17 +127,24 @@ static int init(Poller *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
 static int traverse(Poller *self, visitproc visit, void *arg) {
     Py_VISIT(Py_TYPE((PyObject *)self));
     Py_VISIT(self->handlers);
+    Py_VISIT(self->port);
+    Py_VISIT((PyObject *)self->channels);
     return 0;
 }
 
 static void dealloc(Poller *self) {
     PyObject_GC_UnTrack(self);
     Py_XDECREF(self->handlers);
-    Py_XDECREF(self->sleep_ns);
+    Py_XDECREF(self->port);
+    Py_XDECREF((PyObject *)self->channels);
     free_object(self);
 }
 
-static PyMethodDef methods[] = {METHOD("wait", wait_until, METH_O), {0}};
+static PyMethodDef methods[] = {
+    METHOD("wait", wait_until, METH_O),
+    METHOD("tend", tend, METH_VARARGS),
+    {0},
+};
 
 static PyMemberDef members[] = {
     {"turns", T_LONGLONG, offsetof(Poller, turns), READONLY, NULL},

@@ -20,6 +20,9 @@ typedef struct {
     PyObject_HEAD
     PyObject *receive;
     int fd;
+    Ns wake_at;
+    long long spared; /* So many more datagrams meet no injected fault, */
+    Ns spared_until;  /* if they are sent before this. */
 } Port;
 
 typedef struct {
@@ -171,11 +174,34 @@ static PyObject *send_all(Port *self, PyObject *datagrams) {
     return total < 0 ? NULL : none();
 }
 
+bool port_send(PyObject *port, PyObject *datagrams, Ns now) {
+    Port *self = (Port *)port;
+    Py_ssize_t count = PyList_Size(datagrams);
+    if (count < 0) return false;
+    if (count <= self->spared && now < self->spared_until) {
+        self->spared -= count;
+        return succeeded(send_all(self, datagrams));
+    }
+    PyObject *passed = PyObject_CallMethod(port, "_impair", "OL", datagrams, (long long)now);
+    bool ok = passed && succeeded(send_all(self, passed));
+    Py_XDECREF(passed);
+    return ok;
+}
+
+Ns port_wake_at(PyObject *port) { return ((Port *)port)->wake_at; }
+
+static PyObject *send_method(PyObject *self, PyObject *const *args, Py_ssize_t count) {
+    Ns now;
+    if (!expect(count, 2) || !read_time(args[1], &now)) return NULL;
+    return port_send(self, args[0], now) ? none() : NULL;
+}
+
 static int init(Port *self, PyObject *args, PyObject *Py_UNUSED(keywords)) {
     PyObject *receive;
     if (self->receive) return PyErr_Format(PyExc_ValueError, "a port is made once"), -1;
     if (!PyArg_ParseTuple(args, "iO", &self->fd, &receive)) return -1;
     self->receive = Py_NewRef(receive);
+    self->wake_at = self->spared = self->spared_until = NEVER;
     return 0;
 }
 
@@ -195,13 +221,20 @@ static void dealloc(Port *self) {
 static PyMethodDef methods[] = {
     METHOD("_drain", drain, METH_O),
     METHOD("_read_stamped", read_stamped, METH_NOARGS),
-    METHOD("_send_all", send_all, METH_O),
+    METHOD("send", send_method, METH_FASTCALL),
+    {0},
+};
+
+static PyMemberDef members[] = {
+    {"wake_at", T_LONGLONG, offsetof(Port, wake_at), 0, NULL},
+    {"_spared", T_LONGLONG, offsetof(Port, spared), 0, NULL},
+    {"_spared_until", T_LONGLONG, offsetof(Port, spared_until), 0, NULL},
     {0},
 };
 
 static PyType_Slot slots[] = {
     {Py_tp_init, init},       {Py_tp_dealloc, dealloc}, {Py_tp_traverse, traverse},
-    {Py_tp_methods, methods}, {0},
+    {Py_tp_methods, methods}, {Py_tp_members, members}, {0},
 };
 
 PyType_Spec port_spec = {

@@ -70,6 +70,7 @@ Ns session_usual_rtt_ns(const Session *s) {
 
 bool session_send(Session *s, const void *message, uint32_t size, Pace pace) {
     s->hurried |= pace != LATER;
+    s->doubled |= pace >= TWICE;
     s->urgent |= pace == URGENT;
     return outbound_add(&s->outbound, message, size);
 }
@@ -185,20 +186,20 @@ static void add(Burst *burst, Piece piece, bool prompt) {
 static void plan_one(Session *s, Burst *burst) {
     bool prompt = s->urgent || s->must_ask || s->outbound.lost.count;
     add(burst, outbound_take_all(&s->outbound, ++s->number), prompt);
-    burst->doubled = s->hurried;
+    burst->doubled = s->doubled;
 }
 
 /* As many datagrams as the window allows, for data too large to repeat in each. */
 static void plan_many(Session *s, Burst *burst) {
     Outbound *out = &s->outbound;
-    bool doubled = s->hurried && outbound_can_advance(out), prompt = s->must_ask;
-    if (!(doubled || prompt || s->must_send || out->lost.count)) return;
+    bool advances = s->hurried && outbound_can_advance(out), prompt = s->must_ask;
+    if (!(advances || prompt || s->must_send || out->lost.count)) return;
     do {
         Piece piece = outbound_take(out, ++s->number);
         prompt |= piece.start < piece.end;
         add(burst, piece, prompt);
     } while (burst->count < WINDOW_DATAGRAMS && (out->lost.count || outbound_can_advance(out)));
-    burst->doubled = doubled && burst->count <= MAX_DOUBLED_DATAGRAMS;
+    burst->doubled = advances && s->doubled && burst->count <= MAX_DOUBLED_DATAGRAMS;
 }
 
 /* Half to one period after either end last heard the other, at a moment that channels share. */
@@ -237,7 +238,7 @@ void session_transmit(Session *s, Ns now, Ns pause_ns, Burst *burst) {
     burst->count = 0;
     burst->doubled = false;
     if (s->hurried || s->must_send || s->must_ask || out->lost.count) {
-        if (out->buffer.size <= REPEAT_BYTES) plan_one(s, burst);
+        if (out->buffer.size <= SEGMENT_BYTES) plan_one(s, burst);
         else plan_many(s, burst);
     }
     if (burst->count) {
@@ -245,6 +246,7 @@ void session_transmit(Session *s, Ns now, Ns pause_ns, Burst *burst) {
         s->sent_at = now;
         s->must_ask = s->must_send = false;
         s->hurried = outbound_has_unsent(out);
+        s->doubled &= s->hurried;
         s->urgent &= s->hurried;
     }
     s->must_ask |= puts_off_probe;

@@ -16,7 +16,7 @@
 /* What comes before the segment in a frame, which is the sealed part of a datagram. */
 #define FRAME_BYTES 57
 
-typedef enum { LATER, TWICE, URGENT } Pace;
+typedef enum { LATER, ONCE, TWICE, URGENT } Pace;
 
 /* The sender's clock, the last stamp that it received, and when it received that. */
 typedef struct {
@@ -47,7 +47,7 @@ typedef struct {
     Ns unanswered_ns; /* the sum of the waits for an answer that have run out */
 
     /* What is due. */
-    bool hurried, urgent; /* by the pace of what is unsent */
+    bool hurried, doubled, urgent; /* by the pace of what is unsent */
     bool must_ask, must_send;
     Ns retry_at, retry_ns;
     Ns busy_since; /* with no keep-alives: since when there has been something to repeat */

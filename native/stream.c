@@ -82,8 +82,7 @@ Piece outbound_take(Outbound *out, uint64_t number) {
         uint64_t unsent = out->acked + out->buffer.size - out->sent;
         piece.end = out->sent += unsent < SEGMENT_BYTES ? unsent : SEGMENT_BYTES;
     }
-    if (piece.start - out->acked <= REPEAT_BYTES && out->sent - out->acked <= SEGMENT_BYTES)
-        return repeat_all(out, number);
+    if (out->sent - out->acked <= SEGMENT_BYTES) return repeat_all(out, number);
     if (piece.start < piece.end) push(&out->in_flight, piece);
     return piece;
 }

@@ -10,9 +10,7 @@
 #define WINDOW_DATAGRAMS 32
 /* How far the sender may run ahead of a hole, and so the most that the receiver holds back. */
 #define MAX_SPAN_BYTES (1 << 20)
-/* Unacknowledged data up to this size rides in every datagram, which repairs a loss for free. */
-#define REPEAT_BYTES 512
-/* What a datagram has room for. */
+/* What a datagram has room for. If all unacknowledged data fits, it rides in every one. */
 #define SEGMENT_BYTES 1310
 /* How many of the latest datagrams an acknowledgement speaks of. */
 #define SEEN_BITS 64

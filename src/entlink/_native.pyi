@@ -1,7 +1,7 @@
 """The code that runs for every datagram. Its C source is in native/."""
 
 from collections.abc import Callable, Mapping
-from typing import Any, Final
+from typing import Any, Final, Generic, TypeVar
 
 import msgspec
 
@@ -12,6 +12,7 @@ MAX_RETRY_NS: Final[int]
 WINDOW_DATAGRAMS: Final[int]
 
 _Cipher = Callable[[bytes, bytes, bytes], bytes]
+_Owner = TypeVar("_Owner")
 
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
@@ -67,9 +68,22 @@ class ClockBounds:
 
     def _forget(self) -> None: ...
 
-class RepeatPause:
-    pause_ns: int
-    """The least time between the repeats of each channel that has this as its `budget`."""
+class RepeatBudget:
+    """One process's budget for retransmissions, probes and greetings.
+
+    On a machine that is short of CPU every answer is late, and repeats would make them later
+    still. So the later a process's own timers run, the less often its channels repeat.
+    """
+
+    @property
+    def pause_ns(self) -> int:
+        """The least time between the repeats of each channel that has this as its `budget`."""
+
+    @property
+    def idle_pause_ns(self) -> int:
+        """The pause for repeats that no order awaits. They give way as soon as a CPU is short."""
+
+    def timer_ran(self, late_ns: int, now: int, /) -> None: ...
 
 class SealedStream:
     """All that a channel does within a session. Its subclass has the methods that it calls:
@@ -90,7 +104,7 @@ class SealedStream:
     """When the other end's newest datagram arrived."""
     rtt_ns: Final[int]
     """Near the quickest of the recent round trips."""
-    budget: RepeatPause
+    budget: RepeatBudget
     _greet_at: int
 
     def __init__(
@@ -150,6 +164,32 @@ class SealedStream:
 
     def _end(self) -> None: ...
 
+class ChannelSet(Generic[_Owner]):
+    """Takes each datagram to its channel, and has the channels transmit that are due."""
+
+    wake_at: Final[int]
+    """When to call `transmit` again, unless a channel is used before."""
+
+    def __init__(
+        self,
+        stirred: dict[_Owner, None],
+        budget: RepeatBudget,
+        deliver: Callable[[_Owner, Any, list[Any], int], None],
+        greeted: Callable[[bytes, int], bytes | None],
+        /,
+    ) -> None:
+        """An owner with news goes in `stirred`. `deliver` gets it, its channel and any messages.
+
+        `greeted` gets each greeting, and each datagram that is for no channel of this set.
+        """
+
+    def add(self, channel: SealedStream, owner: _Owner, goes_first: bool, /) -> None: ...
+    def receive(self, datagram: bytes, now: int, /) -> bytes | None:
+        """Returns what `greeted` does."""
+
+    def transmit(self, now: int, first: list[Any], then: list[Any] | None, /) -> None:
+        """Without `then`, only the channels that go first transmit. It can stir an owner."""
+
 class Poller:
     turns: Final[int]
     """How often `wait` has been called."""
@@ -161,7 +201,8 @@ class Poller:
         epoll: int,
         timer: int,
         handlers: dict[int, Callable[[int], None]],
-        sleep_ns: Callable[[int], int],
+        max_slew: float,
+        max_oversleep_ns: int,
         /,
     ) -> None:
         """`timer` is a timerfd that the epoll watches. `handlers` are by descriptor."""
@@ -169,8 +210,17 @@ class Poller:
     def wait(self, until: int, /) -> None:
         """Sleep until that time or until something is ready, and run the handlers."""
 
+    def tend(self, channels: ChannelSet[Any], port: BatchPort, port_fd: int, /) -> None:
+        """From now on `wait` keeps these channels' timers, and returns only if they have news."""
+
 class BatchPort:
     """It drops a copy that it reads right after its original."""
+
+    wake_at: int
+    """When to call `send`, if only with nothing, for the sake of delayed datagrams."""
+    _spared: int
+    _spared_until: int
+    """After so many datagrams or from that time, `send` asks `_impair(datagrams, now)` first."""
 
     def __init__(self, fd: int, receive: Callable[[bytes, int], bytes | None], /) -> None: ...
     def _drain(self, events: int, /) -> None:
@@ -182,5 +232,5 @@ class BatchPort:
     def _read_stamped(self) -> list[tuple[bytes, int]]:
         """A few datagrams, each with the wall time of its arrival. Empty if the socket is."""
 
-    def _send_all(self, datagrams: list[Any], /) -> None:
+    def send(self, datagrams: list[Any], now: int, /) -> None:
         """Each is a route and its bytes. One that cannot be sent is lost."""

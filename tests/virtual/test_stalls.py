@@ -62,3 +62,11 @@ def test_a_nodes_own_pause_is_not_held_against_its_peer(node, peer, pause_s):
     end.peer.probe()
     end.peer.transmit(process.now(), [])
     assert end.trouble(process.now() + pause_s * 10**9) is None
+
+
+def test_an_earlier_pause_does_not_make_a_cut_look_like_a_lack_of_cpu():
+    cluster = Cluster([link()], seed=1)
+    lead = cluster.nodes["a"]
+    lead.post(lambda: lead.node.load.note_long_step(40_000_000, lead.now()))
+    cluster.inject("cut", "a:b", for_s=0.5)
+    assert refusals(order_for(cluster, 0.45)) == {("overloaded", "delay")}

@@ -2,15 +2,15 @@
 
 import pytest
 
+from entlink._native import RepeatBudget
 from entlink.model.time import MS, SECOND
-from entlink.wire.budget import RepeatBudget
 from tests.support.channels import Network, Note
 
 
 def budget_after(*late_ms):
     budget = RepeatBudget()
-    for each in late_ms:
-        budget.timer_ran(each * MS)
+    for count, each in enumerate(late_ms, 1):
+        budget.timer_ran(each * MS, count * 20 * SECOND)
     return budget
 
 
@@ -27,8 +27,8 @@ def test_repeats_end_although_every_answer_comes_after_the_next_repeat():
 
 def test_only_lateness_that_lasts_slows_the_repeats():
     assert budget_after(1, 10_000, 1, 5, 9).pause_ns == 0
-    assert budget_after(60, 60).pause_ns > SECOND
-    assert budget_after(10_000, 10_000, *[0] * 8).pause_ns == 0
+    assert budget_after(60, 60).pause_ns < SECOND // 4 < SECOND < budget_after(*[60] * 6).pause_ns
+    assert budget_after(*[10_000] * 9, *[0] * 6).pause_ns == 0
 
 
 def test_greetings_to_an_absent_end_give_way_to_a_little_lateness():
@@ -48,7 +48,7 @@ def test_greetings_to_an_absent_end_give_way_to_a_little_lateness():
 def test_a_late_process_seldom_repeats_and_still_gets_through(has_session):
     network = Network().connect() if has_session else Network()
     dialer = network.dialer
-    dialer.channel.budget, network.listener.cut = budget_after(60, 60), True
+    dialer.channel.budget, network.listener.cut = budget_after(*[60] * 6), True
     for _ in range(80):
         dialer.channel.probe()
         network.run(100 * MS)

@@ -2,6 +2,7 @@
 
 import logging
 from collections import deque
+from typing import Any
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -36,12 +37,12 @@ from entlink.model.names import link_name
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, refusal
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
-from entlink.model.time import MS
+from entlink.model.time import MS, NEVER
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
 from entlink.wire.channel import Channel, Pace, peer_channel_name
-from entlink.wire.datagram import Datagram, Route
+from entlink.wire.datagram import Route
 
 _log = logging.getLogger("entlink.link")
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
@@ -177,11 +178,14 @@ class End:
         if config.calibration != old.calibration or parties != old.parties:
             self.follow_sessions(now)
 
-    def receive(self, channel: Channel, datagram: bytes, now: int) -> None:
+    def greeted(self, channel: Channel, greeting: bytes, now: int) -> None:
         session = channel.session
-        messages = channel.receive(datagram, now)
+        messages = channel.receive(greeting, now)
         if channel.session != session:
             self.follow_sessions(now)
+        self.receive(channel, messages, now)
+
+    def receive(self, _: Channel, messages: list[Any], now: int) -> None:
         if not self.clock.known:  # Its readings may have contradicted each other.
             self.hardware.station.probe()
         for message in messages:
@@ -197,8 +201,8 @@ class End:
         self.watch.heralded(order, now)
         self.role.heralded(order, hold, now)
 
-    def transmit(self, first: list[Datagram], then: list[Datagram], now: int) -> int:
-        """The device's commands must leave before any client's line. Returns when to call again."""
+    def settle(self, now: int) -> int:
+        """Finish this end's turn, before its channels transmit. Returns when to call again."""
         to_peer, to_station, to_device = self.channels
         alarms = self.alarms
         if alarms and min(alarms.values()) <= now:
@@ -220,10 +224,7 @@ class End:
             self.watch.expect_sync(self.host.load.syncs.delay.slow_ns, now)
         if self.grants.needs_the_time:
             self.grants.follow_turns(None, now)
-        to_device.transmit(now, first)
-        to_peer.transmit(now, then)
-        to_station.transmit(now, then)
-        return min(to_peer.wake_at, to_station.wake_at, to_device.wake_at, *alarms.values())
+        return min(alarms.values()) if alarms else NEVER
 
     def trouble(self, now: int, deadline_ns: int = 0) -> Reason | None:
         """Why this end would refuse any order now. One with a long deadline can outwait a stall."""
@@ -259,7 +260,9 @@ class End:
     def cause_of_delay(self, now: int) -> Cause:
         """A stall and a brief cut look alike, and `delay` is true of both."""
         strain = self.ration.strain
-        is_busy = strain.gap_ns or strain.waits.slow_ns or strain.was_late
+        is_silent = self.peer.is_stalled(now) or self.hardware.trouble(now) or self.role.trouble()
+        # Only long waits for a CPU can explain a silence.
+        is_busy = strain.waits.slow_ns or (not is_silent and (strain.gap_ns or strain.was_late))
         return self.disks.cause_of_delay(now) or (Cause.CPU if is_busy else Cause.DELAY)
 
     def is_timed(self, order: LinkOrder) -> bool:

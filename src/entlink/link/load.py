@@ -98,6 +98,8 @@ class Load:
     def order_came(self, flow: str, weight: float, is_own: bool, now: int) -> int:
         """Count an order that asks for time, and return how long it would wait for its turn."""
         self._asked_at = now
+        if self._probes:
+            self.probe_at = min(self.probe_at, now + _PROBE_EVERY_NS)
         if not self.review(now):
             return 0
         if len(self._ordered_at) >= _MOST_FLOWS:
@@ -132,7 +134,7 @@ class Load:
         self._probes.append(late_ns)
         if max(self._probes) < _LONG_WAIT_NS:
             self._probes.clear()
-        is_known = late_ns > MS and len(self._probes) > _LATE_PROBES
+        is_known = late_ns > MS and len(self._probes) == _PROBES
         is_idle = is_known and now - self._asked_at > _IDLE_AFTER_NS
         pause_ns = _IDLE_PROBE_EVERY_NS if is_idle else _PROBE_EVERY_NS
         self.probe_at = now + pause_ns if self._probes else NEVER

@@ -1,7 +1,9 @@
 """A node's links, and which of them need attention."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
+from entlink._native import ChannelSet, RepeatBudget
 from entlink.link.history.book import link_of_filed
 from entlink.link.history.entries import Entry
 from entlink.link.host import Host
@@ -10,18 +12,26 @@ from entlink.model.names import ends_of, link_name
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
-from entlink.wire.budget import RepeatBudget
 from entlink.wire.channel import Channel
 from entlink.wire.client_messages import Error
 
 
 class NodeLinks:
-    def __init__(self, host: Host, clients: Clients) -> None:
+    def __init__(
+        self,
+        host: Host,
+        clients: Clients,
+        deliver: Callable[[ServedLink, Channel, list[Any], int], None],
+        greeted: Callable[[bytes, int], bytes | None],
+    ) -> None:
+        """`ChannelSet` describes the two functions."""
         self.stirred: dict[ServedLink, None] = {}
         """The links that may have something to send."""
         self.wake_at: dict[ServedLink, int] = {}
+        """When each link's next alarm rings."""
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
         self.budget = RepeatBudget()
+        self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
@@ -117,4 +127,5 @@ class NodeLinks:
         for channel in link.end.channels:
             self.by_channel[channel.id], channel.tells_replaced = (link, channel), True
             channel.budget = self.budget
+            self.channels.add(channel, link, channel is link.end.hardware.device)
         return link

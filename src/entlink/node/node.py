@@ -5,6 +5,7 @@ fields, and sleeps until there is more input or the time comes to wake.
 """
 
 from collections.abc import Callable
+from typing import Any
 
 import msgspec
 
@@ -27,7 +28,7 @@ from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
 from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
-from entlink.wire.channel import CHANNEL_ID
+from entlink.wire.channel import CHANNEL_ID, Channel
 from entlink.wire.datagram import Datagram
 from entlink.wire.header import FromReplaced
 
@@ -48,6 +49,7 @@ class Output(msgspec.Struct):
     more: bool = False
     """Call `advance` again."""
     wake_at: int = NEVER
+    """The node's `channels` have a time of their own. At that, advance or have them transmit."""
 
 
 class Node:
@@ -62,7 +64,10 @@ class Node:
         processor.configure(config.processor, now)
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
         self._host.draining = config.starts_drained
-        self._links = NodeLinks(self._host, clients)
+        self._links = NodeLinks(self._host, clients, self._deliver, self._greeted)
+        self.channels = self._links.channels
+        self.datagram_received = self.channels.receive
+        """It returns any answer for the sender. `Replaced` means that this node must stop."""
         self._rounds = NewsRounds(self._links)
         load.announce = clients.lags.announce = self._rounds.want
         console = Console(self._links, clients, self._host, now)
@@ -85,28 +90,6 @@ class Node:
     @property
     def may_block_on_sync(self) -> bool:
         return self._log.is_quick and not self.is_handing_over
-
-    def datagram_received(self, data: bytes, now: int) -> bytes | None:
-        """Returns any answer for its sender. `Replaced` means that this node must stop."""
-        if self._heralded:
-            self._note_herald(self._heralded, now)
-        if found := self._links.by_channel.get(data[CHANNEL_ID]):
-            link, channel = found
-            if now < link.end.deaf_until and channel is link.end.peer:
-                return None
-            self._links.stirred[link] = None
-            try:
-                link.end.receive(channel, data, now)
-            except DiskError as error:
-                self._fall_out_of_step(link, error, now)
-            except FromReplaced as refusal:
-                link.replaced_heard_at = now
-                return refusal.notice
-            if link.end.unnoted:
-                self._heralded = link
-        else:
-            self._processor.receive(data, now)
-        return None
 
     def client_connected(self, connection: int, now: int) -> None:
         self._clients.open(connection, now)
@@ -149,11 +132,12 @@ class Node:
                 try:
                     if links.parking.orders:
                         links.parking.resume(link.end, now)
-                    wake_at[link] = link.end.transmit(output.commands, output.datagrams, now)
+                    wake_at[link] = link.end.settle(now)
                 except DiskError as error:
                     self._fall_out_of_step(link, error, now)
             if clients.outbox:
                 self._take_lines(output, now)
+        self.channels.transmit(now, output.commands, output.datagrams)
         if now >= (disk_at := log.due_at(now)):
             disk_at = self._use_the_disk(output, now)
         own_at = min(self._housekeeping_at, disk_at, clients.wake_at, self._rounds.wake_at)
@@ -163,6 +147,8 @@ class Node:
         self._timers_set_at = now
         if line.unarmed or line.flows:
             output.wake_at = max(min(line.wake_at, output.wake_at), now + _NEXT_TURN_NS)
+        if stirred:  # A channel has fallen silent.
+            output.wake_at = now
         return output
 
     def synced(self, error: DiskError | None, now: int) -> None:
@@ -233,11 +219,40 @@ class Node:
     def link_states(self, now: int) -> dict[str, client.LinkState]:
         return {link.end.config.peer: reports.state(link, now) for link in self._links.present}
 
+    def _deliver(self, link: ServedLink, channel: Channel, messages: list[Any], now: int) -> None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
+        end = link.end
+        try:
+            end.receive(channel, messages, now)
+        except DiskError as error:
+            self._fall_out_of_step(link, error, now)
+        if end.unnoted:
+            self._heralded = link
+
+    def _greeted(self, data: bytes, now: int) -> bytes | None:
+        if self._heralded:
+            self._note_herald(self._heralded, now)
+        if found := self._links.by_channel.get(data[CHANNEL_ID]):
+            link, channel = found
+            if now < link.end.deaf_until and channel is link.end.peer:
+                return None
+            self._links.stirred[link] = None
+            try:
+                link.end.greeted(channel, data, now)
+            except DiskError as error:
+                self._fall_out_of_step(link, error, now)
+            except FromReplaced as refusal:
+                link.replaced_heard_at = now
+                return refusal.notice
+        else:
+            self._processor.receive(data, now)
+        return None
+
     def _hand_over(self, now: int) -> Output:
         """Pairs decay, so their lines wait only for the devices' commands."""
         output = Output([], [], [], [], more=True)
-        for link in self._links.stirred:
-            link.end.hardware.device.transmit(now, output.commands)
+        self.channels.transmit(now, output.commands, None)
         self._take_lines(output, now)
         return output
 
@@ -275,7 +290,7 @@ class Node:
         links = self._links
         late_ns = now - max(self._timers_at, self._timers_set_at)
         self.load.timer_ran(late_ns, now)
-        links.budget.timer_ran(late_ns)
+        links.budget.timer_ran(late_ns, now)
         if now >= self._rounds.wake_at:
             self._rounds.advance(now)
         for link, wake_at in links.wake_at.items():

@@ -9,11 +9,10 @@ from zlib import crc32
 import msgspec
 from cryptography.exceptions import InvalidTag
 
-from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, SealedStream
+from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, RepeatBudget, SealedStream
 from entlink.model.config import Address
 from entlink.model.incarnations import UNMOVED, Parties
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.wire.budget import RepeatBudget
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
 from entlink.wire.handshake import Agreement, Dialer, Listener
@@ -54,9 +53,11 @@ class Pace(IntEnum):
 
     LATER = 0
     """Rides on the next datagram."""
-    TWICE = 1
+    ONCE = 1
+    """As `TWICE`, but with no second copy."""
+    TWICE = 2
     """Sent now, twice, and again in later datagrams until one going back acknowledges it."""
-    URGENT = 2
+    URGENT = 3
     """Sent now, twice. Acknowledged promptly, and retransmitted within milliseconds."""
 
 
@@ -86,7 +87,6 @@ class Channel(SealedStream):
     `Replaced` if the other end knows of this one's successor.
     """
 
-    budget: RepeatBudget
     clock: RemoteClock | None
     """Bounds on the other end's clock, for a caller that wants them kept."""
 

@@ -30,10 +30,9 @@ from collections.abc import Callable
 from typing import NamedTuple
 from zlib import crc32
 
-from entlink._native import MAX_RETRY_NS
+from entlink._native import MAX_RETRY_NS, RepeatBudget
 from entlink.model.incarnations import UNMOVED, Parties, Replaced
 from entlink.model.time import MS, NEVER
-from entlink.wire.budget import RepeatBudget
 from entlink.wire.header import (
     GREETING_NUMBER,
     HEADER,

@@ -8,6 +8,7 @@ from unittest import mock
 
 import msgspec
 
+from entlink.link.end import End
 from entlink.model.time import MS
 from entlink.wire.channel import Channel, Pace
 
@@ -35,7 +36,7 @@ class Tracer(logging.Handler):
     @contextmanager
     def listening(self) -> Iterator[None]:
         """Datagrams are encrypted, so this taps the channels. The product has no such switch."""
-        send, receive = Channel.send, Channel.receive
+        send, receive, deliver = Channel.send, Channel.receive, End.receive
 
         def tapped_send(
             channel: Channel, message: msgspec.Struct, pace: Pace = Pace.URGENT
@@ -49,20 +50,30 @@ class Tracer(logging.Handler):
             messages = receive(channel, datagram, now)
             if channel.session != session:
                 self._line(f"has session {channel.session} on {channel.name}")
-            if messages:
-                self._line(f"<= {channel.name} {', '.join(type(m).__name__ for m in messages)}")
+            self._arrived(channel, messages)
             return messages
+
+        def tapped_deliver(end: End, channel: Channel, messages: list[Any], now: int) -> None:
+            self._arrived(channel, messages)
+            deliver(end, channel, messages, now)
 
         logger = logging.getLogger("entlink")
         level = logger.level
         logger.setLevel(logging.DEBUG)
         logger.addHandler(self)
         try:
-            with mock.patch.multiple(Channel, send=tapped_send, receive=tapped_receive):
+            with (
+                mock.patch.multiple(Channel, send=tapped_send, receive=tapped_receive),
+                mock.patch.object(End, "receive", tapped_deliver),
+            ):
                 yield
         finally:
             logger.removeHandler(self)
             logger.setLevel(level)
+
+    def _arrived(self, channel: Channel, messages: list[Any]) -> None:
+        if messages:
+            self._line(f"<= {channel.name} {', '.join(type(m).__name__ for m in messages)}")
 
     def _line(self, what: str) -> None:
         self._write(f"{self._now / MS:10.3f} ms  {self._who:<8} {what[:MAX_LINE]}")

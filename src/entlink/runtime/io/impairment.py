@@ -40,26 +40,31 @@ class Impairment:
         self._active: tuple[Fault, ...] = ()
         self._conditions: dict[Route, RouteConditions] = {}
         self._risk = 0.0
-        self._spared: float = math.inf
+        self.spared = NEVER
+        """So many more datagrams pass unharmed, if they are sent before `spared_until`."""
         self._held: list[tuple[int, int, Datagram]] = []
         self._tie_breaker = itertools.count()
         self.wake_at = NEVER
         """When the next held datagram is due."""
+
+    @property
+    def spared_until(self) -> int:
+        return min(self._timeline.changes_at, self.wake_at)
 
     def apply(self, datagrams: list[Datagram], now: int) -> list[Datagram]:
         """What to send now: held datagrams that are due, then those of `datagrams` that pass."""
         if now >= self._timeline.changes_at:
             self._follow_timeline(now)
         held = self._held
-        if len(datagrams) <= self._spared and not held:
-            self._spared -= len(datagrams)
+        if len(datagrams) <= self.spared and not held:
+            self.spared -= len(datagrams)
             return datagrams
         out = []
         while held and held[0][0] <= now:
             out.append(heapq.heappop(held)[2])
         for datagram in datagrams:
-            if self._spared:
-                self._spared -= 1
+            if self.spared:
+                self.spared -= 1
                 out.append(datagram)
                 continue
             self._draw_spared()
@@ -82,9 +87,10 @@ class Impairment:
     def _draw_spared(self) -> None:
         """No datagram's chance of harm is over `_risk`, so only that share need be looked at."""
         if 0 < self._risk < 1:
-            self._spared = math.log(1 - self._rng.random()) // math.log1p(-self._risk)
+            spared = math.log(1 - self._rng.random()) / math.log1p(-self._risk)
+            self.spared = int(min(spared, NEVER))
         else:
-            self._spared = 0 if self._risk else math.inf
+            self.spared = 0 if self._risk else NEVER
 
     def _disturb(
         self, datagram: Datagram, conditions: RouteConditions, now: int, out: list[Datagram]

@@ -11,7 +11,8 @@ from collections.abc import Callable, Iterable
 from select import EPOLLET, EPOLLIN
 
 from entlink._native import Poller
-from entlink.system.clock import sleep_ns
+from entlink.model.time import MAX_SLEW
+from entlink.system.clock import MAX_OVERSLEEP_NS
 from entlink.system.libc import TimerFd
 
 Handler = Callable[[int], None]
@@ -24,7 +25,8 @@ class Loop(Poller):
         self._handlers: dict[int, Handler] = {}
         self._timer = TimerFd().fd
         self._epoll.register(self._timer, EPOLLIN | EPOLLET)  # which saves reading it
-        super().__init__(self._epoll.fileno(), self._timer, self._handlers, sleep_ns)
+        epoll = self._epoll.fileno()
+        super().__init__(epoll, self._timer, self._handlers, MAX_SLEW, MAX_OVERSLEEP_NS)
 
     def watch(self, fd: int, handler: Handler, events: int = EPOLLIN) -> None:
         self._epoll.register(fd, events)

@@ -32,16 +32,18 @@ class UdpPort(BatchPort):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         super().__init__(self._socket.fileno(), receive)
-        self.impairment: Impairment | None = None
-        self.wake_at = NEVER
-        """When to call `send`, if only with nothing, for the sake of delayed datagrams."""
+        self._impairment: Impairment | None = None
+        self.fileno = self._socket.fileno
         loop.watch(self._socket.fileno(), self._drain)
 
-    def send(self, datagrams: list[Datagram], now: int) -> None:
-        if impairment := self.impairment:
-            datagrams = impairment.apply(datagrams, now)
-            self.wake_at = impairment.wake_at
-        self._send_all(datagrams)
+    @property
+    def impairment(self) -> Impairment | None:
+        return self._impairment
+
+    @impairment.setter
+    def impairment(self, impairment: Impairment | None) -> None:
+        self._impairment, self.wake_at = impairment, NEVER
+        self._spared = self._spared_until = 0 if impairment else NEVER
 
     def read(self) -> None:
         """As the loop does when a datagram has come."""
@@ -50,6 +52,15 @@ class UdpPort(BatchPort):
     def close(self, loop: Loop) -> None:
         loop.forget(self._socket.fileno())
         self._socket.close()
+
+    def _impair(self, datagrams: list[Datagram], now: int) -> list[Datagram]:
+        impairment = self._impairment
+        assert impairment is not None
+        impairment.spared = self._spared
+        passed = impairment.apply(datagrams, now)
+        self._spared, self._spared_until = impairment.spared, impairment.spared_until
+        self.wake_at = impairment.wake_at
+        return passed
 
 
 class StampedUdpPort(UdpPort):

@@ -70,6 +70,7 @@ class NodeHost:
             self._node.load.share(machine)
         self._syncer = Syncer(loop, self._node.synced)
         self.udp, self._listener = self._listen()
+        loop.tend(self._node.channels, self.udp, self.udp.fileno())
         self._names.look_up(hosts_of_links(settings.network))
 
     def turn(self) -> int:
@@ -86,7 +87,7 @@ class NodeHost:
                 udp.send(out.commands, now)
             for connection, data in out.writes:
                 listener.write(connection, data)
-            if out.datagrams or udp.wake_at <= now:
+            if out.datagrams:
                 udp.send(out.datagrams, now)
             for connection in out.closes:
                 listener.close(connection)
@@ -98,7 +99,7 @@ class NodeHost:
             elif not out.more:
                 if out.sync:
                     self._syncer.start(out.sync)
-                return min(out.wake_at, udp.wake_at, listener.wake_at)
+                return out.wake_at if out.wake_at < listener.wake_at else listener.wake_at
 
     def reload(self) -> None:
         old = self._settings

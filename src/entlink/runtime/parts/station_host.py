@@ -4,6 +4,7 @@ import heapq
 import logging
 import secrets
 
+from entlink._native import RepeatBudget
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.files import make_private_directory
@@ -25,7 +26,6 @@ from entlink.runtime.parts.head_start import HeadStart
 from entlink.runtime.parts.name_book import NameBook
 from entlink.simulator.midpoint import HardwareConditions
 from entlink.simulator.truth import TruthFile
-from entlink.wire.budget import RepeatBudget
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
@@ -101,7 +101,7 @@ class StationHost:
             del stirred[link]
             self._send(link, link.rig.advance(now), now)
         if alarms and alarms[0][0] <= now:
-            self._budget.timer_ran(now - alarms[0][0])
+            self._budget.timer_ran(now - alarms[0][0], now)
         while alarms and alarms[0][0] <= now:
             at, name = heapq.heappop(alarms)
             link = self._links[name]
