@@ -30,6 +30,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 ## Admission and physics
 
 - [One admission rule](admission.md)
+- [Late answers, in the order of arrival](late-answers.md)
 - [How long a set takes to gather](gathering-times.md)
 - [Test pairs](test-pairs.md)
 - [Rules for tunable links](tunable-links.md)

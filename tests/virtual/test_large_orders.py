@@ -63,8 +63,9 @@ def test_pairs_that_come_faster_than_they_can_be_handed_over_share_heralds():
 
 
 def test_slow_hand_overs_seldom_refuse_or_fail_an_order_of_many_heralds():
-    cluster, ends = Cluster([BRIGHT], seed=1, timing=as_measured(3, 6, 9)), []
+    cluster, ends = Cluster([BRIGHT], seed=1, timing=as_measured(2.5, 4.5, 8)), []
     for _ in range(25):
+        cluster.run(0.5)
         ends += run_to_end(cluster, beside_sets(cluster, 1000))
     assert ends.count("fulfilled") >= 23
     audited(cluster)

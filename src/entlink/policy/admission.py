@@ -19,9 +19,11 @@ from entlink.model.time import MS, SECOND
 from entlink.policy import booking_admission, explanations, standing_admission
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
+from entlink.policy.duration import risk
 from entlink.policy.entries import Change, Entry, Judgement
 from entlink.policy.holding import costs_of_holds, takes_reserved_qubits, takes_the_reserve
 from entlink.policy.job import Job
+from entlink.policy.lobby import Wait, last_chance
 from entlink.policy.plans import (
     BARE,
     CALM_LOAD,
@@ -42,9 +44,11 @@ from entlink.policy.warming import WarmingClaim
 PLACES = 128
 """A link has this many places for orders that still need pairs."""
 LEAST_RISK = 1 - MOST_CONFIDENT
-PUT_OFF_NS = 80 * MS
-"""The longest that an order waits for the one in front, to be judged again."""
 SHORT_QUEUE = 3
+_IN_VAIN = 0.95
+"""No job waits if the first in the queue is this sure to outlast its patience."""
+_RISKY = 0.2
+"""A job is risky if it would use up this part of the risk that its confidence allows."""
 
 
 class Admission(Schedule):
@@ -83,21 +87,26 @@ class Admission(Schedule):
             return self._admit_standing(job, now)
         if self.standing.is_stale:
             self.standing.review()
-        if job in self.waiting:
-            flow = self.waiting.pop(job)
+        if wait := self.lobby.waits.pop(job, None):
+            flow = wait.flow
         elif refusal := explanations.beyond_the_hardware(self, self.reserve, job):
             return refusal
         else:
             flow = self._note(job, now)
-        judgement = self.judge(job, flow, now)
+        lobby, shares, wait = self.lobby, self._shares, self._may_wait(job, flow, wait, now)
+        if wait and lobby.has_like_before(job, flow, shares) and lobby.add(job, wait, shares, now):
+            return None
+        is_choosy = wait is not None and shares.has_orders_to_spare(flow)
+        judgement = self.judge(job, flow, now, is_choosy=is_choosy)
+        if wait and judgement.cause in (Cause.QUEUE, Cause.SHARE):
+            if lobby.add(job, wait, shares, now):
+                return None
+            judgement = self.judge(job, flow, now) if is_choosy else judgement
+        if judgement.entry and shares.level < math.inf and shares.is_modest(flow):
+            is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS)
+            shares.answered(job, flow, is_crowded, not self.bookings.active, now)
         if judgement.cause is None:
             self._take(job, flow, judgement, now)
-        elif self._puts_off(job, flow, judgement, now):
-            return None
-        if judgement.entry and self._shares.level < math.inf and self._shares.is_modest(flow):
-            is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS)
-            self._shares.answered(job, is_crowded, not self.bookings.active, now)
-        if judgement.cause is None:
             self._claim.admitted(job.flow)
             return Quote(judgement.chance)
         return self._refuse(job, flow, judgement, now)
@@ -147,7 +156,7 @@ class Admission(Schedule):
 
     def remove(self, job: Job, now: int) -> None:
         super().remove(job, now)
-        self.waiting.pop(job, None)
+        self.lobby.waits.pop(job, None)
         self._shares.unseat(job, now)
 
     def pace(self, job: Job, attended: bool, now: int) -> None:
@@ -167,7 +176,11 @@ class Admission(Schedule):
         if not job.remaining:
             self.remove(job, now)
 
-    def judge(self, job: Job, flow: Flow, now: int) -> Judgement:
+    def judge(self, job: Job, flow: Flow, now: int, *, is_choosy: bool = False) -> Judgement:
+        """A job `is_choosy` if it can wait, and its flow has more orders than the link can take.
+
+        It then gets no risky place. Waiting costs the link nothing, and fewer promises fail.
+        """
         self.count_gap(now)
         if now < self.held.late_until:
             self.held.settle(now)
@@ -180,6 +193,9 @@ class Admission(Schedule):
             return booking_admission.judge(self, job, share, in_use, is_light, now)
         worth = worth_at(self._shares.load)
         judgement = self._judge_queued(job, self.plan(job, worth), flow, now)
+        if is_choosy and (entry := judgement.entry) and judgement.cause is not Cause.RESERVE:
+            is_risky = entry.risk > _RISKY * (1 - job.terms.confidence)
+            return judgement._replace(cause=Cause.QUEUE) if is_risky else judgement
         if judgement.cause not in (Cause.QUEUE, Cause.RESERVE):
             return judgement
         is_light = self._shares.is_light(flow)
@@ -234,35 +250,23 @@ class Admission(Schedule):
         judgement = self.judge(job, flow, now)
         return None if judgement.cause else judgement.chance
 
-    def _puts_off(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> bool:
-        """Whether the job's answer waits, lest a link with a short queue idle until the next order.
+    def _may_wait(self, job: Job, flow: Flow, so_far: Wait | None, now: int) -> Wait | None:
+        """How the job could wait for an order to end, or to hear whether a hold overstays.
 
-        So this one waits for the job in front to end, which holds no place and promises nothing.
-        Of the flows over their share, only the two newest orders do. On any link, an order waits
-        to hear whether a hold overstays.
+        A long queue will not run dry, so only a modest flow's job waits behind one.
         """
-        shares, queued = self._shares, len(self.queue.entries)
-        until = job.judge_at or now + min(PUT_OFF_NS, (job.deadline - now) * 2 // 5)
-        sure_at = self.held.sure_at(now) if judgement.cause is Cause.QUEUE else 0
-        if now < min(sure_at, until) and sure_at <= until and len(self.waiting) <= SHORT_QUEUE:
-            self.waiting[job], job.judge_at = flow, sure_at
-            return True
-        is_near = judgement.cause in (Cause.QUEUE, Cause.SHARE) and queued and now < until
-        if not (worth_at(shares.load) == TIGHT and is_near):
-            return False
-        if not shares.is_modest(flow):
-            rivals = [other for other, whose in self.waiting.items() if not shares.is_modest(whose)]
-            displaced = sorted([*rivals, job], key=lambda other: other.deadline)[:-2]
-            if queued > SHORT_QUEUE or job in displaced:
-                return False
-            for other in displaced:
-                other.judge_at = now
-        elif len(self.waiting) > SHORT_QUEUE:
-            return False
-        waiting, job.judge_at = [*self.waiting.items(), (job, flow)], until
-        waiting.sort(key=lambda entry: (not shares.is_modest(entry[1]), entry[0].deadline))
-        self.waiting = dict(waiting)
-        return True
+        queued, sure_at = len(self.queue.entries), self.held.sure_at(now)
+        if not (queued or sure_at):
+            return None
+        until = so_far.until if so_far else last_chance(job, flow.plan, now)
+        if now < sure_at <= until:
+            return Wait(flow, until, sure_at)
+        if now >= until or not queued or self._shares.load < CALM_LOAD:
+            return None
+        if queued > SHORT_QUEUE and not self._shares.is_modest(flow):
+            return None
+        is_in_vain = risk(*self.queue.ahead(1, now), until - now) > _IN_VAIN
+        return None if is_in_vain else Wait(flow, until, until)
 
     # Orders that are queued
 
@@ -310,7 +314,7 @@ class Admission(Schedule):
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if takes_the_reserve(self, entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
-        is_behind = not shares.is_modest(flow) and any(map(shares.is_modest, self.waiting.values()))
+        is_behind = not shares.is_modest(flow) and self.lobby.has_modest(shares)
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0

@@ -31,6 +31,8 @@ Trial = Callable[[Job], float | None]
 
 _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
+_MUCH = 0.3
+"""The nodes can be the cause of a refusal if they take this part of the order's time."""
 _FAR_LATER = 16
 """A deadline that is this many times as far off is offered only as a last resort."""
 _SLOWEST_OFFERED = 0.25
@@ -117,12 +119,8 @@ def refusal(
         link, reserve = schedule.link, schedule.reserve
         if not fits_an_idle_link(link, reserve, terms, job.delays, schedule.rate):
             cause = Cause.DIM
-    if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS) and job.came_late:
-        cause = Cause.DELAY if job.delays.peer_ns > terms.deadline_ns // 8 else Cause.CPU
-    elif cause is Cause.COLD and job.judge_at:
-        cause = Cause.QUEUE  # The job has lost its time waiting for the one in front.
-    elif cause in (Cause.QUEUE, Cause.QUBITS) and _is_mostly_software(job, clear_ns):
-        cause = _slowest_step(job.delays)
+    if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS):
+        cause = _what_took_its_time(job, cause, clear_ns, now)
     is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
     is_crowded_out |= cause is Cause.QUBITS and clear_ns < MS
     if schedule.bookings.active:
@@ -153,11 +151,17 @@ def refusal(
     return Quote(chance, reason.get(cause, Reason.OVERLOADED), retry_ms, offers, cause)
 
 
-def _is_mostly_software(job: Job, clear_ns: float) -> bool:
-    """Whether the nodes take much of the job's time, even beside the orders in front."""
-    delays = job.delays
+def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Cause:
+    """The link's present state is the `cause`, unless the nodes or a wait have cost as much."""
+    deadline_ns, delays = job.terms.deadline_ns, job.delays
+    if job.late_ns > _MUCH * deadline_ns:
+        return Cause.DELAY if delays.peer_ns > deadline_ns // 8 else Cause.CPU
+    waited_ns = now - job.submitted - job.terms.verdict_margin_ns - job.late_ns
     software_ns = sum(delays.sync) + delays.queueing_ns + 2 * (delays.hand_over_ns + delays.peer_ns)
-    return software_ns > max(0.3 * job.terms.deadline_ns, clear_ns / 2)
+    if waited_ns > max(clear_ns, MS):
+        cause = Cause.QUEUE
+    is_slow = software_ns > max(_MUCH * deadline_ns, (waited_ns + clear_ns) / 2)
+    return _slowest_step(delays) if is_slow and cause is not Cause.COLD else cause
 
 
 def _slowest_step(delays: Delays) -> Cause:

@@ -21,8 +21,8 @@ class Job(Struct, eq=False):
     remaining: int
     """The pairs that it still needs. The policy counts a stored job's down as they are bound."""
     delays: Delays
-    came_late: bool = False
-    """Whether the order had lost much of its time on the way to the policy."""
+    late_ns: int = 0
+    """How long the order took on its way to the policy."""
     made: int = 0
     """The pairs that a measured order has had, the lost ones included."""
     stands_for: int = 1
@@ -54,8 +54,6 @@ class Job(Struct, eq=False):
     """How long a measured job's pairs may wait to be committed together."""
     setting: float = 1.0
     """The setting at which a measured job's attempts are made."""
-    judge_at: int = 0
-    """If the job's answer is put off, the time until which it is."""
     grant_at: int = 0
     """If it was granted no pairs, when to ask again. `NEVER` means after another job's turn."""
     search: Iterator[CounterOffer | None] | None = None

@@ -119,8 +119,8 @@ class Queue:
             taken_ns, variance, third = plus(claim, (kept_ns, variance, third))
         work = plan.work(job.remaining, holds)
         own, limit = work.time, expires - now - waits - taken_ns
-        is_first, is_warm = not (self.entries or variance), not bookings.active
-        warm_ns = self._warmth_for(plan, now) if is_first and is_warm and work.gathering else 0.0
+        is_first, is_warm = not (position or variance), not (self.entries or bookings.active)
+        warm_ns = self._warmth_for(plan, now + waits) if is_first and is_warm else 0.0
         if self._standing.bookings and rank > BEFORE_THE_TURNS:
             plans = [plan, *map(_PLAN, self.entries[:position])]
             ahead = waits + taken_ns, variance, third
@@ -137,7 +137,7 @@ class Queue:
             if limit <= 0 and plan.recipe:  # A measured order's closing is only a mean.
                 late = 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
-                late = min(late, plan.warm_risk(limit, self._warmth_for(plan, now)))
+                late = min(late, plan.warm_risk(limit, warm_ns))
         if chance:
             slow = plan.work(job.remaining, sorted(holds + taken)).time
             limit = expires - now - waits - taken_ns
@@ -326,7 +326,8 @@ class Queue:
             self._stores_until = now + new.plan.arming_ns + new.plan.herald_ns
         position = self.position_of(new.rank)
         if not position:
-            warm_ns = self._warmth_for(new.plan, now) if is_warm and not self.entries else 0.0
+            starts = now + new.plan.opening_ns
+            warm_ns = self._warmth_for(new.plan, starts) if is_warm and not self.entries else 0.0
             is_filling = is_warm and self.warmth.cutoff_ns and not self.entries
             filled_ns = max(now - self.since, 0) + self._warm_ns if is_filling else 0.0
             if self.entries:
@@ -334,7 +335,7 @@ class Queue:
                     self._passed = self._about_to_take(new.plan.taking_over_ns, now)
                 self.entries[0].served_ns += now - self.since
                 self.entries[0].time = self.entries[0].work.time
-            self.since, self._warm_ns = now + int(new.plan.opening_ns), warm_ns
+            self.since, self._warm_ns = starts, warm_ns
             self._filled_ns = filled_ns
         self.entries.insert(position, new)
         assert len(self.entries) == len(self.by_job)
@@ -427,12 +428,22 @@ class Queue:
             self.cool(now)
         self.warmth = warmth
 
-    def _warmth_for(self, plan: Plan, now: int) -> float:
-        """How long the memory has been filling for this plan, since the last hold ended."""
+    def _warmth_for(self, plan: Plan, at: float) -> float:
+        """How long the memory will have been filling for this plan, if the queue stays empty.
+
+        Only a brief hold, during which it fills more slowly, lets earlier time count.
+        """
         if plan.recipe is None or plan.recipe.warmth != self.warmth or not self.warmth.cutoff_ns:
             return 0.0
-        freed_at = max([self.since, *(held.free_at for held in self.held.by_half.values())])
-        return max(now - freed_at + self._warm_ns, 0) if freed_at <= now else 0.0
+        freed_at, held = self.since, 0
+        for hold in self.held.by_half.values():
+            if hold.free_at > self.since:
+                freed_at, held = max(freed_at, hold.free_at), held + hold.count
+        warm_ns = max(at - freed_at + self._warm_ns, 0) if freed_at <= at else 0.0
+        if held and 4 * (freed_at - self.since) < min(plan.alone.time[0], plan.usable_ns):
+            speed = plan.source.rate_beside(held + 1) / plan.source.rate_beside(0)
+            warm_ns += max(min(at, freed_at) - self.since, 0) * speed
+        return warm_ns
 
     def _risk_in_gaps(
         self, plans: list[Plan], work: Work, ahead: Cumulants, warm_ns: float, limit: int, now: int

@@ -20,6 +20,7 @@ from entlink.policy.bookings import BookingLine, Bookings, batch_ns
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
 from entlink.policy.job import Job
+from entlink.policy.lobby import Lobby
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
 from entlink.policy.plans import (
     NEWCOMER_WAITS_NS,
@@ -32,7 +33,7 @@ from entlink.policy.plans import (
 )
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
-from entlink.policy.shares import Flow, allowed, own_and_others, ration
+from entlink.policy.shares import allowed, own_and_others, ration
 from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
@@ -69,8 +70,7 @@ class Schedule(ABC):
         """The link as orders find it now."""
         self.standing, self.bookings = Standing(), Bookings()
         self.queue = Queue(self.standing, self.bookings, self.held, now)
-        self.waiting: dict[Job, Flow] = {}
-        """The jobs whose answers are put off, in the order in which to judge them again."""
+        self.lobby = Lobby()
         self._counted_until = now  # the bookings have been credited with the gaps before this
         self.set_rate(1.0)
 
@@ -82,7 +82,7 @@ class Schedule(ABC):
     def admit(self, job: Job, now: int) -> Quote | None:
         """Take the job on and give it a reservation, unless the answer has a reason.
 
-        With None the job is `waiting`: ask again after each `remove`, and at its `judge_at`.
+        With None the job waits in the `lobby`: ask again after each `remove`, and at `judge_at`.
         """
 
     @abstractmethod

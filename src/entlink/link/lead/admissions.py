@@ -218,16 +218,15 @@ class Admissions:
         """Judge the waiting orders whose time is up, or all if a job or the epoch has ended."""
         end = self._end
         link_now = end.clock.at_least(now)
-        for job in dict.fromkeys([*self.policy.waiting, *self._waiting]):
+        for job in dict.fromkeys([*self.policy.lobby.waits, *self._waiting]):
+            wait = self.policy.lobby.waits.get(job)
             if job not in self._waiting:
                 self.policy.remove(job, link_now)
-            elif (
-                quote := end.objection(self._waiting[job].ticket.terms, now)
-            ) or job not in self.policy.waiting:
+            elif (quote := end.objection(self._waiting[job].ticket.terms, now)) or not wait:
                 self.policy.remove(job, link_now)
                 ticket = self._waiting.pop(job).ticket
                 self._answer(ticket, quote or refusal(Reason.CATCHING_UP), now)
-            elif has_room or job.judge_at <= link_now:
+            elif has_room or wait.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
             if job not in self._waiting and origin_of(job.flow) == end.config.peer:
                 end.peer.probe()  # The follower no longer repeats its request, if this is lost.
@@ -235,8 +234,8 @@ class Admissions:
 
     def _watch_the_waiting(self) -> None:
         end = self._end
-        if self._waiting:
-            soonest = min([waiting.judge_at for waiting in self._waiting])
+        if waits := self.policy.lobby.waits:
+            soonest = min([wait.judge_at for wait in waits.values()])
             end.alarms[self._judge_again, False] = end.clock.local_after(soonest)
         else:
             end.alarms.pop((self._judge_again, False), None)
@@ -305,6 +304,7 @@ class Admissions:
     def _job(self, ticket: Ticket, deadline: int, now: int) -> Job:
         delays = self.timings.delays(ticket, now)
         terms = limits.to_judge(ticket.terms)
-        is_late = deadline - self._end.clock.at_least(now) < 0.7 * terms.deadline_ns - 3 * MS
+        placed = deadline + terms.verdict_margin_ns - terms.deadline_ns
+        late_ns = self._end.clock.at_least(now) - placed
         flow = flow_of(ticket.name)
-        return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, is_late)
+        return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, late_ns)

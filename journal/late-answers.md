@@ -1,0 +1,48 @@
+# Late answers, in the order of arrival
+
+## The problem
+
+`overload` reached 0.936 of capacity in virtual time, where admitting everything reaches 0.973. Nearly all of the gap was time in which the
+link had no order, although it had just refused several. A sensing order needs about 90 ms of its 200 ms for a chance of 0.95, so it is of use for 110 ms.
+The link gave up on it after 80 ms.
+
+## The ceiling
+
+A model of one link, with a margin of 2 ms and qubits held 1.2 ms longer than ordered. Its own capacity is 0.6% below the one that the reports use.
+
+| Controller | Of capacity | Kept |
+|---|---|---|
+| An order is always waiting | 0.987 | |
+| Admits everything | 0.977 | 67% |
+| Admits the oldest order that has a chance of 0.95, once the queue is empty | 0.967 | 98.4% |
+| The same, knowing every half in the memory | 0.968 | 98.4% |
+| And answering as late as 175 ms | 0.969 | 98.3% |
+
+We had expected a message from the station that a set is ready to close half of the gap to admitting everything. It is worth 0.002, so we did not build it.
+
+## What each change gains
+
+`python -m benchmarks.policy.goodput`, with 12 links for 40 s and hand-overs of 0.7 ms. Each row adds to the one above. Differences under 0.002 are noise.
+
+| Change | `overload` | Kept | `uneven` | Kept |
+|---|---|---|---|---|
+| Before | 0.936 | 98.9% | 0.903 | 99.1% |
+| An order waits for as long as it could still get in, and like orders get in as they came | 0.951 | 98.7% | 0.920 | 98.9% |
+| A flow is not blamed for a refusal in which modest orders had a part | 0.959 | 98.6% | 0.925 | 98.9% |
+| A flow with orders to spare gets no risky place while its order can wait | 0.960 | 99.0% | 0.922 | 99.3% |
+| The chance counts the pairs that gather during the sync and the last hold | 0.960 | 98.7% | 0.923 | 98.9% |
+
+`rough` went from 0.934 to 0.957, and `crowded` from 95.2% of its modest orders to 96.3%. Without the order of arrival, the fourth row gives 0.952: a newer order takes the place
+that an older one was waiting for. With hand-overs of 0.4 ms it gives 0.965 and 0.949. So what is left is mostly the time for which qubits are held beyond their hold.
+
+**The price** is slower answers on an overloaded link: their median went from 10 to 63 ms, and the slowest from 80 to 110 ms. An admitted order would have spent that time in the queue.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| No blame at all | No better than narrow blame, and it protects nobody. |
+| No precedence for modest flows among the waiting orders | 0.001 more. |
+| Two waiting orders for the flows over their share, not three | 0.002 less. |
+| Every flow above its share waits for a safe place, even if luck explains the excess | A flow that asked for just its share, in a crowd of every shape, fell from 87% of its orders to 78%. It has no next order to take the place. It now gets 89%. |
+| Waiting behind an order that cannot end in time | A modest flow behind one patient order lost a third of its orders, which a narrow margin would have admitted at once. |

@@ -1,0 +1,23 @@
+"""Floors for the goodput of busy links, in virtual time. A change may raise them, never lower."""
+
+import pytest
+
+from benchmarks.policy.goodput import figures, tally
+from entlink.lab.scenario.builtin import build
+
+HAND_OVER_MS = 0.6
+FLOORS = [  # a scenario, its load, which of its links are played, for how many seconds
+    ("overload", 1, slice(6), 30, {"goodput": 0.945, "kept": 0.98}),
+    ("overload", 2, slice(3), 20, {"goodput": 0.972, "kept": 0.968}),
+    ("rough", 1, slice(4), 25, {"goodput": 0.942, "kept": 0.98}),
+    ("uneven", 1, slice(6), 25, {"goodput": 0.92, "kept": 0.983}),
+    ("crowded", 1, slice(3), 25, {"goodput": 0.79, "kept": 0.985, "modest": 0.92, "key": 1}),
+    ("tunable", 1, slice(5, 12), 25, {"sense": 0.63, "weak": 0.85, "kept": 0.985}),
+]
+
+
+@pytest.mark.parametrize(("name", "load", "links", "seconds", "floors"), FLOORS)
+def test_a_busy_link_stays_near_its_capacity(name, load, links, seconds, floors):
+    scenario = build(name, 1, seconds, load)
+    found = figures(tally(scenario, HAND_OVER_MS, link) for link in scenario.links[links])
+    assert {figure: found[figure] for figure in floors if found[figure] < floors[figure]} == {}
