@@ -50,7 +50,7 @@ def test_a_close_releases_a_long_hold_however_many_qubits_came_after_it(fate, mo
 
     kept = take(0)
     if fate == "left to its hold":
-        order.stream.terms = replace(order.terms, hold_ms=50)
+        order._set_terms(replace(order.terms, hold_ms=50), ())
     for position in range(1, 30):
         (pair,) = take(position)
         if fate == "released":

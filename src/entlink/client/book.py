@@ -41,6 +41,7 @@ class OrderBook:
         self.requests = ReconnectBacklog(lambda order: order.is_unanswered)
         self.verdicts = ReconnectBacklog(lambda order: self.unrecorded.get(order.name) is order)
         self.endings = ReconnectBacklog(self._awaits_status)
+        self.has_backlog = False
         self.wake_at = NEVER
         """Call `set_timers` first if there are any `untimed`. It may be sooner than need be."""
         self.untimed: dict[LiveOrder, None] = {}
@@ -77,6 +78,7 @@ class OrderBook:
         for order in self.verdicts.take():
             order.repeat(now)
             order.send_verdict(now)
+        self.has_backlog = bool(self.requests.by_peer) or self.is_repeating
 
     def unsettled(self, active_since: int) -> Iterator[LiveOrder]:
         """The finished orders whose last acknowledgement, or a void, may still be owed."""
@@ -113,7 +115,9 @@ class OrderBook:
             self._file(order)
         elif order.stream.waiting or order.fail_at < order.scheduled_at:
             self.untimed[order] = None
-        elif type(order) is StandingOrder and order.wake_at != order.scheduled_at:
+        elif type(order) is not StandingOrder:
+            self.untimed.pop(order, None)
+        elif order.wake_at != order.scheduled_at:
             self._stop_timer(order)  # or each period that was served would wake the client
             self.untimed[order] = None
 
@@ -180,7 +184,7 @@ class OrderBook:
             if not order.is_requester and (outcome := order.outcome) and _is_stopped(order):
                 failure = order.stream.terms, outcome.reason, outcome.at_ns, order.opened
                 self.failures.add(name, order.peer, *failure)
-            if order.unrecorded:
+            if order.awaits is Awaits.RECORD:
                 self.unrecorded[name] = order
                 if len(self.unrecorded) > MAX_UNRECORDED:
                     self._finish(next(iter(self.unrecorded.values())))
@@ -188,7 +192,7 @@ class OrderBook:
                 self._finish(order)
             else:
                 del self.known[name]
-        elif not order.unrecorded and self.unrecorded.get(name) is order:
+        elif order.awaits is not Awaits.RECORD and self.unrecorded.get(name) is order:
             self._finish(order)
 
     def _finish(self, order: LiveOrder) -> None:

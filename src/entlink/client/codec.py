@@ -1,10 +1,12 @@
 """The client's side of the line format, with the checks that spare the node a bad request."""
 
+import re
 from typing import Any, TypeVar, cast
 
 import msgspec
 
 from entlink.client.errors import InvalidRequest, ProtocolError
+from entlink.model.names import ORDER_ID_PATTERN
 from entlink.model.physics import can_be_drawn
 from entlink.wire import client_messages as wire
 
@@ -21,6 +23,7 @@ def _plain_number(value: Any) -> Any:
 
 
 encode = msgspec.json.Encoder(enc_hook=_plain_number).encode
+_is_order_id = re.compile(ORDER_ID_PATTERN).match
 _decode_request = msgspec.json.Decoder(wire.Request).decode
 _decode_events = msgspec.json.Decoder(wire.Event).decode_lines
 
@@ -54,6 +57,32 @@ def check(request: R) -> R:
     if bases is not wire.DEFAULT_BASES and not can_be_drawn(bases):
         raise InvalidRequest("each basis needs a positive, finite weight")
     return as_read
+
+
+class OrderChecker:
+    """Most orders differ from their client's last only in the ID, so only that is checked again."""
+
+    __slots__ = ("_as_read", "_last")
+
+    def __init__(self) -> None:
+        self._last: wire.Order | None = None
+
+    def check(self, order: wire.Order) -> wire.Order:
+        last = self._last
+        if not (
+            last
+            and order.terms is last.terms
+            and order.bases is last.bases
+            and (order.peer, order.receiver) == (last.peer, last.receiver)
+            and type(order.now) is type(order.submitted) is int
+            and order.submitted >= last.submitted
+            and type(order.id) is str
+            and _is_order_id(order.id)
+        ):
+            self._as_read, self._last = check(order), order
+            return self._as_read
+        order.terms, order.bases = self._as_read.terms, self._as_read.bases
+        return order
 
 
 class LineReader:

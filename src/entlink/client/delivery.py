@@ -2,8 +2,6 @@
 
 from operator import index
 
-from msgspec import field
-
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
@@ -29,18 +27,13 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     active_at: int = -NEVER
     """When the order last did something that the nodes may have more to say about."""
     _keeps: bool = False  # The order is known to be for stored pairs.
+    _hold_ns: int = 0
     _reports_gap: bool = False  # The application is told of positions that it is moved past.
     _is_forfeited: bool = False  # No client will ever save the order's measured pairs.
     _release_by: int = 0  # By then the application should have released what it last took.
-    _unread: list[Block] = field(default_factory=list)  # These are lost, and not yet taken.
     _overdue_since: int = NEVER  # The holder found then that it had not run at its deadline.
     _displaced: bool = False  # Another client has taken this one's place.
     _if_gone: str | None = None  # The holder must have let go, or have had this lifeline.
-
-    @property
-    def has_blocks(self) -> bool:
-        """If not, `take` would give nothing."""
-        return bool(self.stream.waiting or self._unread)
 
     @property
     def unread_from(self) -> int:
@@ -95,8 +88,9 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
 
     def _set_terms(self, terms: Terms | None, bases: tuple[Basis, ...]) -> None:
         self.stream.terms, self.stream.bases = terms, bases
-        self._keeps = terms is not None and terms.mode == "keep"
-        self.is_resumable = terms is None or terms.is_resumable
+        if terms:
+            self._keeps, self._hold_ns = terms.mode == "keep", terms.hold_ns
+            self.is_resumable = terms.is_resumable
 
     def _hand_over(self, now: int) -> Block:
         """Deliver the next pairs in line, which must not have expired."""
@@ -105,7 +99,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         block = stream.deliver(now)
         if not self._keeps:
             self.voids.block_given(stream.reported)
-        elif 0 < (hold_ns := self.terms.hold_ns) <= SHORT_HOLD_NS:
+        elif 0 < (hold_ns := self._hold_ns) <= SHORT_HOLD_NS:
             self._release_by = now + hold_ns + RELEASE_SLACK_NS
         elif hold_ns:
             self._out.hold(block, now + hold_ns)

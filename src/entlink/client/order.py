@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
+from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.stages import (
     DECLINED,
@@ -76,6 +77,7 @@ class ClientOrder(Struct, eq=False):
     is_resumable: bool = True
     fail_at: int = NEVER
     """When this client stops waiting for an outcome."""
+    _unread: list[Block] = field(default_factory=list)  # These are lost, and not yet taken.
     _request: wire.Order | None = None  # It is kept until the order is acknowledged.
     _known_deadline: int | None = None  # It is kept before and after the client holds the order.
 
@@ -87,6 +89,11 @@ class ClientOrder(Struct, eq=False):
         if self.stream.terms is None:
             raise InvalidRequest(f"the node has not given the terms of {self.name}")
         return self.stream.terms
+
+    @property
+    def has_blocks(self) -> bool:
+        """If not, `take` would give nothing."""
+        return bool(self.stream.waiting or self._unread)
 
     @property
     def void(self) -> Runs:

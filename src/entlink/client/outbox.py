@@ -67,9 +67,14 @@ class Outbox:
             if by < self.due_at:
                 self.due_at = by
 
-    def release(self, pairs: list[str], now: int) -> None:
-        """A release goes at once, ahead of any lines that are only waiting for company."""
-        self.freed(pairs)
+    def release(self, pair_ids: Iterable[str], now: int) -> None:
+        """Free delivered qubits. Never name a lost pair: the node reclaims those.
+
+        A release goes at once, ahead of any lines that are only waiting for company.
+        """
+        pairs = list(pair_ids)
+        if self._long_holds:
+            self.freed(pairs)
         if not self.online:
             self.unsent_releases.extend(pairs)
             return

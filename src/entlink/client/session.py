@@ -12,7 +12,7 @@ from typing import Any
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.book import MIN_FOLLOW_NS, OrderBook
-from entlink.client.codec import LineReader, check
+from entlink.client.codec import LineReader, OrderChecker, check
 from entlink.client.credential import Credential
 from entlink.client.errors import (
     ClientClosed,
@@ -47,8 +47,6 @@ CLOSING_NS = 900 * MS
 """How long a closed client waits for the nodes to fail its orders, and save its last words."""
 NO_INCARNATION = -1
 
-_NEWS_OF_AN_ORDER = LiveOrder.news.keys() - {wire.Status}  # That may answer a question.
-
 
 class Session:
     """One client of one application, across any number of connections to its node."""
@@ -75,10 +73,13 @@ class Session:
         self.owner = f"{credential.node}/{credential.app}"
         """This end, as the handles of its qubits name it."""
         self._own_prefix = order_name(credential.node, credential.app, "")
-        self._out = Outbox(2 * MAX_DRIFT + (0 if steady else MAX_SLEW))
+        self.outbox = self._out = Outbox(2 * MAX_DRIFT + (0 if steady else MAX_SLEW))
         self.events = self._out.events
         """Those that `next_event` has yet to give. A host may pop them itself."""
+        self.data_to_send = self._out.drain
+        self.release = self._out.release
         self._reader = LineReader()
+        self._checker = OrderChecker()
         self._orders = OrderBook(self._out, self.owner, clock)
         self._leavings = Leavings(self._out)
         self._reports = Reports(self._out, self._orders, self.owner, client_id)
@@ -106,7 +107,7 @@ class Session:
         self._leavings.repeat(now)
         orders.repeat_all(self._disconnected_at, now)
         self._questions.repeat(now)
-        out.release(list(out.unsent_releases), now)
+        out.release(out.unsent_releases, now)
         out.unsent_releases.clear()
         self._questions.repeat_accept(now)
         self._reports.sync_if_due(now)
@@ -121,13 +122,20 @@ class Session:
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
         self._out.is_behind = len(data) >= LONG_READ_BYTES
-        for message in self._reader.feed(data):
-            if type(message) in _NEWS_OF_AN_ORDER:
-                self._route(message, now)
-            else:
-                self._receive(message, now)
         orders = self._orders
-        if orders.requests.by_peer or orders.verdicts.by_peer or orders.endings.by_peer:
+        message: Any
+        for message in self._reader.feed(data):
+            kind = type(message)
+            if kind is wire.Incoming:
+                self._receive_incoming(message, now)
+            elif kind not in LiveOrder.news or (kind is wire.Status and message.ref is not None):
+                self._receive(message, now)
+            elif order := orders.known.get(message.order) or self._recall(message, now):
+                if kind is wire.Refused and message.stands_ms:
+                    self._holdback.note(order.peer, message, now)
+                order.receive(message, now)
+                orders.review(order)
+        if orders.has_backlog:
             orders.work_off_backlogs(now)
         if self._reports.needs_sync:
             self._reports.sync_if_due(now)
@@ -146,14 +154,18 @@ class Session:
 
     @property
     def wake_at(self) -> int:
-        orders, lines_at = self._orders, self._out.due_at
+        lines_at, orders_at = self._out.due_at, self.orders_due_at
+        return lines_at if 0 < lines_at < orders_at else orders_at
+
+    @property
+    def orders_due_at(self) -> int:
+        """The part of `wake_at` that must be kept exactly. The other is for lines that can wait."""
+        orders = self._orders
         if orders.untimed:
             orders.set_timers()
-        wake_at = lines_at if 0 < lines_at < orders.wake_at else orders.wake_at
-        return min(wake_at, self.closed_at) if self.closed and self._is_lingering else wake_at
-
-    def data_to_send(self) -> bytes:
-        return self._out.drain()
+        if self.closed and self._is_lingering:
+            return min(orders.wake_at, self.closed_at)
+        return orders.wake_at
 
     def next_event(self) -> events.Event | None:
         return self.events.popleft() if self.events else None
@@ -235,7 +247,7 @@ class Session:
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
         request.lifeline = self._out.lifeline
-        request = check(request)
+        request = self._checker.check(request)
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
@@ -275,7 +287,8 @@ class Session:
 
     def take(self, order: ClientOrder, now: int) -> Block | None:
         """The order's next pairs. This is their delivery, and `now` is its time."""
-        block = (order := live(order)).take(now)
+        assert isinstance(order, LiveOrder)
+        block = order.take(now)
         self._orders.review(order)
         return block
 
@@ -287,10 +300,6 @@ class Session:
             self._reports.keep(order, now, with_ack=order.detached)
             self._reports.needs_sync = True
             self._reports.sync_if_due(now)
-
-    def release(self, pair_ids: Iterable[str], now: int) -> None:
-        """Free delivered qubits. Never name a lost pair: the node reclaims those."""
-        self._out.release(list(pair_ids), now)
 
     def cancel(self, order: ClientOrder, now: int) -> None:
         """The outcome follows as usual, and says whether this came in time."""
@@ -357,30 +366,23 @@ class Session:
 
     def _receive(self, message: wire.Event, now: int) -> None:
         match message:
-            case wire.Incoming():
-                self._receive_incoming(message, now)
             case wire.Ping():
                 self._out.send(wire.Pong(now=now))
             case wire.Welcome():
                 self._receive_welcome(message, now)
             case wire.Error(ref=None):
                 self._receive_error(message, now)
-            case wire.Status(ref=None):
-                self._route(message, now)
             case _ if isinstance(message, events.Answer):
                 self._receive_answer(message, now)
 
-    def _route(self, message: Any, now: int) -> None:
-        order = self._orders.known.get(message.order)
-        if order is None and type(message) is wire.Status and message.holding:
-            order = self._orders.restore(message.order, message.opened)
-            if order is None and message.peer and not message.claim:  # Its node awaits a verdict.
-                self._out.send(wire.LetGo(message.order, message.peer, now=now))
-        if order:
-            if type(message) is wire.Refused and message.stands_ms:
-                self._holdback.note(order.peer, message, now)
-            order.receive(message, now)
-            self._orders.review(order)
+    def _recall(self, news: wire.Event, now: int) -> LiveOrder | None:
+        """A node that awaits the verdict on an order that was put away asks for it by `status`."""
+        if not (type(news) is wire.Status and news.holding):
+            return None
+        order = self._orders.restore(news.order, news.opened)
+        if order is None and news.peer and not news.claim:
+            self._out.send(wire.LetGo(news.order, news.peer, now=now))
+        return order
 
     def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
         name, is_standing = incoming.order, incoming.terms.periods is not None

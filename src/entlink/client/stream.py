@@ -119,10 +119,10 @@ class PairStream(Struct, eq=False, gc=False):
     def add(self, pairs: Pairs) -> Arrival:
         """Queue those of `pairs` that have not been seen."""
         columns = _COLUMNS[type(pairs)](pairs)
-        try:
-            (count,) = set(map(len, columns))
-        except ValueError:
-            raise ProtocolError(f"the node sent unequal columns for {pairs.order}") from None
+        count = len(pairs.seqs)
+        for column in columns:
+            if len(column) != count:
+                raise ProtocolError(f"the node sent unequal columns for {pairs.order}")
         repeated = self.seen - pairs.position
         if repeated >= count:
             return "repeated"
@@ -147,8 +147,17 @@ class PairStream(Struct, eq=False, gc=False):
     def deliver(self, now: int) -> Block:
         """Hand over the next pairs in line, which must not have expired."""
         pairs = self._report_next()
-        where = pairs.order, pairs.position, pairs.prefix
-        head = *where, pairs.seqs, pairs.bells, now, False, self.at_requester
+        order, at_requester = pairs.order, self.at_requester
+        head = (
+            order,
+            pairs.position,
+            pairs.prefix,
+            pairs.seqs,
+            pairs.bells,
+            now,
+            False,
+            at_requester,
+        )
         if type(pairs) is wire.MeasuredPairs:
             self.bases = pairs.basis_set or self.bases
             return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
@@ -192,13 +201,14 @@ class PairStream(Struct, eq=False, gc=False):
 
 def _fidelities(pairs: wire.StoredPairs, now: int, least: float) -> list[float]:
     """`deliver_by` promises the least, and a pair's age may show more, as in `werner_fidelity`."""
-    excess, rate, now = pairs.fidelity - 0.25, DECAY_PER_NS / pairs.decay_ms, max(now, *pairs.born)
-    if pairs.fidelities:  # `born` may have lost its start, as repeated.
-        each = zip(pairs.fidelities[-len(pairs.born) :], pairs.born, strict=True)
-        bounds = [0.25 + (fresh - 0.25) * exp(rate * (now - born)) for fresh, born in each]
-    else:
-        bounds = [0.25 + excess * exp(rate * (now - born)) for born in pairs.born]
-    return bounds if min(bounds) >= least else [max(bound, least) for bound in bounds]
+    rate, fresh, now = DECAY_PER_NS / pairs.decay_ms, pairs.fidelity, max(now, *pairs.born)
+    bounds: list[float] = []
+    for born in pairs.born:
+        if pairs.fidelities:  # `born` may have lost its start, as repeated.
+            fresh = pairs.fidelities[len(bounds) - len(pairs.born)]
+        bound = 0.25 + (fresh - 0.25) * exp(rate * (now - born))
+        bounds.append(bound if bound > least else least)
+    return bounds
 
 
 def _expiry(pairs: Pairs) -> int:

@@ -4,6 +4,7 @@ import heapq
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import lru_cache
+from typing import Any
 
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock, StoredBlock
@@ -74,14 +75,12 @@ class Player:
         return [order.cursor for order in self._streams.values()]
 
     def submit(self, row: int, order: Order) -> None:
-        terms, now = order.terms, self._clock()
+        (terms, asked), now = _known(order.terms), self._clock()
         placed = self._session.place(order.peer, self._app, terms, now, id=str(row))
         self._hold(placed)
         deadline_at = self._true_time(now + terms.deadline_ns) if self._drifts else None
         about = self._about(placed.name, now)
-        self._record(
-            records.Submitted(*about, order.peer, self._app, _asked(terms), row, deadline_at)
-        )
+        self._record(records.Submitted(*about, order.peer, self._app, asked, row, deadline_at))
 
     def advance(self) -> None:
         """Release the qubits that have been held for long enough."""
@@ -102,48 +101,65 @@ class Player:
             self._session.cancel(order, now)
 
     def handle(self, event: events.Event) -> None:
-        if type(event) is events.PairsReady:
-            while self._session.take(event.order, self._clock()) is not None:
-                pass
-        elif type(event) is events.PairsReported:
-            self._keep(event.order, event.block)
-        elif isinstance(event, events.OrderEvent):
-            self._handle_order_event(event, event.order)
-        elif isinstance(event, events.Answered) and event.ref == self._accept_ref:
+        if handler := _HANDLERS.get(type(event)):
+            handler(self, event)
+
+    def _on_ready(self, event: events.PairsReady) -> None:
+        order = event.order
+        while self._session.take(order, self._clock()) is not None:
+            if not (order.is_resumable or order.has_blocks):
+                return
+
+    def _on_reported(self, event: events.PairsReported) -> None:
+        self._keep(event.order, event.block)
+
+    def _on_answered(self, event: events.Answered) -> None:
+        if event.ref == self._accept_ref:
             self.accepting = isinstance(event.answer, wire.Ok)
 
-    def _handle_order_event(self, event: events.OrderEvent, order: ClientOrder) -> None:
-        about = self._about(order.name, self._clock())
-        match event:
-            case events.OrderAcknowledged():
-                self._follow(order)
-                self._record(records.Acknowledged(*about, event.chance))
-            case events.OrderIncoming():
-                self._follow(order)
-                self._record(records.Incoming(*about, _asked(order.terms)))
-                if self.has_predecessor:
-                    self._record(records.Resumed(*about, event.position, order.cursor.period))
-            case events.OrderEnded():
-                state, reason = event.outcome.state, event.outcome.reason
-                if order.is_requester and not order.holding:
-                    self._record(records.LookedUp(*about, about[0], state, reason))
-                else:
-                    self._record(records.Outcome(*about, state, reason))
-                self._close(order, state)
-            case events.OrderRefused():
-                self._record(_refused(about, event.quote))
-                self._close(order, "refused")
-            case events.PairsVoided():
-                run = event.run
-                self._record(records.Void(*about, run.first_pair, run.last_pair, event.in_doubt))
-            case events.PeriodsMissed():
-                self._record(records.Missed(*about, event.periods.start, len(event.periods)))
-            case events.OrderResumed():
-                self._record(records.Resumed(*about, event.position, order.cursor.period))
-            case events.OrderKnown():
-                status = event.status
-                self._record(records.LookedUp(*about, about[0], status.state, status.reason))
-                self._close(order, "unconfirmed")
+    def _on_acknowledged(self, event: events.OrderAcknowledged) -> None:
+        order = event.order
+        if order.is_resumable:
+            self._follow(order)
+        self._record(records.Acknowledged(*self._about(order.name), event.chance))
+
+    def _on_incoming(self, event: events.OrderIncoming) -> None:
+        order = event.order
+        if order.is_resumable:
+            self._follow(order)
+        self._record(records.Incoming(*self._about(order.name), _known(order.terms)[1]))
+        if self.has_predecessor:
+            self._on_resumed(event)
+
+    def _on_ended(self, event: events.OrderEnded) -> None:
+        order, state, reason = event.order, event.outcome.state, event.outcome.reason
+        about = self._about(order.name)
+        if order.is_requester and not order.holding:
+            self._record(records.LookedUp(*about, about[0], state, reason))
+        else:
+            self._record(records.Outcome(*about, state, reason))
+        self._close(order, state)
+
+    def _on_refused(self, event: events.OrderRefused) -> None:
+        self._record(_refused(self._about(event.order.name), event.quote))
+        self._close(event.order, "refused")
+
+    def _on_voided(self, event: events.PairsVoided) -> None:
+        about, run = self._about(event.order.name), event.run
+        self._record(records.Void(*about, run.first_pair, run.last_pair, event.in_doubt))
+
+    def _on_missed(self, event: events.PeriodsMissed) -> None:
+        about = self._about(event.order.name)
+        self._record(records.Missed(*about, event.periods.start, len(event.periods)))
+
+    def _on_resumed(self, event: events.OrderResumed | events.OrderIncoming) -> None:
+        about = self._about(event.order.name)
+        self._record(records.Resumed(*about, event.position, event.order.cursor.period))
+
+    def _on_known(self, event: events.OrderKnown) -> None:
+        about, status = self._about(event.order.name), event.status
+        self._record(records.LookedUp(*about, about[0], status.state, status.reason))
+        self._close(event.order, "unconfirmed")
 
     def _keep(self, order: ClientOrder, block: Block) -> None:
         about = self._about(order.name, block.at_ns)
@@ -154,7 +170,8 @@ class Player:
             self._record(records.Stored(*about, *pairs, block.fidelities, block.period))
             release_at = block.at_ns + order.terms.hold_ns
             heapq.heappush(self._holds, (release_at, order.name, block.ids))
-            self.wake_at = min(self.wake_at, release_at)
+            if release_at < self.wake_at:
+                self.wake_at = release_at
         elif isinstance(block, MeasuredBlock):
             self._record(
                 records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
@@ -170,33 +187,50 @@ class Player:
         self._session.release(pair_ids, self._clock())
         self._record(records.Released(*self._about(name, at), len(pair_ids)))
 
-    def _hold(self, order: ClientOrder) -> None:
-        self._open[order.name] = order
-        self.tally["open"] += 1
-
     def _follow(self, order: ClientOrder) -> None:
-        if order.is_resumable:
-            self._streams[order.name] = order
+        self._streams[order.name] = order
 
     def _close(self, order: ClientOrder, state: str) -> None:
-        self._streams.pop(order.name, None)
+        if self._streams:
+            self._streams.pop(order.name, None)
         if self._open.pop(order.name, None):
             self.tally["open"] -= 1
             self.tally[state] += 1
 
-    def _about(self, order: str, now: int) -> tuple[int, str, str, str]:
-        return self._true_time(now), self._node, self._app, order
+    def _hold(self, order: ClientOrder) -> None:
+        self._open[order.name] = order
+        self.tally["open"] += 1
+
+    def _about(self, order: str, now: int | None = None) -> tuple[int, str, str, str]:
+        now = self._clock() if now is None else now
+        return self._true_time(now) if self._drifts else now, self._node, self._app, order
+
+
+_HANDLERS: dict[type[events.Event], Callable[[Player, Any], None]] = {
+    events.PairsReady: Player._on_ready,
+    events.PairsReported: Player._on_reported,
+    events.Answered: Player._on_answered,
+    events.OrderAcknowledged: Player._on_acknowledged,
+    events.OrderIncoming: Player._on_incoming,
+    events.OrderEnded: Player._on_ended,
+    events.OrderRefused: Player._on_refused,
+    events.PairsVoided: Player._on_voided,
+    events.PeriodsMissed: Player._on_missed,
+    events.OrderResumed: Player._on_resumed,
+    events.OrderKnown: Player._on_known,
+}
 
 
 def _refused(about: tuple[int, str, str, str], quote: Quote) -> records.Refused:
-    offers = tuple(records.Offer(_asked(o.terms), o.chance) for o in quote.counter_offers)
+    offers = tuple(records.Offer(_known(o.terms)[1], o.chance) for o in quote.counter_offers)
     reason, retry_ms = quote.reason or "", quote.retry_after_ms
     return records.Refused(*about, reason, quote.chance, retry_ms, offers, quote.cause)
 
 
 @lru_cache(maxsize=256)
-def _asked(terms: Terms) -> records.Asked:
-    return records.Asked(
+def _known(terms: Terms) -> tuple[Terms, records.Asked]:
+    """One object for all equal terms, as an application would keep, and their recorded form."""
+    return terms, records.Asked(
         terms.mode,
         terms.pairs,
         float(terms.min_fidelity),
