@@ -73,7 +73,7 @@ class Trace:
         frame.f_trace_opcodes = True
         if event == "opcode":
             self.steps.append((code, frame.f_lasti))
-        elif event == "call" and code is Connection._received.__code__:
+        elif event == "call" and code is Connection._read.__code__:
             if b"stored_pairs" in frame.f_locals["data"]:
                 self._arrived_at = len(self.steps)
         elif event == "return" and code is now_ns.__code__:

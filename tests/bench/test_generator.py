@@ -5,11 +5,22 @@ import itertools
 from types import SimpleNamespace
 
 from entlink.lab.bench.load import generator
+from entlink.lab.bench.load.event_loop import LeanLoop
 from entlink.lab.scenario import Order
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
 
 WAKING_UP_NS = 60 * US
+
+
+def run(main):
+    with asyncio.Runner(loop_factory=LeanLoop) as runner:
+        return runner.run(main)
+
+
+def pacer_for(assignment):
+    freezes = SimpleNamespace(expect=lambda *_: None)
+    return generator._Generator(assignment, None, freezes, asyncio.get_running_loop())
 
 
 def test_releases_make_up_for_the_time_of_waking_and_are_never_early(monkeypatch, tmp_path):
@@ -22,19 +33,19 @@ def test_releases_make_up_for_the_time_of_waking_and_are_never_early(monkeypatch
     async def lateness():
         late = []
         assignment = generator.Assignment(None, [], [], tmp_path, "", [])
-        pacer = generator._Generator(assignment, None, SimpleNamespace(expect=lambda *_: None))
+        pacer = pacer_for(assignment)
         player = SimpleNamespace(release_until=lambda _: setattr(player, "wake_at", NEVER))
         connection = SimpleNamespace(flush=lambda: late.append(clock.now - due))
         application = SimpleNamespace(player=player, connection=connection)
         for due in itertools.islice(itertools.count(SECOND + 5 * MS, 5 * MS), 100):
             player.wake_at = due
             pacer.schedule_release(application)
-            clock.now = pacer._timer_at + WAKING_UP_NS
-            pacer._wake()
+            clock.now = asyncio.get_running_loop().wake_at + WAKING_UP_NS
+            pacer._wake(read_clock())
         return late
 
-    monkeypatch.setattr(linux, "now_ns", read_clock)
-    late = asyncio.run(lateness())
+    monkeypatch.setattr(generator, "now_ns", read_clock)
+    late = run(lateness())
     assert len(late) == 100 and min(late) >= 0
     assert late[0] > WAKING_UP_NS and max(late[50:]) < WAKING_UP_NS // 4
 
@@ -49,7 +60,7 @@ def test_a_burst_of_submissions_lets_the_loop_run_between_them(tmp_path):
 
     async def burst():
         assignment = generator.Assignment(None, [], orders, tmp_path, "", [])
-        pacer = generator._Generator(assignment, None, SimpleNamespace(expect=lambda *_: None))
+        pacer = pacer_for(assignment)
         pacer._applications["a", "x"] = SimpleNamespace(
             player=SimpleNamespace(submit=submit), connection=SimpleNamespace(flush=lambda: None)
         )
@@ -57,5 +68,5 @@ def test_a_burst_of_submissions_lets_the_loop_run_between_them(tmp_path):
         while len(happened) < 6:
             await asyncio.sleep(0.001)
 
-    asyncio.run(burst())
+    run(burst())
     assert happened == [0, "other work", 1, "other work", 2, "other work"]

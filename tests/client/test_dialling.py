@@ -16,9 +16,9 @@ class SlowLoop(asyncio.SelectorEventLoop):
     def time(self):
         return super().time() + 0.02 * self.dials
 
-    async def create_connection(self, *args, **kwargs):
+    async def sock_connect(self, *args, **kwargs):
         self.dials += 1
-        return await super().create_connection(*args, **kwargs)
+        return await super().sock_connect(*args, **kwargs)
 
 
 class Welcoming(asyncio.Protocol):

@@ -294,46 +294,28 @@ def test_a_thread_redials_a_name_after_the_main_thread_has_returned(node):
         assert node.take().app == "alice"
 
 
-class Transport(asyncio.Transport):
-    """Closes only when the test says so, as one does whose TLS peer is slow to agree."""
-
-    def __init__(self, protocol, sock):
-        self.protocol, self.sock, self.is_aborted = protocol, sock, False
-
-    def get_extra_info(self, name):
-        return self.sock
-
-    def abort(self):
-        self.is_aborted = True
-
-    def is_closing(self):
-        return False
-
-    def write(self, *_):
-        pass
-
-    close = set_write_buffer_limits = write
-
-
 class Loop(SkippingLoop):
-    """The first `late` dials time out as they succeed."""
+    """One of `peers` welcomes each dial at once. The first `late` time out as they succeed."""
 
     late = 0
 
     def __init__(self):
         super().__init__()
-        self.transports = []
+        self.peers = []
 
-    async def create_connection(self, make, *_, sock=None, **__):
-        if sock:
-            sock.close()
-        self.transports.append(transport := Transport(make(), sock or self._csock))
-        transport.protocol.connection_made(transport)
-        transport.protocol.data_received(
-            msgspec.json.encode(wire.Welcome("a", wire.VERSION)) + b"\n"
-        )
-        if len(self.transports) <= self.late:
+    async def sock_connect(self, sock, address):
+        near, far = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        with near:
+            os.dup2(near.fileno(), sock.fileno())
+        self.peers.append(far)
+        far.send(msgspec.json.encode(wire.Welcome("a", wire.VERSION)) + b"\n")
+        if len(self.peers) <= self.late:
             await asyncio.Future()
+
+    def close(self):
+        for peer in self.peers:
+            peer.close()
+        super().close()
 
 
 def test_the_end_of_an_earlier_socket_leaves_the_present_one_alone(node):
@@ -342,10 +324,10 @@ def test_the_end_of_an_earlier_socket_leaves_the_present_one_alone(node):
         loop.late = 1
         async with AsyncClient(node.credential()) as client:
             await asyncio.sleep(2 * connection.DIAL_TIMEOUT_S)
-            stale, present = loop.transports
-            stale.protocol.connection_lost(None)
+            stale, present = loop.peers
+            stale.close()
             await asyncio.sleep(connection.DIAL_TIMEOUT_S)
-            assert client.session.connected and loop.transports == [stale, present]
+            assert client.session.connected and loop.peers == [stale, present]
 
     with asyncio.Runner(loop_factory=Loop) as runner:
         runner.run(main())
@@ -361,7 +343,7 @@ def test_a_client_whose_tasks_were_cancelled_redials_with_no_call_to_prompt_it(n
         await asyncio.sleep(connection.REDIAL_S / 2)
         client.session.release(["a:b/1"], now_ns())
         await (asyncio.sleep(1) if then == "waits" else client.close())
-        assert len(loop.transports) == 2
+        assert len(loop.peers) == 2
         await client.close()
 
     with asyncio.Runner(loop_factory=Loop) as runner:
@@ -394,10 +376,12 @@ def test_closing_has_one_time_limit(node):
         client.session.data_received(
             msgspec.json.encode(wire.Acknowledged(order.name, 0.99)) + b"\n", entlink.now_ns()
         )
+        client.session.release(["x" * 5_000_000], now_ns())  # The node never reads this.
         began_s = loop.time()
         await client.close()
         assert loop.time() - began_s == pytest.approx(connection.LINGER_S)
-        assert loop.transports[0].is_aborted
+        with pytest.raises(ConnectionError):
+            loop.peers[0].send(b"\n")
 
     with asyncio.Runner(loop_factory=Loop) as runner:
         runner.run(main())

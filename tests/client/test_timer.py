@@ -4,6 +4,8 @@ import asyncio
 import math
 import os
 import time
+from functools import partial
+from random import Random
 
 import msgspec
 import pytest
@@ -11,7 +13,7 @@ import pytest
 from entlink.client import timer
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
-from entlink.client.timer import Timer, sleep_s
+from entlink.client.timer import sleep_s, timers_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS, NEVER, US
 from entlink.system.clock import now_ns
@@ -45,17 +47,17 @@ def test_the_last_stretch_is_not_left_to_the_loop_and_leaks_no_descriptor(cancel
     async def main():
         loop, rang = asyncio.get_running_loop(), asyncio.Event()
         before = len(os.listdir("/proc/self/fd"))
-        alarm = Timer(loop, rang.set)
-        alarm.set(at := now_ns() + (60_000 if cancelled else 20) * MS)
+        alarm = timers_of(loop)
+        alarm.set(rang.set, at := now_ns() + (60_000 if cancelled else 20) * MS)
         if cancelled:
             for _ in range(3):
                 await asyncio.sleep(0)
             assert len(os.listdir("/proc/self/fd")) == before + 1
-            alarm.set(NEVER)
+            alarm.set(rang.set, NEVER)
         else:
             await rang.wait()
             assert now_ns() >= at
-        assert (loop.sleeps, alarm.at, rang.is_set()) == (1, NEVER, not cancelled)
+        assert (loop.sleeps, alarm.earliest, rang.is_set()) == (1, NEVER, not cancelled)
         assert len(os.listdir("/proc/self/fd")) == before
 
     with asyncio.Runner(loop_factory=CountingLoop) as runner:
@@ -68,11 +70,29 @@ def test_it_rings_although_no_descriptor_is_free(monkeypatch):
 
     async def main():
         rang = asyncio.Event()
-        Timer(asyncio.get_running_loop(), rang.set).set(at := now_ns() + 12 * MS)
+        timers_of(asyncio.get_running_loop()).set(rang.set, at := now_ns() + 12 * MS)
         await rang.wait()
         assert now_ns() >= at
 
     monkeypatch.setattr(timer, "TimerFd", refuse)
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_exact", [False, True])
+def test_timers_that_share_an_alarm_ring_once_in_order_and_never_early(is_exact):
+    async def main():
+        timers, random = timers_of(asyncio.get_running_loop(), is_exact=is_exact), Random(1)
+        rang, due = [], {}
+        rings = [partial(lambda n: rang.append((n, now_ns())), n) for n in range(40)]
+        for _ in range(200):
+            number, wait_ns = random.randrange(40), random.randrange(30 * MS)
+            due[number] = random.choice([NEVER, now_ns() + wait_ns])
+            timers.set(rings[number], due[number])
+        while timers.earliest < NEVER:
+            await asyncio.sleep(0.001)
+        assert [n for n, _ in rang] == sorted((n for n in due if due[n] < NEVER), key=due.get)
+        assert all(at >= due[n] for n, at in rang)
+
     asyncio.run(main())
 
 

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from entlink import AsyncClient, Client, Credential, StoredPair, Terms, now_ns
-from entlink.client.connection import MAX_UNSENT_BYTES
+from entlink.client.line import MAX_UNSENT_BYTES
 from entlink.model.physics import Bell
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
@@ -36,9 +36,19 @@ def pair(id_):
     return StoredPair(id_, OWN, 0, Bell(0), 0, 0.9, lost=False, at_requester=True)
 
 
-@pytest.fixture
-def connected():
+class BlindLoop(asyncio.SelectorEventLoop):
+    """Like the loop of Windows, it lets no program watch a socket."""
+
+    def add_reader(self, *_):
+        raise NotImplementedError
+
+    add_writer = add_reader
+
+
+@pytest.fixture(params=[asyncio.SelectorEventLoop, BlindLoop])
+def connected(request, monkeypatch):
     """A blocking client, and the lines that its node reads. The node has little room for them."""
+    monkeypatch.setattr(asyncio, "new_event_loop", request.param)
     with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as thread:
         server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
         client = Client(Credential("alice", "a", *server.getsockname(), "secret"))
@@ -118,7 +128,7 @@ def with_async_client(test):
 def test_the_first_async_release_of_a_turn_is_written_at_once_and_the_rest_together(monkeypatch):
     async def test(client):
         writes = []
-        monkeypatch.setattr(client._connection._transport, "write", writes.append)
+        monkeypatch.setattr(client._connection._line, "write", writes.append)
         for id_ in "abc":
             client.release(pair(id_))
         assert len(writes) == 1

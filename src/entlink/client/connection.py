@@ -1,15 +1,10 @@
 """Runs a session on an asyncio socket: dials, redials, writes and keeps its timer."""
 
 import asyncio
-import os
 import secrets
-import select
-import socket
-import sys
 import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
-from typing import cast
 from weakref import WeakValueDictionary
 
 from entlink.client import dialling
@@ -17,8 +12,9 @@ from entlink.client.credential import Credential, CredentialSource, pinned
 from entlink.client.errors import CredentialError, NodeUnreachable, ProtocolError
 from entlink.client.events import Event
 from entlink.client.following import Lookout
+from entlink.client.line import Line
 from entlink.client.session import Session, logger
-from entlink.client.timer import Timer
+from entlink.client.timer import timers_of
 from entlink.model.time import NEVER
 from entlink.system.clock import IS_STEADY, clock_name, now_ns
 
@@ -29,64 +25,8 @@ DIALS_PER_TURN = 16
 """Of one event loop. Hundreds of TLS handshakes at once would all time out together, for ever."""
 LINGER_S = 1.0
 """The longest that `close` takes, as it waits for the node to record what it has said."""
-MAX_UNSENT_BYTES = 16 * 1024 * 1024
 
 _dial_queues = WeakValueDictionary[asyncio.AbstractEventLoop, asyncio.Semaphore]()
-
-
-class _ReadBuffer(threading.local):
-    """Without one, asyncio maps and unmaps 256 KiB of memory for each read. uvloop has its own."""
-
-    def __init__(self) -> None:
-        self.view = memoryview(bytearray(256 * 1024))
-
-
-_read_buffer = _ReadBuffer()
-
-
-class _Line(asyncio.Protocol, asyncio.BufferedProtocol):
-    """One socket. Once it is dropped, nothing that happens to it reaches the connection."""
-
-    def __init__(self, owner: "Connection", sock: socket.socket) -> None:
-        self.is_dropped = asyncio.Event()
-        self._owner, self._sock = owner, sock
-        self._transport: asyncio.Transport | None = None
-
-    def drop(self) -> None:
-        if not self.is_dropped.is_set():
-            self.is_dropped.set()
-            if self._transport:
-                self._transport.abort()
-                self._owner._disconnected()
-                self._owner._timer.ring_overdue()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)  # uvloop's is no subclass
-        if self.is_dropped.is_set():
-            self._transport.abort()
-        else:
-            self._transport.set_write_buffer_limits(MAX_UNSENT_BYTES)
-            self._owner._connected(self._transport, self._sock)
-            self._owner._timer.ring_overdue()
-
-    def pause_writing(self) -> None:
-        """The node has stopped reading. A new connection will be told the state."""
-        if self._transport:
-            self._transport.abort()
-
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return _read_buffer.view
-
-    def buffer_updated(self, nbytes: int) -> None:
-        self.data_received(_read_buffer.view[:nbytes].tobytes())
-
-    def data_received(self, data: bytes) -> None:
-        if not self.is_dropped.is_set():
-            self._owner._received(data)
-            self._owner._timer.ring_overdue()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.drop()
 
 
 class Connection:
@@ -106,15 +46,14 @@ class Connection:
             credential = Credential.load(credential)
         self.session = Session(credential, secrets.token_hex(8), clock_name(), steady=IS_STEADY)
         self._on_event = on_event
-        self._has_threads = lock is not None
+        self._is_alone = lock is None
         self._lock = lock or threading.RLock()
         self._tls = dialling.tls_context(credential.ca)
         self._lookout = Lookout(self.session)
         self._loop = asyncio.get_running_loop()
-        self._transport: asyncio.Transport | None = None
-        self._side_door: socket.socket | None = None  # the same connection, for other threads
-        self._unwritten = b""
-        self._timer = Timer(self._loop, self._wake, self._read_now)
+        self._line: Line | None = None
+        self._timers, self._timer_at = timers_of(self._loop), NEVER
+        self._loose_timers, self._lines_at = timers_of(self._loop, is_exact=False), NEVER
         self._flush_due = self._timer_is_left = False
         self._trouble = "no answer"
         self._waiters: list[asyncio.Future[None]] = []
@@ -145,16 +84,17 @@ class Connection:
                 self._revive_dialler()
             self.flush()
             await self._until(lambda: session.settled or self._dialler.done(), LINGER_S)
-            if transport := self._transport:
-                transport.close()
+            if line := self._line:
+                line.end_when_sent()
                 left_s = give_up_s - self._loop.time()
-                await self._until(lambda: self._transport is not transport, left_s)
+                await self._until(lambda: self._line is not line, left_s)
         finally:
             self._is_shut = True
             self._dialler.cancel()  # which drops the socket
             self._has_dialled.set()
         await asyncio.wait([self._dialler])
-        self._timer.set(NEVER)
+        self._timers.set(self._wake, NEVER)
+        self._loose_timers.set(self._send_waiting_lines, NEVER)
         with self._lock:
             if is_first and (count := len(session.unrecorded(now_ns()))):
                 node = session.credential.node
@@ -163,24 +103,17 @@ class Connection:
     @property
     def needs_flush(self) -> bool:
         session = self.session
-        if session.events or session.has_data or self._unwritten:
+        if session.events or session.outbox.due_at < self._lines_at:
             return True
-        return session.wake_at < self._timer.at
+        return session.orders_due_at < self._timer_at
 
     def write_from_thread(self) -> None:
-        """Under the lock, write what can be written without waiting for the loop's thread.
+        """Under the lock, write without waiting for the loop's thread.
 
         That thread can wait many milliseconds for the interpreter while the application computes.
         """
-        door, transport = self._side_door, self._transport
-        if not (door and transport and (self.session.has_data or self._unwritten)):
-            return
-        if not (transport.get_write_buffer_size() or transport.is_closing()):
-            data = self._unwritten + self.session.data_to_send()
-            try:
-                self._unwritten = data[door.send(data) :]
-            except OSError:  # the transport will wait for room, or report the trouble
-                self._unwritten = data
+        if self._line and (data := self.session.data_to_send()):
+            self._line.write(data)
 
     def flush_soon(self) -> None:
         """Flush once this turn of the loop is over, so that its lines share one write."""
@@ -205,7 +138,7 @@ class Connection:
 
     def _flush(self) -> None:
         session, events = self.session, self.session.events
-        self._flush_due = True  # this one covers whatever the callback does
+        self._flush_due = True  # This one covers whatever the callback does.
         self._timer_is_left = False
         while events:
             event = events.popleft()
@@ -213,75 +146,50 @@ class Connection:
                 self._on_event(event)
             except Exception:
                 logger.exception("the event callback failed on %s", type(event).__name__)
-            except BaseException:  # which ends the loop, and `close` must still be able to flush
+            except BaseException:  # That ends the loop, and `close` must still be able to flush.
                 self._flush_due = False
                 raise
         self._flush_due = False
-        if (data := session.data_to_send()) or self._unwritten:
-            data, self._unwritten = self._unwritten + data, b""
-            if (transport := self._transport) and not transport.is_closing():
-                transport.write(data)
-        if not self._timer_is_left and (wake_at := session.wake_at) != self._timer.at:
-            self._timer.set(wake_at)
+        if not (outbox := session.outbox).due_at and self._line:
+            self._line.write(outbox.drain())
+        # Another thread must wake the loop to bring a timer forward, so an early one stays set.
+        if (at := outbox.due_at) < self._lines_at or (at > self._lines_at and self._is_alone):
+            self._lines_at = at
+            self._loose_timers.set(self._send_waiting_lines, at)
+        at = self._timer_at if self._timer_is_left else session.orders_due_at
+        if at < self._timer_at or (at > self._timer_at and self._is_alone):
+            self._timer_at = at
+            self._timers.set(self._wake, at)
         while self._waiters:
             waiter = self._waiters.pop()
             if not waiter.done():
                 waiter.set_result(None)
 
-    def _connected(self, transport: asyncio.Transport, sock: socket.socket) -> None:
-        with self._lock:
-            self._transport = transport
-            if self._has_threads and not self._tls:
-                with suppress(OSError):  # it may be gone already
-                    self._side_door = dialling.unshared(sock.dup())
-            self.session.connection_made(now_ns())
-        self.flush()
+    def _on_readable(self) -> None:
+        if (now := self._read()) >= self._timers.earliest:
+            self._timers.ring_overdue(now)
 
-    def _received(self, data: bytes) -> None:
-        with self._lock:  # until they are flushed, so that no call dispatches these events
-            try:
-                self.session.data_received(data, now_ns())
-            except ProtocolError as error:
-                self._trouble = str(error)
-                logger.warning("%s", error)
-                if self._transport:
-                    self._transport.abort()
+    def _read(self) -> int:
+        """Take in what has arrived, and return the time."""
+        with self._lock:  # It is held until the flush, so that no call dispatches these events.
+            line = self._line
+            data, now = line and line.read(), now_ns()
+            if line and data:
+                try:
+                    self.session.data_received(data, now)
+                except ProtocolError as error:
+                    self._trouble = str(error)
+                    logger.warning("%s", error)
+                    line.abort()
+                self._flush()
+        return now
+
+    def _use(self, line: Line | None) -> None:
+        with self._lock:
+            self._line = line
+            (self.session.connection_made if line else self.session.connection_lost)(now_ns())
             self._flush()
-
-    def _has_read_all(self) -> bool:
-        """Whether no bytes wait in the socket. On Windows only the loop can know."""
-        if self._transport is None or self._transport.is_closing():
-            return True
-        if sys.platform == "win32":
-            return False
-        poll = select.poll()
-        poll.register(self._transport.get_extra_info("socket"), select.POLLIN)
-        return not poll.poll(0)
-
-    def _read_now(self) -> bool:
-        """Ahead of the loop, as a line that waits may decide an outcome. Returns whether it could.
-
-        Only the loop can read through TLS.
-        """
-        if self._has_read_all() or (transport := self._transport) is None:
-            return True
-        if sys.platform == "win32" or transport.get_extra_info("ssl_object"):
-            return False
-        try:
-            data = os.read(transport.get_extra_info("socket").fileno(), len(_read_buffer.view))
-        except OSError:  # The read has used up the error, so the loop might not see it.
-            transport.abort()
-        else:
-            self._received(data)
-        return True
-
-    def _disconnected(self) -> None:
-        with self._lock:
-            if self._side_door:
-                self._side_door.close()
-            self._transport, self._side_door, self._unwritten = None, None, b""
-            self.session.connection_lost(now_ns())
-        self.flush()
+        self._timers.ring_overdue(now_ns())
 
     def _start_dialler(self) -> None:
         def ended(_: object) -> None:
@@ -325,24 +233,26 @@ class Connection:
         self, resolver: dialling.BackgroundResolver, address: dialling.Address
     ) -> bool:
         """Until the connection is lost. Returns whether there was one."""
-        self._timer.ring_overdue()
-        line, host = None, resolver.host if self._tls else None
+        self._timers.ring_overdue(now_ns())
+        line = None
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):
-                sock = await dialling.connect(address)
-                line = opened = _Line(self, sock)
-                await self._loop.create_connection(
-                    lambda: opened, sock=sock, ssl=self._tls, server_hostname=host
-                )
+                line = Line(await dialling.connect(address), self._lock)
+                if self._tls:
+                    await line.secure(self._tls, resolver.host)
             resolver.last_reached = address
-            return await line.is_dropped.wait()
+            self._use(line)
+            await line.serve(self._on_readable)
+            return True
         except OSError as error:
             refused = isinstance(error, ConnectionRefusedError)
             self._trouble = "nothing listens there" if refused else str(error) or "no answer"
             return False
         finally:
             if line:
-                line.drop()
+                line.close()
+                if self._line is line:
+                    self._use(None)
 
     def _reload_credential(self) -> None:
         """The operator may have rotated the token or the certificate in the file."""
@@ -367,7 +277,17 @@ class Connection:
                     await waiter
         return condition()
 
+    def _send_waiting_lines(self) -> None:
+        self._lines_at = NEVER
+        self._advance()
+
     def _wake(self) -> None:
+        self._timer_at = NEVER
+        self._advance()
+
+    def _advance(self) -> None:
+        self._read()  # A line that is waiting may decide an outcome.
         with self._lock:
-            self.session.advance(now_ns(), has_read_all=self._has_read_all())
+            has_read_all = self._line is None or self._line.has_read_all
+            self.session.advance(now_ns(), has_read_all=has_read_all)
             self._flush()

@@ -1,4 +1,8 @@
-"""A connection's timer. Its lateness comes out of an outcome's margin before the deadline."""
+"""The timers of one event loop's connections. Their lateness comes out of an outcome's margin.
+
+Nearly every order ends long before its timer is due. So the connections share one alarm, which is
+left to ring when its timer is cancelled, and setting a later timer only notes its time.
+"""
 
 import asyncio
 import os
@@ -19,42 +23,47 @@ SHORT_NS = 8 * MS
 STOP_SHORT_NS = 3 * MS
 
 
-class _LoopTimers(dict["Timer", None]):
-    """The timers of one event loop that are set."""
-
-    earliest = NEVER
-    """No timer is due before this."""
+Ring = Callable[[], object]
 
 
-_by_loop = WeakValueDictionary[asyncio.AbstractEventLoop, _LoopTimers]()
+class Timers:
+    """An alarm that `is_exact` sleeps on the loop's timer, and finishes on a precise one."""
 
-
-class Timer:
-    """Sleeps on the loop's timer, which is cheap to cancel, and finishes on a precise one."""
-
-    def __init__(
-        self,
-        loop: asyncio.AbstractEventLoop,
-        ring: Callable[[], object],
-        read_first: Callable[[], bool] = lambda: True,
-    ) -> None:
-        """`read_first` takes in what its connection has received, and says whether it could."""
-        self.at = NEVER
-        self._read_first = read_first
-        self._all = _by_loop.setdefault(loop, _LoopTimers())
-        self._loop = loop
-        self._ring = ring
+    def __init__(self, loop: asyncio.AbstractEventLoop, *, is_exact: bool) -> None:
+        self.earliest = NEVER
+        """The alarm rings by then, and no timer is due sooner."""
+        self._due: dict[Ring, int] = {}
+        self._loop, self._is_exact = loop, is_exact
         self._handle: asyncio.TimerHandle | None = None
         self._precise: TimerFd | None = None
 
-    @property
-    def earliest(self) -> int:
-        """No timer of this loop is due before this."""
-        return self._all.earliest
+    def set(self, ring: Ring, at: int) -> None:
+        """Replaces the earlier time of `ring`. NEVER cancels it."""
+        if at < NEVER:
+            self._due[ring] = at
+            if at < self.earliest:
+                self._set_alarm(at)
+        elif self._due.pop(ring, None) and self._precise and not self._due:
+            self._set_alarm(NEVER)  # The loop may be about to close, which would leak it.
 
-    def set(self, at: int) -> None:
-        """Replaces the earlier time. NEVER cancels it."""
-        self.at = at
+    def ring_overdue(self, now: int) -> None:
+        """Ring every timer that is due. Call it with no connection's lock held.
+
+        A loop runs its timers only after all that is ready. With many busy connections, that
+        takes longer than an outcome's margin, so each of them calls this when it has had its turn.
+        """
+        if now < self.earliest:
+            return
+        due = self._due
+        try:
+            for ring in sorted([ring for ring in due if due[ring] <= now], key=due.__getitem__):
+                if due.pop(ring, None) is not None:
+                    ring()
+        finally:
+            self._set_alarm(min(due.values(), default=NEVER))
+
+    def _set_alarm(self, at: int) -> None:
+        self.earliest = at
         if self._handle:
             self._handle.cancel()
             self._handle = None
@@ -63,49 +72,35 @@ class Timer:
             os.close(self._precise.fd)
             self._precise = None
         if at < NEVER:
-            self._handle = self._loop.call_later(sleep_s(at - now_ns()), self._wake)
-            self._all[self] = None
-            self._all.earliest = min(self._all.earliest, at)
-        else:
-            self._all.pop(self, None)
-
-    def ring_overdue(self) -> None:
-        """Rings every timer of this loop that is due. Call it with no connection's lock held.
-
-        A loop runs its timers only after all that is ready. With many busy connections, that
-        takes longer than an outcome's margin, so each of them calls this when it has had its turn.
-        """
-        timers = self._all
-        if timers.earliest > (now := now_ns()):
-            return
-        timers.earliest = NEVER
-        for timer in sorted([each for each in timers if each.at <= now], key=lambda each: each.at):
-            if timer._read_first() and timer.at <= now:
-                timer.set(NEVER)
-                timer._ring()
-        timers.earliest = min([timer.at for timer in timers], default=NEVER)
+            left_ns = at - now_ns()
+            wait_s = sleep_s(left_ns) if self._is_exact else left_ns / SECOND
+            self._handle = self._loop.call_later(wait_s, self._wake)
 
     def _wake(self) -> None:
-        left_ns = self.at - now_ns()
-        if left_ns <= 0:
-            self.set(NEVER)
-            self._ring()
-        elif self._precise:
-            self._precise.set(self.at)
-        elif left_ns > SHORT_NS or not self._finish_precisely():
-            self.set(self.at)
+        at = self.earliest = min(self._due.values(), default=NEVER)
+        if at <= (now := now_ns()):
+            self.ring_overdue(now)
+        elif at - now > SHORT_NS or not self._finish_precisely(at):
+            self._set_alarm(at)
 
-    def _finish_precisely(self) -> bool:
-        if sys.platform != "linux":
+    def _finish_precisely(self, at: int) -> bool:
+        if sys.platform != "linux" or not self._is_exact:
             return False
-        try:
-            precise = TimerFd()
-        except OSError:  # no descriptor is free
-            return False
-        precise.set(self.at)
-        self._precise = precise
-        self._loop.add_reader(precise.fd, self._wake)
+        if self._precise is None:
+            try:
+                self._precise = TimerFd()
+            except OSError:  # No descriptor is free.
+                return False
+            self._loop.add_reader(self._precise.fd, self._wake)
+        self._precise.set(at)
         return True
+
+
+_by_loop = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, bool], Timers]()
+
+
+def timers_of(loop: asyncio.AbstractEventLoop, *, is_exact: bool = True) -> Timers:
+    return _by_loop.setdefault((loop, is_exact), Timers(loop, is_exact=is_exact))
 
 
 def sleep_s(left_ns: int) -> float:

@@ -18,8 +18,9 @@ from msgspec import Struct
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.client.events import Event, Rejected
-from entlink.client.timer import Timer
+from entlink.client.timer import timers_of
 from entlink.lab.audit.records import VERSION, Header
+from entlink.lab.bench.load.event_loop import LeanLoop
 from entlink.lab.bench.load.freezes import FreezeWatch
 from entlink.lab.bench.load.player import Player
 from entlink.lab.bench.load.succession import Seat, read_legacy
@@ -28,7 +29,7 @@ from entlink.lab.scenario import Order
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
-from entlink.system.libc import TimerFd
+from entlink.runtime.linux import now_ns
 
 WATCH_EVERY_NS = (MS // 2, 10 * MS)
 """Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
@@ -84,17 +85,19 @@ def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
     with (
         Recorder(assignment.history, assignment.clock) as recorder,
         FreezeWatch(recorder.write) as freezes,
+        asyncio.Runner(loop_factory=LeanLoop) as runner,
     ):
-        asyncio.run(_serve(assignment, pipe, recorder, freezes))
+        runner.run(_serve(assignment, pipe, recorder, freezes))
 
 
 async def _serve(
     assignment: Assignment, pipe: Pipe, recorder: Recorder, freezes: FreezeWatch
 ) -> None:
-    generator = _Generator(assignment, recorder, freezes)
+    loop = freezes.loop = asyncio.get_running_loop()
+    assert isinstance(loop, LeanLoop)
+    generator = _Generator(assignment, recorder, freezes, loop)
     generator.connect(assignment)
     commands: asyncio.Queue[Command] = asyncio.Queue()
-    loop = freezes.loop = asyncio.get_running_loop()
     loop.add_reader(pipe.fileno(), lambda: commands.put_nowait(pipe.recv()))
     gc.collect()
     gc.freeze()
@@ -124,9 +127,7 @@ class _Application:
         self.alarm_at = NEVER
         self.connection = Connection(credential, self._handle)
         session, node, app = self.connection.session, credential.node, credential.app
-        self.player = Player(
-            session, node, app, recorder.write, linux.now_ns, tally=generator.tally
-        )
+        self.player = Player(session, node, app, recorder.write, now_ns, tally=generator.tally)
 
     def _handle(self, event: Event) -> None:
         if type(event) is Rejected:
@@ -137,9 +138,11 @@ class _Application:
 
 
 class _Generator:
-    """Keeps all times on one precise timer: the event loop's own are rounded to a millisecond."""
+    """Submits and releases on the loop's precise timer."""
 
-    def __init__(self, assignment: Assignment, recorder: Recorder, freezes: FreezeWatch) -> None:
+    def __init__(
+        self, assignment: Assignment, recorder: Recorder, freezes: FreezeWatch, loop: LeanLoop
+    ) -> None:
         self.tally: Counter[str] = Counter()
         self._recorder = recorder
         self._orders = assignment.orders
@@ -151,9 +154,8 @@ class _Generator:
         self._freezes = freezes
         margin_ns = min((order.terms.verdict_margin_ns for _, order in self._orders), default=NEVER)
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
-        self._timer, self._timer_at = TimerFd(), NEVER
-        asyncio.get_running_loop().add_reader(self._timer.fd, self._wake)
-        self._deadlines = Timer(asyncio.get_running_loop(), self._wake)
+        self._loop, loop.on_time = loop, self._wake
+        self._deadlines = timers_of(loop)
         self._applications: dict[Seat, _Application] = {}
         self._not_yet_accepting = assignment.seats
 
@@ -177,7 +179,7 @@ class _Generator:
         self._begun = True
         for application in self._applications.values():
             application.player.has_predecessor = command.skip_before_ns > command.start_ns
-        self._set_timer(linux.now_ns())
+        self._loop.wake_at = now_ns()
 
     def cancel_open(self) -> None:
         self._due.clear()
@@ -207,43 +209,45 @@ class _Generator:
         at = application.alarm_at = application.player.wake_at
         if at < NEVER:
             heapq.heappush(self._releases, (at, id(application), application))
-            if at - self._ahead_ns < self._timer_at:
-                self._set_timer(at - self._ahead_ns)
+            if at - self._ahead_ns < self._loop.wake_at:
+                self._loop.wake_at = at - self._ahead_ns
 
-    def _wake(self) -> None:
-        self._deadlines.ring_overdue()
-        now, due, releases = linux.now_ns(), self._due, self._releases
-        while releases and releases[0][0] - self._ahead_ns <= now:
+    def _wake(self, now: int) -> None:
+        """Outcomes go first, and orders one at a time, so that decaying pairs need not wait."""
+        due, releases, deadlines = self._due, self._releases, self._deadlines
+        while True:
+            if now >= deadlines.earliest:
+                deadlines.ring_overdue(now)
+            if not releases or releases[0][0] - self._ahead_ns > now:
+                break
             at, _, application = heapq.heappop(releases)
             if at == application.alarm_at:
-                self._release(application, max(at, now))
-                self._release_late[(linux.now_ns() - at) // LATENESS_STEP_NS] += 1
+                self._release(application, at if at > now else now)
+                now = now_ns()
+                self._release_late[(now - at) // LATENESS_STEP_NS] += 1
                 self.schedule_release(application)
-                self._deadlines.ring_overdue()
-        if due and due[-1][0] <= now:  # One at a time, so that decaying pairs need not wait.
+        if due and due[-1][0] <= now:
             _, row, order = due.pop()
             application = self._applications[order.node, order.app]
             application.player.submit(row, order)
             application.connection.flush()
-            self._deadlines.ring_overdue()
-        next_order = due[-1][0] if due else NEVER
-        next_release = releases[0][0] - self._ahead_ns if releases else NEVER
-        self._set_timer(min(next_order, next_release, now + self._watch_every_ns))
-        self._freezes.expect(self._timer_at, linux.now_ns(), self._deadlines.earliest)
+        wake_at = now + self._watch_every_ns
+        if due and due[-1][0] < wake_at:
+            wake_at = due[-1][0]
+        if releases and releases[0][0] - self._ahead_ns < wake_at:
+            wake_at = releases[0][0] - self._ahead_ns
+        self._loop.wake_at = wake_at
+        self._freezes.expect(wake_at, now_ns(), deadlines.earliest)
         if gc.get_count()[0] > OBJECTS_PER_COLLECTION:
             gc.collect(1)
 
     def _release(self, application: _Application, at: int) -> None:
         """Never early. One release in four is ready before its time, and waits for it."""
         application.player.release_until(at)
-        if linux.now_ns() < at:
+        if now_ns() < at:
             self._ahead_ns = max(self._ahead_ns - 3 * AHEAD_STEP_NS, 0)
-            while linux.now_ns() < at:
+            while now_ns() < at:
                 pass
         elif self._ahead_ns < MAX_AHEAD_NS:
             self._ahead_ns += AHEAD_STEP_NS
         application.connection.flush()
-
-    def _set_timer(self, at: int) -> None:
-        self._timer_at = at
-        self._timer.set(at)
