@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
+from entlink.link.capacity import Excess
 from entlink.link.far_holds import FarHolds
 from entlink.link.hardware.channels import Hardware
 from entlink.link.hardware.commands import Commands
@@ -118,6 +119,7 @@ class End:
         )
         self.herald_delays = Samples(in_spells=True)
         """The times from a binding until this end read its herald, plus the clocks' uncertainty."""
+        self._herald_path = Excess()
         self.unnoted: Hold | None = None
         """If `receive` leaves a hold here, the node must next call `note_herald`."""
         self.deaf_until = 0
@@ -408,6 +410,7 @@ class End:
         delay_ns = herald.limit - herald.bound_at - (self.clock.local_before(herald.limit) - now)
         if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
             self.herald_delays.add(delay_ns, now)
+            self.host.load.handed_over(self._herald_path, delay_ns, now)
         if queued := self.grants.queue.get(herald.stamp):
             self.heralds.keep(herald, queued.order.record.ticket.terms, queued.slot.recipe, now)
         else:

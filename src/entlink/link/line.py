@@ -22,6 +22,8 @@ CALM_LINKS = 8
 """A turn is calm if no more links than this have news."""
 _LONGEST_UNARMED_NS = 30 * MS
 _JAMMED_NS, _JAMMED_ORDERS = 30 * MS, 8
+_BOOKING_AHEAD_NS = 50 * MS
+"""A later turn is not booked yet, as the cost may have changed by then."""
 _WAITS_PART = 0.7
 MAX_IN_LINE = MAX_OPEN_PER_LINK
 """One flow may have this many orders in line, counting those that nobody awaits any more."""
@@ -64,7 +66,7 @@ class Line:
         self._own_flows = f"{node}/"
         self._load = load
         self._open_orders = open_orders
-        self._turn_at = 0  # of the next new order, if its time has been booked
+        self._turn_at, self._is_booked = 0, False  # of the next new order
         self._expires_at = NEVER
         self._armings = Samples(in_spells=True)
         self._allowances: dict[str, Allowance] = {}  # of the flows that have had slow steps
@@ -154,7 +156,7 @@ class Line:
         elif is_calm:
             links.append(self._take_one(now))
         if not self.flows:
-            self._expires_at, self._turn_at = NEVER, 0
+            self._expires_at, self._turn_at, self._is_booked = NEVER, 0, False
         return links
 
     def _refuse_expired(self, now: int) -> list[str]:
@@ -203,11 +205,15 @@ class Line:
 
     def _take_turn(self, flow: str, now: int) -> bool:
         """Whether a new order's turn has come. The line has booked one turn at most."""
-        turn_at = self._turn_at or self._load.book(flow.startswith(self._own_flows), now)
-        if turn_at > now:
-            self._turn_at = turn_at
+        if now >= self._turn_at and not self._is_booked:
+            is_own = flow.startswith(self._own_flows)
+            self._turn_at = now + self._load.wait_ns(is_own, 0, now)
+            if self._turn_at <= now + _BOOKING_AHEAD_NS:
+                self._load.book(is_own, now)
+                self._is_booked = True
+        if now < self._turn_at:
             return False
-        self._turn_at = 0
+        self._is_booked = False
         self._load.begin()
         return True
 

@@ -7,7 +7,7 @@ docs/protocol.md has the whole rule.
 from collections import deque
 from collections.abc import Callable
 
-from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity
+from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity, Excess
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.time import MS, NEVER, SECOND
@@ -17,7 +17,7 @@ CALM = Strain()
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
-_MANY_NODES, _MOST_FLOWS = 40, 16_384
+_MANY_NODES, _MOST_FLOWS = 128, 16_384
 _LONG_WAIT_NS, _PROBES, _LATE_PROBES, _PROBE_EVERY_NS = 10 * MS, 12, 3, 50 * MS
 _IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
 """The probes of many idle nodes would by themselves keep their machine late."""
@@ -39,6 +39,8 @@ class Load:
         self.cpu_ns: Callable[[], int] = int
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
         self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+        self._machine: Capacity | None = None
+        self._handed_at = 0
         self._capacities = {self._own: 1.0}  # with the weight of this node's timers in each
         self._spent_ns, self._asked_at = 0, -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
@@ -50,7 +52,7 @@ class Load:
         """One node's timers say little of a machine, so nodes that share cores share a capacity."""
         if machine.cores < 1:
             aims = CROWDED_MACHINE if machine.is_crowded else MACHINE
-            shared = Capacity(aims, machine.cores * machine.nodes, machine.cells)
+            self._machine = shared = Capacity(aims, machine.cores * machine.nodes, machine.cells)
             self._capacities = {self._own: 1.0, shared: min(4 / min(machine.nodes, _MANY_NODES), 1)}
 
     def note_long_step(self, cpu_ns: int, now: int) -> None:
@@ -81,6 +83,12 @@ class Load:
             self._heavy_until = now + _HEAVY_FOR_NS
         if now >= self.probe_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
             self._probe(late_ns, now)
+
+    def handed_over(self, path: Excess, delay_ns: int, now: int) -> None:
+        """A station or an application that waits for the machine's CPUs shows only in this."""
+        if self._machine and (late_ns := path.of(delay_ns)) and now > self._handed_at:
+            weight, self._handed_at = min((now - self._handed_at) / _SMOOTHING_NS, 0.25), now
+            self._machine.handed_over(late_ns, weight * self._capacities[self._machine])
 
     def review(self, now: int) -> bool:
         """Count the CPU used since the last call, and renew the gap. Says whether CPU is timed."""

@@ -23,7 +23,8 @@ _LONGEST_WAIT_NS = 2 * SECOND
 _LONGEST_STANDING_NS = SECOND
 _WATCH_NS = 10 * SECOND
 """For so long after a gap the flows are still told apart, as the gap may well come back."""
-_LONGEST_LEASE_NS = 1500 * MS
+_LONGEST_LEASE_NS = 1250 * MS
+_STANDING_PART = 3 * MS // 4
 _MOST_CREDIT = 2
 _HEAD_START_NS = SECOND // 4
 """Every flow counts as having paused for so long when a gap begins."""
@@ -110,7 +111,7 @@ class Ration:
 
     def refuses_for_ns(self, quote: Quote, now: int) -> int:
         """How long the flow's next orders would get this objection too. A new gap may be brief."""
-        wait_ns = int((quote.retry_after_ms or 1) - 1) * MS
+        wait_ns = int((quote.retry_after_ms or 1) - 1) * _STANDING_PART
         if self.theirs.gap_ns > self._load.strain.gap_ns:
             wait_ns = min(wait_ns, self._theirs_until - now)
         return min(wait_ns, now - self._since, _LONGEST_STANDING_NS)

@@ -6,6 +6,7 @@ Hand-overs show it. Before the first, and when its orders are refused for being 
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
+from entlink.link.capacity import Excess
 from entlink.link.load import Load
 from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -27,6 +28,7 @@ _MISSED_BY = 3
 class _LagSamples:
     taking: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
     overstay: Samples = field(default_factory=lambda: Samples(_LEAST_NS))
+    path: Excess = field(default_factory=Excess)
     retime_at: int = 0
     slow_since: int = NEVER
     last_ns: int = 0
@@ -70,6 +72,7 @@ class Lags:
 
     def taken(self, app: str, after_ns: int, now: int, *, in_time: bool) -> None:
         state = self._apps.get(app) or self._apps.setdefault(app, _LagSamples())
+        self._load.handed_over(state.path, after_ns, now)
         if in_time and after_ns < _CREDIBLE_NS:
             state.slow_since = NEVER
         else:
