@@ -207,6 +207,12 @@ static PyObject *probe(Channel *self, PyObject *Py_UNUSED(nothing)) {
     return none();
 }
 
+static PyObject *acknowledge(Channel *self, PyObject *Py_UNUSED(nothing)) {
+    self->session.must_send = self->seal != NULL;
+    self->wake_at = 0;
+    return none();
+}
+
 static PyObject *is_silent(Channel *self, PyObject *argument) {
     Ns now;
     return read_time(argument, &now) ? PyBool_FromLong(channel_is_silent(self, now)) : NULL;
@@ -307,6 +313,7 @@ static PyMethodDef methods[] = {
     METHOD("send", send_message, METH_FASTCALL | METH_KEYWORDS),
     METHOD("transmit", transmit, METH_FASTCALL),
     METHOD("probe", probe, METH_NOARGS),
+    METHOD("acknowledge", acknowledge, METH_NOARGS),
     METHOD("is_silent", is_silent, METH_O),
     METHOD("is_stalled", is_stalled, METH_O),
     METHOD("is_down", is_down, METH_FASTCALL),

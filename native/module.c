@@ -77,7 +77,7 @@ PyMODINIT_FUNC PyInit__native(void) {
         (budget_type = add_type(module, &budget_spec)) &&
         (channel_type = add_type(module, &channel_spec)) &&
         (channel_set_type = add_type(module, &channel_set_spec)) &&
-        (port_type = add_type(module, &port_spec)) &&
+        (port_type = add_type(module, &port_spec)) && add_type(module, &successes_spec) &&
         add_type(module, &poller_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
         ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(MAX_DATAGRAMS_PER_TURN) &&
         ADD_NUMBER(WINDOW_DATAGRAMS) && PyModule_AddFunctions(module, heap_functions) == 0)

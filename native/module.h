@@ -22,6 +22,7 @@ typedef struct {
 
 extern PyType_Spec bounds_spec, budget_spec, channel_spec, channel_set_spec, poller_spec, port_spec;
 extern PyMethodDef heap_functions[];
+extern PyType_Spec successes_spec;
 extern PyTypeObject *bounds_type, *budget_type, *channel_type, *channel_set_type, *port_type;
 
 #define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}

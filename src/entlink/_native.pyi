@@ -23,6 +23,63 @@ def use_compact_heap(is_on: bool, /) -> bool:
 def use_huge_pages() -> int:
     """Move the compact heap to huge pages, if the kernel has any. Returns its size in bytes."""
 
+class Successes:
+    """When one simulated link's attempts succeed, and its stored pairs that nobody has claimed.
+
+    Before a change at some time, `store` or `take` must have reached that time.
+    """
+
+    taken: Final[int]
+    """How many successes have been played."""
+    count: Final[int]
+    """How many pairs are unclaimed."""
+    spent: float
+    """What `expected` gives for the time of the last change or success."""
+
+    def __init__(
+        self, qubits: int, emitters: int, herald_delay_ns: int, seed: int, now: int, /
+    ) -> None: ...
+    def configure(
+        self,
+        now: int,
+        emitter_rate_per_ns: float,
+        cutoff_ns: int,
+        ramp: tuple[float, float, int, int],
+        set_pairs: int,
+        set_within_ns: int,
+        set_cutoff_ns: int,
+        /,
+    ) -> None:
+        """Without a cut-off, successes are measured at once."""
+
+    def follow(self, now: int, /, *timers_and_unkept: dict[int, int]) -> None:
+        """Read both ends' timers of claimed halves, and then both ends' unkept halves."""
+
+    def store(self, until: int, played: int, /) -> None:
+        """Let time pass. After `played` successes, it may skip what the memory would forget."""
+
+    def expire(self, until: int, room: int, /) -> list[tuple[int, float, int]]:
+        """Let up to `room` pairs expire. Returns each one's attempt time, setting and age."""
+
+    def take(self, until: int, limit: int, /) -> list[int]:
+        """Let up to `limit` successes happen, and return their times."""
+
+    def time_of(self, count: int, until: int, /) -> int:
+        """When so many more will have happened, or `NEVER` if that is after `until`."""
+
+    def fires_at(self, now: int, until: int, trigger: tuple[Any, ...], /) -> int:
+        """When the trigger fires or is to be looked at again, by the attempts up to `until`."""
+
+    def usable(self, now: int, trigger: tuple[Any, ...], /) -> list[tuple[int, int]]: ...
+    def unclaimed(self) -> list[tuple[int, float, int]]:
+        """Each pair's attempt time, setting and reset, oldest first."""
+
+    def claim(self, halves: list[int], /) -> dict[int, int]:
+        """Take these pairs out, and return their resets. `follow` must come next."""
+
+    def expected(self, now: int, /) -> float:
+        """How many successes the attempts that were played give on average."""
+
 class ClockBounds:
     """Bounds that rest on causality alone: a datagram arrives after it was sent.
 
@@ -141,6 +198,9 @@ class SealedStream:
 
     def send(self, message: msgspec.Struct, /, pace: int = ...) -> None:
         """Queue a message of any size, by default as urgent. Without a session it is dropped."""
+
+    def acknowledge(self) -> None:
+        """Say now what has been received, although the other end has not asked."""
 
     def probe(self) -> None:
         """Ask for a prompt answer, which refreshes the clock bounds and `silent_since`."""

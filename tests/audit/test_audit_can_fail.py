@@ -84,11 +84,12 @@ def used_later_by_a_slow_receiver(cluster):
 
 def all_disks_emptied(cluster):
     sensing(cluster)
-    cluster.run(SETTLE_S)
-    cluster.inject("wipe", "*", for_s=0.1)
-    cluster.inject("kill_station", "a:b", for_s=0.1)
-    cluster.run(2)
-    sensing(cluster)
+    for _ in range(3):  # A start takes one epoch or two, as the parts happen to meet.
+        cluster.run(SETTLE_S)
+        cluster.inject("wipe", "*", for_s=0.1)
+        cluster.inject("kill_station", "a:b", for_s=0.1)
+        cluster.run(2)
+        sensing(cluster)
 
 
 def power_cut_at_both_ends(cluster):
@@ -200,9 +201,9 @@ def overstate_the_bound(patch):
 
 
 def discard_a_bound_half(patch):
-    def hold(original, qubits, order, grant, end, herald, now):
+    def hold(original, qubits, order, grant, end, herald, *rest):
         qubits._commands.release(herald.halves[:1], by_application=False)
-        return original(qubits, order, grant, end, herald, now)
+        return original(qubits, order, grant, end, herald, *rest)
 
     wrap(patch, Qubits, "hold", hold)
 
@@ -253,7 +254,9 @@ def hand_over_after_a_fence(patch):
 
     wrap(patch, Grants, "fence", fence)
     wrap(patch, Grants, "heralded", heralded)
-    wrap(patch, End, "_take_herald", lambda take, end, herald, _, now: take(end, herald, 0, now))
+    wrap(
+        patch, End, "_take_herald", lambda take, end, herald, _, *rest: take(end, herald, 0, *rest)
+    )
 
 
 def misstate_closings(patch, change):

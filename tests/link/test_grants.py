@@ -315,14 +315,27 @@ def test_a_follower_forgets_a_handshake_that_a_paused_station_drew_out():
     assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]
 
 
-def test_a_qubit_is_kept_before_its_pair_is_sent(cluster):
-    """Or a node that stalled between the two could hand over a half that then times out."""
-    node, outputs = cluster.nodes["a"].node, []
-    advance = node.advance
-    node.advance = lambda now: outputs.append(advance(now)) or outputs[-1]
-    assert run_to_end(cluster, cluster.app("a").order("b", PATIENT)) == ["fulfilled"]
-    (hand_over,) = (out for out in outputs if any(b"stored_pairs" in w for _, w in out.writes))
-    assert hand_over.commands and all(route.classical for route, _ in hand_over.datagrams)
+@pytest.mark.parametrize("hold_ms", [0, 2, 5, 15, 100, 1000])
+@pytest.mark.parametrize("pairs", [1, 4])
+def test_a_qubit_s_timer_covers_its_hold_before_its_pair_is_sent(cluster, hold_ms, pairs):
+    """Or a node that stalled just then could hand over a half that times out."""
+    ((end,), midpoint), spare = (
+        (cluster.nodes["a"].node.links, cluster.stations["a:b"].midpoint),
+        [],
+    )
+    heralded = end.end.applications.heralded
+
+    def compare(order, hold, now):
+        resets = [midpoint._memory.timers[0][half] for half in hold.halves.values()]
+        spare.append(midpoint._clock.host_time(min(resets)) - hold.limit - hold_ms * 10**6)
+        heralded(order, hold, now)
+
+    end.end.applications.heralded = compare
+    for _ in range(3):
+        order = cluster.app("a").order("b", Terms("keep", pairs, 0.9, 5000, True, hold_ms))
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(hold_ms / 1000)
+    assert len(spare) == 3 and min(spare) >= 0
 
 
 @ENDS

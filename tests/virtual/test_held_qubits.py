@@ -80,6 +80,23 @@ def test_a_short_hold_is_safe_with_no_word_from_the_device(node, hold_ms):
     audited(cluster)
 
 
+@EITHER_END
+@pytest.mark.parametrize("pairs", [1, 3])
+def test_a_set_timer_covers_brief_pairs_with_no_word_to_the_device(node, pairs):
+    """The pairs last for 8 ms, are taken at the last moment, and are held for 5 ms."""
+    timing = Timing(timer_lateness=Span(0, 0), local_devices=True)
+    cluster = Cluster([link(decay_ms=70, success_prob=3e-4)], timing=timing)
+    terms = Terms("keep", pairs, 0.9, 500, together=True, hold_ms=5, confidence=0)
+    cluster.app(node).habits = Habits(brink=1, hoard=1)
+    for count in range(1, 4):
+        cluster.app("a").order("b", terms)
+        cluster.run(0.0006)  # Both devices now have the rule.
+        cluster.inject("device_loss", node, for_s=0.5, value=1)
+        cluster.run(5)
+        assert len(handed_over(cluster, node)) == count * pairs
+    audited(cluster)
+
+
 @pytest.mark.parametrize("after_us", range(0, 400, 100))
 def test_a_keep_that_gets_no_answer_costs_no_later_pair(after_us):
     cluster = Cluster([link(decay_ms=1e5)])

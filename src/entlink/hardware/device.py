@@ -42,6 +42,21 @@ class Begin(Struct, frozen=True, array_like=True, tag=1):
     within_ns: int
 
 
+class SetTimer(Struct, frozen=True, array_like=True):
+    """A rule that gives a whole set the time for its hold, so that no hand-over waits for `Kept`.
+
+    A new half's timer is `lone_cutoff_ns`, in place of the rule's cut-off. At each success, and
+    when it gets the rule, the device counts its halves that are no older than `within_ns` and were
+    never kept. If there are at least `pairs`, none of those is reset before `set_cutoff_ns`.
+    Both devices run this if their station's driver `times_sets`, and otherwise neither does.
+    """
+
+    pairs: int
+    within_ns: int
+    lone_cutoff_ns: int
+    set_cutoff_ns: int
+
+
 class Rule(Struct, frozen=True, array_like=True, omit_defaults=True, tag=2):
     """What the coming successes are for: measured pairs if any are due, or else stored ones."""
 
@@ -55,6 +70,7 @@ class Rule(Struct, frozen=True, array_like=True, omit_defaults=True, tag=2):
     """Rules with the same account count those successes together."""
     ramp: Ramp | None = None
     """For stored pairs on a tunable link. Without one, the setting is 1."""
+    set_timer: SetTimer | None = None
 
 
 class Stream(Struct, frozen=True, array_like=True):
@@ -83,6 +99,8 @@ class Keep(Struct, frozen=True, array_like=True, tag=4):
 
     halves: list[int]
     until: int
+    is_awaited: bool = True
+    """If it is not, the device may leave the answer out."""
 
 
 class Kept(Struct, frozen=True, array_like=True, tag=91):

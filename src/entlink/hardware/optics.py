@@ -46,6 +46,8 @@ class SampledPairs(NamedTuple):
 
 
 class Optics(Protocol):
+    """Optics may also have `times_sets = True`, if both devices run each rule's `SetTimer`."""
+
     lit: bool
     """Whether photons arrive."""
     nonce: int | None
@@ -65,7 +67,10 @@ class Optics(Protocol):
     """`usable` sets it, and the station clears it."""
 
     def usable(self, trigger: Trigger, now: int) -> list[tuple[int, int]]:
-        """The epoch's unclaimed pairs that the trigger counts: (attempt, reset), oldest first."""
+        """The epoch's unclaimed pairs that the trigger counts: (attempt, reset), oldest first.
+
+        Neither device's timer runs out before that `reset`.
+        """
 
     def settings(self, halves: list[int]) -> list[float]:
         """At which these unclaimed pairs were made."""

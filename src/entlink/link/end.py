@@ -143,7 +143,7 @@ class End:
         self.role, self.applications = role, applications
         self._handlers: dict[type, Handler] = {
             station.Herald: self._on_herald,
-            station.Dropped: lambda dropped, _: self.grants.dropped(dropped.before),
+            station.Dropped: self._on_dropped,
             station.Abandoned: lambda abandoned, _: self.grants.abandoned(abandoned.halves),
             station.Counted: self.fences.counted,
             device.Sample: lambda sample, _: self.hardware.device.send(sample, Pace.TWICE),
@@ -416,12 +416,12 @@ class End:
         else:
             self.heralds.spare(herald, now)
 
-    def _take_herald(self, herald: station.Herald, early_ns: int, now: int) -> None:
+    def _take_herald(self, herald: station.Herald, early_ns: int, is_kept: bool, now: int) -> None:
         if self.unnoted:
             self.note_herald()
         if bound := self.grants.heralded(herald):
             order, grant = bound
-            hold = self.qubits.hold(order, grant, order.heralded, herald, now)
+            hold = self.qubits.hold(order, grant, order.heralded, herald, is_kept, now)
             hold.limit -= early_ns
             self.applications.heralded(order, hold, now)
             if not hold.sent_to:
@@ -430,6 +430,10 @@ class End:
         elif withdrawn := self.grants.withdrawn.get(herald.stamp):
             self.role.heralded(withdrawn.order, self.qubits.spare(withdrawn, herald, now), now)
 
+    def _on_dropped(self, dropped: station.Dropped, now: int) -> None:
+        self.qubits.keep_all()
+        self.grants.dropped(dropped.before)
+
     def _on_outcomes(self, outcomes: device.Outcomes, now: int) -> None:
         if order := self.readout.read(outcomes):
             self.changed(order, now)
@@ -437,6 +441,8 @@ class End:
     def _on_freed(self, hold: Hold, now: int) -> None:
         if not hold.halves:
             self.applications.freed(hold, now)
+            if not hold.herald.is_urgent:
+                self.hardware.station.acknowledge()
         if hold.overstays or hold.is_spare or now < hold.since + hold.hold_ns - _EARLY_NS:
             self.role.tell(peer.Freed(hold.herald.halves[0], len(hold.halves)), now)
 

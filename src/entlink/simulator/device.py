@@ -61,10 +61,10 @@ class Device:
         nature, end = self._nature, self._end
         for command in self.channel.receive(datagram, read_at):
             match command:
-                case Keep():
-                    self._keep(command, now)
                 case Release():
                     nature.release(end, command.halves, command.by_application, now)
+                case Keep():
+                    self._keep(command, now)
                 case Rule():
                     nature.set_rule(end, command, now)
                 case Operate():
@@ -86,7 +86,8 @@ class Device:
         if halves := command.halves:
             has_all = self._nature.memory.timers[self._end].keys() >= set(halves)
             self._nature.keep(self._end, halves, command.until, now)
-            self.channel.send(Kept(halves[0], has_all), Pace.TWICE)
+            if command.is_awaited:
+                self.channel.send(Kept(halves[0], has_all), Pace.TWICE)
 
     def _operate(self, command: Operate, now: int) -> Done:
         """A parcel is not remembered, so the half of one that must be sent again is gone."""

@@ -5,11 +5,11 @@ from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
+from entlink._native import Successes
 from entlink.hardware.device import Rule, Streams
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER
 from entlink.simulator.streams import StreamProgress, StreamTurns
-from entlink.simulator.successes import Successes
 from entlink.simulator.werner import Readings, StreamStatistics, are_usable
 
 _REMEMBERED_ACCOUNTS = 256
@@ -93,12 +93,11 @@ class Measuring:
         for progress in self._streams.values():
             soonest = min(soonest, progress.ripe_at)
         if turns := self.turns:
-            count, times = turns.until_full(), successes.times
-            if successes.work_out(count, min(soonest, until)):
-                soonest = min(soonest, times[count - 1])
+            until_full = turns.until_full()
             for count, batch_ns in turns.openings():
-                if count <= len(times):
-                    soonest = min(soonest, times[count - 1] + batch_ns)
+                if count < until_full:
+                    soonest = min(soonest, successes.time_of(count, min(soonest, until)) + batch_ns)
+            soonest = min(soonest, successes.time_of(until_full, min(soonest, until)))
         return soonest
 
     def _close(self, progress: StreamProgress, times: list[int], now: int) -> None:

@@ -1,7 +1,6 @@
 """The stored pairs whose halves go their own ways: claimed by the station, or given up."""
 
 import math
-from itertools import zip_longest
 from random import Random
 
 from msgspec import Struct
@@ -48,8 +47,8 @@ class Memory:
     ) -> None:
         self.pairs = pairs
         self.timers = timers
-        self.unkept: tuple[set[int], set[int]] = set(), set()
-        """The epoch's halves whose timers no command has set."""
+        self.unkept: Timers = {}, {}
+        """The epoch's halves whose timers no command has set. Each is both key and value."""
         self.next_reset = 0
         """No timer runs out before this. Call `reset_due` before anything later happens."""
         self.changed = False
@@ -59,38 +58,26 @@ class Memory:
         self._calibration = calibration
         self._random = random
         self._truth = truth
-        self._freed: tuple[list[int], list[int]] = [], []  # when, since pairs were last added
         for at, pair in pairs.items():
             for half, timer in zip(pair.halves, timers, strict=True):
                 if half.ended_at is None:
                     timer.setdefault(at, NEVER)
 
-    def busy(self, after: int) -> list[int]:
-        """When each qubit of the fuller end is or was free again, in order.
-
-        `after` can be in the past, but not before pairs were last added.
-        """
-        (lead, follower), (lead_freed, follower_freed) = self.timers, self._freed
-        ends = zip_longest(
-            sorted([*lead.values(), *lead_freed], reverse=True),
-            sorted([*follower.values(), *follower_freed], reverse=True),
-            fillvalue=0,
-        )
-        return sorted(filter(after.__lt__, map(max, ends)))
-
     def add(self, pairs: dict[int, Pair], resets: dict[int, int]) -> None:
         self.pairs |= pairs
-        for timer, unkept in zip(self.timers, self.unkept, strict=True):
-            timer |= resets
-            unkept.update(resets)
-        self._freed = [], []
+        halves = {at: at for at in resets}
+        for end in (0, 1):
+            self.timers[end].update(resets)
+            self.unkept[end].update(halves)
         self.next_reset = min(self.next_reset, *resets.values())
         self.changed = True
 
     def keep(self, end: int, halves: list[int], until: int) -> None:
-        timer = self.timers[end]
-        timer |= dict.fromkeys(timer.keys() & halves, until)
-        self.unkept[end].difference_update(halves)
+        timer, unkept = self.timers[end], self.unkept[end]
+        for at in halves:
+            if at in timer:
+                timer[at] = until
+                unkept.pop(at, None)
         self.next_reset = min(self.next_reset, until)
         self.changed = self.is_pressing = True
 
@@ -112,15 +99,14 @@ class Memory:
 
     def release(self, end: int, halves: list[int], by_application: bool, now: int) -> None:
         pairs, timer, other, named = self.pairs, self.timers[end], self.timers[1 - end], []
-        before = len(timer)
+        unkept = self.unkept[end]
         for at in halves:
             if timer.pop(at, 0):
+                unkept.pop(at, None)
                 pair = pairs[at] if at in other else pairs.pop(at)
                 pair.halves[end].ended_at = now
                 if pair.born:
                     named.append(pair.born)
-        self._freed[end].extend([now] * (before - len(timer)))
-        self.unkept[end].difference_update(halves)
         self.changed = True
         if named:
             self._truth.halves_ended(end, named, by_application, now)

@@ -119,10 +119,11 @@ class Midpoint:
             arrived_at = self._catch_up(read(arrived_at))
             now = max(read(now), arrived_at)
             device.receive(data, arrived_at, now)
-            if self._nature.is_stirred:
+            if self._nature.has_news:
                 self._due_at = min(self._due_at, arrived_at)
-                return True
-            return self._memory.is_pressing or device.channel.wake_at <= now
+            return (
+                self._nature.is_stirred or self._memory.is_pressing or device.channel.wake_at <= now
+            )
         if (end := self._end_of.get(name)) is not None:
             self._station.receive(end, data, max(read(now), self._now))
         return end is not None
@@ -152,7 +153,7 @@ class Midpoint:
 
     def wake_at(self) -> int:
         """When `advance` is next due. Ask after each, once its datagrams have left."""
-        if self._has_served:
+        if self._has_served or self._nature.is_stirred:
             self._has_served = False
             self._shows_at = self._nature.wake_at(self._station.serve_at)
             self._due_at = min(self._shows_at, self._station.serve_at)
@@ -206,7 +207,7 @@ class Midpoint:
         if now >= self._shows_at or nature.is_awaited():
             nature.run(now)
         self._station.serve(now)
-        self._has_served = True
+        self._has_served, nature.has_news = True, False
         if self._was_triggered != (nature.trigger is not None):
             self._was_triggered = not self._was_triggered
             self._truth.attempted(now, nature.so_far)

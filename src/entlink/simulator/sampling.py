@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import repeat, starmap
-from operator import getitem, lt, mod, sub, xor
+from operator import add, getitem, lt, mod, xor
 from random import Random
 
 from entlink.hardware.device import MAX_TEST_PAIRS, Sample, Sampled
@@ -33,17 +33,8 @@ class Sampling:
     def is_over(self, now: int) -> bool:
         return now >= self.sample.until or (self.room <= 0 and not self.share)
 
-    def expire(
-        self,
-        attempts: list[int],
-        settings: list[float],
-        resets: Iterable[int],
-        losses: Iterable[float],
-    ) -> None:
-        pairs = list(
-            zip(attempts[: self.room], settings, map(sub, resets, attempts), losses, strict=False)
-        )
-        self._pairs += pairs
+    def expire(self, pairs: list[tuple[int, float, int]], losses: Iterable[float]) -> None:
+        self._pairs += map(add, pairs, zip(losses))
         self.room -= len(pairs)
 
     def take_share(self, now: int, expected: float, setting: float, loss: float) -> None:

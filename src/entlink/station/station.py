@@ -37,10 +37,14 @@ from entlink.wire.station_messages import (
 )
 
 LEAD = 0
+_TWICE, _URGENT = Pace.TWICE, Pace.URGENT
 REMEMBERED_GRANTS = 1024
 """More than a link can have open. An end that has restarted asks how far its grants got."""
 _GONE_NS = 300 * MS
 """An end that has been silent for so long gets no more sets, and nor does its peer."""
+
+_MOST_UNACKNOWLEDGED_NS = 8 * MS
+"""A herald that has time to spare may go unacknowledged for this long, which saves a wake-up."""
 
 _DECODER = msgspec.msgpack.Decoder(ToStation)
 
@@ -109,6 +113,7 @@ class Station:
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
+        self._acknowledged_by = NEVER  # the ends should have acknowledged every herald by then
         self._bound_at = 0
         self._cutoff_ns = 0  # the devices', when it last looked
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
@@ -130,6 +135,10 @@ class Station:
                 self._remind(message.health, now)
             elif isinstance(message, FailedOrderHashes):
                 self._failed.add(message.reasons)
+        if self._acknowledged_by < NEVER and not (
+            channel.backlog or self.channels[1 - end].backlog
+        ):
+            self._acknowledged_by = NEVER
 
     def serve(self, now: int) -> None:
         """Report what the optics have to show."""
@@ -172,9 +181,11 @@ class Station:
         lead, follower = self.channels
         if now >= self._nudge_at:
             self._nudge()
+        if now >= self._acknowledged_by:
+            self._repeat_heralds()
         lead.transmit(now, out)
         follower.transmit(now, out)
-        return min(self._nudge_at, lead.wake_at, follower.wake_at)
+        return min(self._nudge_at, self._acknowledged_by, lead.wake_at, follower.wake_at)
 
     def _begin_session(self, end: int, now: int) -> None:
         """The end has forgotten its arms, and may have missed a herald."""
@@ -194,7 +205,8 @@ class Station:
             self._sampler.measurements(meter.pairs_per_s),
             self._sampler.meter.evidence,
         )
-        found = measured, self._is_reminded, evidence, self._sampler.toll
+        times_sets = bool(getattr(self._optics, "times_sets", False))  # A driver need not say.
+        found = measured, self._is_reminded, evidence, self._sampler.toll, times_sets
         self._health = LinkHealth(self._optics.lit, meter.rate, self._run, *found)
         self.channels[LEAD].send(self._health, pace)
 
@@ -275,6 +287,12 @@ class Station:
         for grant in self._open.values():
             if grant.awaited is not None:
                 self.channels[grant.awaited].probe()
+
+    def _repeat_heralds(self) -> None:
+        self._acknowledged_by = NEVER
+        for channel in self.channels:
+            if channel.backlog:
+                channel.probe()
 
     def _serve_queue(self, now: int) -> int:
         """Bind what can be bound. Returns when the first in line may next change by itself.
@@ -371,9 +389,15 @@ class Station:
         if turn:
             first.period, limit = turn.period + 1, min(limit, turn.due)
         self._is_news, self._bound_at = False, now
-        herald = Herald(grant.stamp, halves, bells, now, limit, spare, settings, turn)
+        wait_ns = first.arm.hold_ns + self.channels[LEAD].patience_ns
+        is_urgent = wait_ns > min(_MOST_UNACKNOWLEDGED_NS, (limit - now) // 3)
+        if not is_urgent:
+            self._acknowledged_by = min(self._acknowledged_by, now + wait_ns)
+        herald = Herald(
+            grant.stamp, halves, bells, now, limit, reset, is_urgent, spare, settings, turn
+        )
         for channel in self.channels:
-            channel.send(herald)
+            channel.send(herald, _URGENT if is_urgent else _TWICE)
 
     def _drop(self, now: int) -> None:
         """Halves that no order is to have would only keep their qubits from attempting."""

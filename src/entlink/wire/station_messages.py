@@ -7,6 +7,7 @@ from entlink.model.cadence import Turn
 from entlink.model.orders import Reason
 from entlink.model.physics import MAX_LOSS, Evidence, Measurements
 from entlink.model.slot import Slot
+from entlink.model.time import NEVER
 from entlink.wire.records import Grant
 
 
@@ -19,6 +20,7 @@ class Arm(Struct, frozen=True, array_like=True, tag=1):
     """That its plan and its bounds allow for. It waits while the link may have lost more."""
     opened: int = 0
     """Its order's, by which the station counts its pairs."""
+    hold_ns: int = NEVER
 
 
 class Withdraw(Struct, frozen=True, array_like=True, tag=2):
@@ -41,6 +43,10 @@ class Herald(Struct, frozen=True, array_like=True, omit_defaults=True, tag=3):
     bound_at: int
     limit: int
     """T: they are handed over before this time, and no service touches them first."""
+    lasts_until: int
+    """The devices' timers run at least until then, even without a `Keep`."""
+    is_urgent: bool
+    """If it is not, the station expects each end to acknowledge it when the hold ends."""
     spare: int
     """How many usable pairs are left for the next order."""
     settings: list[float] | None = None
@@ -95,6 +101,8 @@ class LinkHealth(Struct, frozen=True, array_like=True, tag=8):
     evidence: Evidence | None = None
     toll: float = 0.0
     """The part of the attempts that test pairs take, unless it is slight."""
+    times_sets: bool = False
+    """Whether the devices run set timers."""
 
     @property
     def rate_left(self) -> float:

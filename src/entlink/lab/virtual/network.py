@@ -21,6 +21,8 @@ MAX_REPLAY_DELAY_NS = 3 * SECOND
 
 
 class Socket(Protocol):
+    name: str
+
     def datagrams_arrived(self, datagrams: list[bytes]) -> None: ...
 
 
@@ -117,8 +119,12 @@ class VirtualNetwork:
     def _find_path(self, route: Route) -> _Path:
         km = self._km[route.link] * (len(route.nodes) / 2) if route.classical else 0
         fibre_ns = round(km * self._timing.fibre_ns_per_km)
-        is_instant = self._timing.local_devices and not route.classical
-        path = self._paths[route] = _Path(self._sockets[route.address], fibre_ns, is_instant)
+        socket, is_local = self._sockets[route.address], self._timing.local_devices
+        is_instant = is_local and not route.classical
+        if is_instant and socket.name in route.nodes:
+            # A command takes effect as it arrives, but its answer needs two processes to wake.
+            is_instant, fibre_ns = False, self._timing.datagram.shortest_ns
+        path = self._paths[route] = _Path(socket, fibre_ns, is_instant)
         return path
 
     def _survives(self, fault: Fault, datagram: Datagram) -> bool:

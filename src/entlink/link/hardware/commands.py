@@ -6,7 +6,13 @@ only so many are sent at a time.
 
 from collections import deque
 
-from entlink.hardware.device import REMEMBERED_ACTIONS, REMEMBERED_OPERATIONS, Operate, Release
+from entlink.hardware.device import (
+    REMEMBERED_ACTIONS,
+    REMEMBERED_OPERATIONS,
+    Keep,
+    Operate,
+    Release,
+)
 from entlink.wire.channel import Channel, Pace
 
 _TWICE = Pace.TWICE
@@ -28,6 +34,9 @@ class Commands:
             self._unsent.append(Release(halves, by_application))
         else:
             self._device.send(Release(halves, by_application), _TWICE)
+
+    def keep(self, halves: list[int], until: int) -> None:
+        self._device.send(Keep(halves, until, is_awaited=False), _TWICE)
 
     def answered(self, operation: int) -> None:
         self._unanswered.pop(operation, None)

@@ -9,9 +9,10 @@ the herald alone. It serves only the grants that it has seen made, in the sessio
 from bisect import bisect_left
 from dataclasses import dataclass
 
-from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, Streams
+from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, SetTimer, Streams
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
+from entlink.link.hardware.timers import set_timer_for
 from entlink.link.order import LinkOrder
 from entlink.model.physics import Basis
 from entlink.model.recent import Recent
@@ -34,6 +35,7 @@ class _Queued:
     order: LinkOrder
     grant: Grant
     slot: Slot
+    set_timer: SetTimer | None
     armed: bool = False
     period: int = 0
     """The period after that of a standing order's last set."""
@@ -67,6 +69,7 @@ class Grants:
         self._rule = Rule()
         self._fidelity_loss = 0.0
         self._warmth = Warmth()  # for while the queue is empty
+        self._set_timer: SetTimer | None = None  # the last order's, also for that time
 
     def __contains__(self, order: LinkOrder) -> bool:
         return any(queued.order is order for queued in self.queue.values())
@@ -79,6 +82,7 @@ class Grants:
         """Both ends have fenced all earlier grants, so their T is at most the limit away."""
         self.generation, self._fidelity_loss = self._hardware.generation, epoch.fidelity_loss
         self._table, self._rule, self._warmth = _NO_TABLE, Rule(), Warmth()
+        self._set_timer = None
         self._hardware.device.send(Begin(epoch.number, epoch.nonce, held, HANDOVER_LIMIT_NS))
         self._retune()
 
@@ -93,7 +97,8 @@ class Grants:
         assert grant is not None
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.note_made(grant.position)
-        self.queue[grant.stamp] = _Queued(order, grant, slot)
+        self._set_timer = set_timer_for(order.record.ticket.terms, slot.recipe)
+        self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
         self._has_turns |= order.standing
         self.warm(slot.recipe.warmth)
 
@@ -106,7 +111,9 @@ class Grants:
         if (queued := self.queue.get(stamp)) is None:
             return None
         queued.armed = True
-        arm = Arm(queued.grant, queued.slot, self._fidelity_loss, queued.order.record.opened)
+        record = queued.order.record
+        about = self._fidelity_loss, record.opened, record.ticket.terms.hold_ns
+        arm = Arm(queued.grant, queued.slot, *about)
         self._hardware.station.send(arm, _TWICE)
         return queued.slot
 
@@ -191,10 +198,12 @@ class Grants:
             rank, stamp = min([(queued.slot.rank, stamp) for stamp, queued in queue.items()])
             slot = queue[stamp].slot
             first, recipe = bisect_left(table.ranks, rank), slot.recipe
-            return Rule(recipe.cutoff_ns, first, ramp=recipe.ramp)
+            return Rule(recipe.cutoff_ns, first, 0, 0, recipe.ramp, queue[stamp].set_timer)
         # An idle link attempts too, or its station could not see the rate change.
         warmth, shared = self._warmth, NEVER if table.streams else 0
-        return Rule(warmth.cutoff_ns or MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
+        if not warmth.cutoff_ns:
+            return Rule(MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
+        return Rule(warmth.cutoff_ns, len(table.ranks), shared, 0, warmth.ramp, self._set_timer)
 
     def _run(self, rule: Rule) -> None:
         if rule != self._rule and self.generation:

@@ -1,8 +1,8 @@
 """Heralds on their way to the hand-over, which needs halves that are sure to outlast their hold.
 
-That is sure once the device has answered `Keep`. Until then they last only to the cut-off, a
-grace after T. That is enough for a hand-over that ends before T by their *shortfall*: the hold less
-the grace. So pairs with a short hold and time to spare need not wait for the answer.
+A herald says how long the devices' timers run. With a set timer, or with young pairs, that usually
+covers the hold even of a hand-over at T. Any *shortfall* can be made up by ending the hand-over
+that much before T. If there is no time for that, the pairs wait until the device answers `Keep`.
 """
 
 from collections import deque
@@ -12,19 +12,16 @@ from typing import NamedTuple
 from entlink.hardware.device import Keep, Kept
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
-from entlink.link.hardware.qubits import hold_ns_of
+from entlink.link.hardware.qubits import kept_until
+from entlink.link.hardware.timers import shortfall_ns_of
 from entlink.model.delays import MEMORY_NS, Delay, Samples, coarse
 from entlink.model.orders import Terms
 from entlink.model.slot import HANDOVER_LIMIT_NS, Recipe
-from entlink.model.time import MAX_DRIFT, MS
+from entlink.model.time import MS
 from entlink.wire.station_messages import Herald
 
 _MOST_SHORTFALL_NS = 10 * MS
 """Any more of a hand-over's time is better kept for a process that stalls."""
-
-
-def shortfall_ns_of(terms: Terms, grace_ns: int) -> int:
-    return max(int(terms.hold_ns * (1 + 2 * MAX_DRIFT)) - grace_ns, 0)
 
 
 class _UnkeptHerald(NamedTuple):
@@ -35,9 +32,13 @@ class _UnkeptHerald(NamedTuple):
 
 class Heralds:
     def __init__(
-        self, hardware: Hardware, alarms: Alarms, take: Callable[[Herald, int, int], None]
+        self, hardware: Hardware, alarms: Alarms, take: Callable[[Herald, int, bool, int], None]
     ) -> None:
-        """`take` gets each herald in order, and how long before T its hand-over must end."""
+        """`take` gets each herald in order, how long before T its hand-over must end, and whether
+        the device has been sent `Keep`.
+        """
+        self.times_sets = False
+        """Whether the station has told this end, which must be the lead, that set timers work."""
         self._clock = hardware.clock
         self._device = hardware.device
         self._alarms = alarms
@@ -54,17 +55,20 @@ class Heralds:
         return Delay(coarse(usual_ns), coarse(1.5 * usual_ns))
 
     def keep(self, herald: Herald, terms: Terms, recipe: Recipe, now: int) -> None:
-        """The device's timers allow for the latest T, as this node may run late."""
-        reset = herald.bound_at + HANDOVER_LIMIT_NS + hold_ns_of(terms)
-        self._device.send(Keep(herald.halves, reset))
+        shortfall_ns, wait_ns = shortfall_ns_of(terms, herald.lasts_until - herald.limit), 0
+        if shortfall_ns:
+            left_ns = min(self._clock.local_before(herald.limit) - now, HANDOVER_LIMIT_NS)
+            if shortfall_ns > _MOST_SHORTFALL_NS or (
+                left_ns - shortfall_ns < recipe.margin_ns
+                and shortfall_ns > self.keeping(now).usual_ns
+            ):
+                wait_ns = max(left_ns, 0)
+        if not (wait_ns or self._waiting):
+            self._take(herald, shortfall_ns, False, now)
+            return
+        self._device.send(Keep(herald.halves, kept_until(herald, terms)))
         self._last_keep = herald.halves[0], now
-        shortfall_ns = shortfall_ns_of(terms, recipe.grace_ns)
-        left_ns = min(self._clock.local_before(herald.limit) - now, HANDOVER_LIMIT_NS)
-        if shortfall_ns <= _MOST_SHORTFALL_NS and (
-            left_ns - shortfall_ns >= recipe.margin_ns or shortfall_ns <= self.keeping(now).usual_ns
-        ):
-            left_ns = 0
-        self._waiting.append(_UnkeptHerald(herald, shortfall_ns, now + left_ns))
+        self._waiting.append(_UnkeptHerald(herald, shortfall_ns, now + wait_ns))
         self._pass_on(None, now)
 
     def spare(self, herald: Herald, now: int) -> None:
@@ -82,8 +86,8 @@ class Heralds:
         if not any(each.herald.halves[0] == kept.first for each in waiting):
             return
         while (each := waiting.popleft()).herald.halves[0] != kept.first:
-            self._take(each.herald, each.shortfall_ns, now)
-        self._take(each.herald, 0 if kept.has_all else HANDOVER_LIMIT_NS, now)
+            self._take(each.herald, each.shortfall_ns, True, now)
+        self._take(each.herald, 0 if kept.has_all else HANDOVER_LIMIT_NS, True, now)
         self._pass_on(None, now)
 
     def _pass_on(self, _: None, now: int) -> None:
@@ -91,7 +95,7 @@ class Heralds:
         waiting = self._waiting
         while waiting and waiting[0].until <= now:
             first = waiting.popleft()
-            self._take(first.herald, first.shortfall_ns, now)
+            self._take(first.herald, first.shortfall_ns, True, now)
         if waiting:
             self._alarms[self._pass_on, None] = waiting[0].until
         else:

@@ -1,8 +1,9 @@
 """The qubits that one end holds for heralded pairs.
 
-    kept by the device -> handed over -> released, measured or reclaimed
+    heralded -> handed over -> released, measured or reclaimed
 
 The device's own timer is the backstop: it frees a qubit once the latest T and the hold are over.
+A short hold usually ends long before the halves' first timers do, and then needs no `Keep` at all.
 """
 
 from collections.abc import Callable, Iterable
@@ -26,6 +27,8 @@ _LAST_REQUEST_NS = 2 * MS
 _OVERDUE_NS = MS
 """A hold is overdue this much later still. A hand-over and a release usually take less."""
 _LATE_NS = 3 * MS
+_LEAST_UNKEPT_NS = 10 * MS
+"""Without a `Keep`, halves must outlast their hold by this much, as the node may run late."""
 
 
 @dataclass(slots=True, eq=False)
@@ -45,6 +48,8 @@ class Hold:
     """The pairs may be handed over before this time on this node's clock."""
     hold_ns: int
     """The order's hold, with room for drift and for a last request."""
+    is_kept: bool
+    """Whether the device has been sent `Keep`."""
     sent_to: str = ""
     """The one client that may hand the pairs over. Until there is one, nobody can use them."""
     taken_at: int = NEVER
@@ -72,6 +77,11 @@ class Hold:
 
 def hold_ns_of(terms: Terms) -> int:
     return int(terms.hold_ns * (1 + 2 * MAX_DRIFT)) + _LAST_REQUEST_NS
+
+
+def kept_until(herald: Herald, terms: Terms) -> int:
+    """The device's timers allow for the latest T, as this node may run late."""
+    return herald.bound_at + HANDOVER_LIMIT_NS + hold_ns_of(terms)
 
 
 class Qubits:
@@ -107,21 +117,33 @@ class Qubits:
         hold = self.by_pair.get(pair)
         return hold if hold and hold.sent_to and hold.order.app == app else None
 
-    def hold(self, order: LinkOrder, grant: Grant, end: int, herald: Herald, now: int) -> Hold:
+    def hold(
+        self, order: LinkOrder, grant: Grant, end: int, herald: Herald, is_kept: bool, now: int
+    ) -> Hold:
         hold_ns, position = hold_ns_of(order.record.ticket.terms), end - len(herald.halves)
         prefix = pair_prefix(self._link, grant.epoch, grant.nonce)
         numbered = enumerate(herald.halves, grant.seq + position - grant.position)
         halves = {f"{prefix}{seq:012x}": half for seq, half in numbered}
         limit = self._clock.local_before(herald.limit)
-        hold = Hold(order, grant, herald, position, end, prefix, halves, now, limit, hold_ns)
+        hold = Hold(
+            order, grant, herald, position, end, prefix, halves, now, limit, hold_ns, is_kept
+        )
         self.by_pair |= dict.fromkeys(halves, hold)
         self._alarms[self.reclaim, hold] = now + hold_ns + _OVERDUE_NS
+        spare_ns = limit - now + herald.lasts_until - herald.limit - hold_ns
+        if not _LEAST_UNKEPT_NS <= spare_ns <= HANDOVER_LIMIT_NS:
+            self._keep(hold)
         return hold
+
+    def keep_all(self) -> None:
+        """Call before a `Discard`, which resets the halves that were never kept."""
+        for hold in self.by_pair.values():
+            self._keep(hold)
 
     def spare(self, withdrawn: Withdrawn, herald: Herald, now: int) -> Hold:
         """This end has fenced the grant, but the other may yet hand these pairs over."""
         withdrawn.heralded += len(herald.halves)
-        hold = self.hold(withdrawn.order, withdrawn.grant, withdrawn.heralded, herald, now)
+        hold = self.hold(withdrawn.order, withdrawn.grant, withdrawn.heralded, herald, True, now)
         hold.hold_ns, hold.waived_here, hold.is_spare = 0, True, True
         hold.waived_there = hold.position >= withdrawn.ceiling
         self.reclaim(hold, now)
@@ -166,6 +188,7 @@ class Qubits:
                 halves.append(hold.halves.pop(pair))
                 holds[hold] = None
         for hold in holds:
+            self._keep(hold)  # The command that ends these halves may have to wait its turn.
             if hold.halves:
                 self._freed(hold, now)
             else:
@@ -207,6 +230,7 @@ class Qubits:
         if now >= reclaim_at:
             self._commands.release(self._forget_all(hold, now), by_application=False)
             return
+        self._keep(hold)
         if now >= used_until and not is_there:
             self._overdue()
         if not hold.overstays and min(now - hold.since - hold.hold_ns, reclaim_at - now) > _LATE_NS:
@@ -214,6 +238,11 @@ class Qubits:
             self._overstays(hold, reclaim_at - now, now)
         again_at = now + max(now - hold.since - hold.hold_ns, _OVERDUE_NS)
         self._alarms[self.reclaim, hold] = min(reclaim_at, max(again_at, hold.since + hold.hold_ns))
+
+    def _keep(self, hold: Hold) -> None:
+        if not hold.is_kept:
+            hold.is_kept, herald = True, hold.herald
+            self._commands.keep(herald.halves, kept_until(herald, hold.order.record.ticket.terms))
 
     def _review(self, order: LinkOrder, now: int) -> list[Hold]:
         """The order's holds, each of which is looked at again before the node next sleeps."""

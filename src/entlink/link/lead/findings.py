@@ -83,6 +83,7 @@ class Findings:
             self._known = replace(self._known, measurements=kept, evidence=Evidence(tested_at))
 
     def station_says(self, health: LinkHealth, now: int) -> None:
+        self._end.heralds.times_sets = health.times_sets
         if not self._has_recalled:
             self.health = self._unanswered = health
         elif self._hear(health, now):

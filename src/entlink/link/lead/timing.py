@@ -3,7 +3,7 @@
 import math
 
 from entlink.link.end import End
-from entlink.link.hardware.heralds import shortfall_ns_of
+from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, coarse
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Cause
@@ -104,6 +104,11 @@ class Timings:
 
     def _keeping(self, ticket: Ticket, is_recent: bool, now: int) -> Delay:
         """An end that finds its device slower than the shortfall does not wait for it."""
+        end, terms = self._end, ticket.terms
+        if end.heralds.times_sets:
+            link = end.calibration
+            if needs_set_timer(terms, link.life_ns(terms.min_at_delivery(link.decay_ms))):
+                return Delay()
         follower, most_ns = self._follower, coarse(shortfall_ns_of(ticket.terms, self._grace_ns))
         far = [ns if is_recent else min(ns, follower.grace_ns) for ns in follower.keeping]
         return Delay(*[min(ns, most_ns) for ns in map(max, self._end.heralds.keeping(now), far)])
