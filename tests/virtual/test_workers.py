@@ -243,6 +243,18 @@ def test_a_bad_request_ends_every_lane(cluster, home, bad):
     assert {len(core._clients.connections) for core in cluster.nodes[HUB].cores} == {2}
 
 
+@HOMES
+def test_one_ping_times_a_new_client_for_every_worker(cluster, home):
+    cluster.nodes[HUB].home = home
+    client = RawClient(cluster, HUB, "raw")
+    cluster.run(0.01)
+    assert len(client.of_type("ping")) == 1
+    client.send("pong")
+    cluster.run(0.02)
+    lags = {core._clients.lags.by_app["raw"] for core in cluster.nodes[HUB].cores}
+    assert len(lags) == 1 and lags.pop().taking.slow_ns > 2e6
+
+
 def test_a_drain_covers_every_link(cluster):
     assert isinstance(cluster.operator(HUB).ask(wire.Drain), wire.Ok)
     assert cluster.inspect(HUB).draining

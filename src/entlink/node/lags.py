@@ -5,6 +5,7 @@ Hand-overs show it. Before the first, and when its orders are refused for being 
 
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from entlink.link.capacity import Excess
 from entlink.link.load import Load
@@ -46,6 +47,16 @@ class _Pinging:
     last_ns: int = _CREDIBLE_NS
 
 
+class OtherWorkers(Protocol):
+    """Of a node's several workers, only one times a connection that opens."""
+
+    def is_timed_elsewhere(self, connection: ClientConnection, now: int) -> bool: ...
+
+    def ponged(
+        self, connection: ClientConnection, round_trip_ns: int, is_first: bool, now: int
+    ) -> None: ...
+
+
 class Lags:
     def __init__(self, connections: dict[str, dict[str, ClientConnection]], load: Load) -> None:
         """`connections` are by application, then by client."""
@@ -53,14 +64,16 @@ class Lags:
         self.announce: Callable[[str], None] = lambda _: None
         """This is called with each application whose new lag the leads should hear of soon."""
         self.wake_at = NEVER
+        self.shared: OtherWorkers | None = None
         self._connections = connections
         self._load = load
         self._apps: dict[str, _LagSamples] = {}
         self._pinging: dict[ClientConnection, _Pinging] = {}
 
     def opened(self, connection: ClientConnection, now: int) -> None:
-        self._pinging[connection] = _Pinging(now)
-        connection.ping(now)
+        if not (self.shared and self.shared.is_timed_elsewhere(connection, now)):
+            self._pinging[connection] = _Pinging(now)
+            connection.ping(now)
 
     def closed(self, connection: ClientConnection) -> None:
         self._pinging.pop(connection, None)
@@ -103,10 +116,12 @@ class Lags:
         pinging = self._pinging.get(connection)
         if pinging is None or pinging.sent_at is None:
             return
-        round_trip_ns = now - pinging.sent_at
+        round_trip_ns, believed_ns = now - pinging.sent_at, 0
         if round_trip_ns <= _UNREAD_NS:
-            self._believe(connection.app, pinging, now)
+            believed_ns = self._weigh(connection.app, pinging, now)
             pinging.last_ns = round_trip_ns
+        if self.shared:
+            self.shared.ponged(connection, believed_ns, not pinging.pause_ns, now)
         pinging.sent_at = None
         if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
             del self._pinging[connection]
@@ -119,7 +134,7 @@ class Lags:
         """An order that answers the welcome can overtake the first pong, and says as much."""
         pinging = self._pinging.get(connection)
         if pinging and not pinging.pause_ns and 0 < now - (pinging.sent_at or now) <= _UNREAD_NS:
-            self._believe(connection.app, pinging, now)
+            self._weigh(connection.app, pinging, now)
 
     def advance(self, now: int) -> None:
         """Call at `wake_at`."""
@@ -129,17 +144,22 @@ class Lags:
                 connection.ping(now)
         self.wake_at = min([pinging.next_at for pinging in self._pinging.values()], default=NEVER)
 
-    def _believe(self, app: str, pinging: _Pinging, now: int) -> None:
+    def _weigh(self, app: str, pinging: _Pinging, now: int) -> int:
         round_trip_ns = min(now - (pinging.sent_at or now), pinging.last_ns)
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
+        self.believe(app, round_trip_ns, not pinging.pause_ns, now)
+        return round_trip_ns
+
+    def believe(self, app: str, round_trip_ns: int, is_first: bool, now: int) -> None:
+        """A ping of one of the application's connections has taken so long."""
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _LagSamples())
             taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
             if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))
-            elif not pinging.pause_ns and taking_ns > 3 * state.taking.delay.slow_ns:
+            elif is_first and taking_ns > 3 * state.taking.delay.slow_ns:
                 state.taking = Samples(taking_ns)  # Its earlier clients were nearer.
             # No ping shows how long it keeps qubits. The next release will, or it wears off.
             if is_quicker and overstay.slow_ns > 3 * round_trip_ns:

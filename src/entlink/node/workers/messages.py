@@ -16,12 +16,31 @@ class Lane(_Message):
     """The first line of a lane. All that follows is a client's own."""
 
     slot: int
+    home: int
+    number: int
+    """That of the client's connection, at its home."""
 
 
 class Greeting(_Message):
     """The first line of the stream on which one worker tells another all that follows here."""
 
     worker: int
+
+
+class Ponged(Struct, array_like=True):
+    app: str
+    client: str
+    number: int
+    reading: int
+    at: int
+    """The client's clock showed at least `reading` at this time. All workers have one clock."""
+    round_trip_ns: int
+    """It is 0 if the ping took too long to count."""
+    is_first: bool
+
+
+class Pongs(_Message):
+    pongs: list[Ponged]
 
 
 class CheckName(_Message):
@@ -66,7 +85,7 @@ class StepsRun(_Message):
 
 Message = (
     Lane | Greeting | CheckName | NameChecked | MoveHalves | HalvesMoved | ReleaseHalves
-    | RunSteps | StepsRun
+    | Pongs | RunSteps | StepsRun
 )  # fmt: skip
 Tell = Callable[[int, Message], None]
 """Sends a message to a worker. Those for one worker arrive in order."""

@@ -34,10 +34,13 @@ _decode_event = msgspec.json.Decoder(client.Event).decode
 class Wires(Protocol):
     """What a switchboard needs of its worker."""
 
-    def open_lanes(self) -> Iterable[int]:
+    def open_lanes(self, hello: bytes) -> Iterable[int]:
         """Open a lane to each of the other workers, and name them."""
 
     def to_lane(self, worker: int, data: bytes, now: int) -> None: ...
+
+    def flush(self) -> None:
+        """Write what `to_lane` was given. Lines that came together so wake a worker only once."""
 
     def to_client(self, data: bytes) -> None: ...
 
@@ -80,7 +83,7 @@ class Switchboard:
         *lines, self._partial = (self._partial + data).split(b"\n")
         for line in lines:
             if self._connection.closed:
-                return
+                break
             if self._connection.app:
                 self._pass_on(line + b"\n", now)
             else:
@@ -88,13 +91,13 @@ class Switchboard:
         if len(self._partial) > client.MAX_REQUEST_BYTES:  # The home lane rejects it.
             self._wires.to_lane(self._home, self._partial, now)
             self._partial = b""
+        self._wires.flush()
 
     def _greet(self, hello: bytes, now: int) -> None:
         """A stranger costs the other workers nothing."""
         self._wires.to_lane(self._home, hello, now)
-        for worker in self._wires.open_lanes() if self._connection.app else ():
-            self._unwelcomed.add(worker)
-            self._wires.to_lane(worker, hello, now)
+        if self._connection.app:
+            self._unwelcomed.update(self._wires.open_lanes(hello))
 
     def _pass_on(self, line: bytes, now: int) -> None:
         try:
@@ -168,6 +171,7 @@ class Switchboard:
         unread = self._unread.setdefault(worker, bytearray())
         unread += data
         self._read_on(worker, now)
+        self._wires.flush()
         if len(unread) > MAX_HELD_BYTES and self._is_held(worker):
             self._connection.reject(_STALLED)
 

@@ -19,6 +19,7 @@ from entlink.node.workers.board import SharedIncoming
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import Greeting, Lane, Message
 from entlink.node.workers.names import ClaimingOrdering
+from entlink.node.workers.pongs import SharedPongs
 from entlink.node.workers.qubits import SharedHalves, SharedProcessor
 from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
@@ -78,10 +79,12 @@ class Worker(Node):
         )
         self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
         processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
+        self._pongs = SharedPongs(self._clients, share.others, tell)
         self._requests.ordering = names
         self._programs.halves = halves
         self._note_links(config)
         self._handlers: dict[type, Callable[[int, Any, int], None]] = {
+            messages.Pongs: self._pongs.heard,
             messages.CheckName: names.check,
             messages.NameChecked: names.checked,
             messages.MoveHalves: halves.move_for,
@@ -138,6 +141,8 @@ class Worker(Node):
         if now >= self._renew_at and not output.writes:
             self._renew_at = now + HOUSEKEEPING_NS
             self._marks.renew((self._host.link_of_order, self._host.link_of_request))
+        self._pongs.advance(now)
+        output.wake_at = min(output.wake_at, self._pongs.wake_at)
         if (self._has_new_input or self._clients.outbox) and not output.more:
             output.wake_at = now
         return output
@@ -161,6 +166,7 @@ class Worker(Node):
             if type(message) is Lane:
                 super().client_connected(stream, now)
                 self._seat(stream, message.slot)
+                self._pongs.origins[stream] = message.home, message.number
                 super().client_data(stream, data[start:], now)
                 return
             if type(message) is Greeting:
@@ -179,6 +185,7 @@ class Worker(Node):
 
     def _forget(self, number: int) -> None:
         self._unread.pop(number, None)
+        self._pongs.origins.pop(number, None)
         slot = self._names.slots.pop(number, None)
         if homed := self._homed.pop(number, None):
             for lane in homed.lanes.values():
@@ -195,6 +202,7 @@ class _Client:
         self.number = number
         self.lanes: dict[int, int] = {}
         """The stream to each of the other workers."""
+        self._unsent: dict[int, bytes] = {}
         self._home = home
         self._connection = connection = home._clients.connections[number]
         self._sifted: list[bytes] | None = None
@@ -208,7 +216,7 @@ class _Client:
         self._sifted = None
         return b"".join(sifted)
 
-    def open_lanes(self) -> Iterable[int]:
+    def open_lanes(self, hello: bytes) -> Iterable[int]:
         home = self._home
         if not home._free_slots:
             self._connection.reject(Error("busy", "this node has too many connections"))
@@ -216,18 +224,23 @@ class _Client:
         slot = home._free_slots.popleft()
         home._share.board.note_ids(slot, may_repeat=False)
         home._seat(self.number, slot)
+        opening = _encode(Lane(slot, home._share.worker, self.number)) + b"\n" + hello
         for worker in home._others:
             self.lanes[worker] = lane = home.streams.dial(worker)
             home._lanes[lane] = self, worker
-            home.streams.write(lane, _encode(Lane(slot)) + b"\n")
+            self._unsent[lane] = opening
         return self.lanes
 
     def to_lane(self, worker: int, data: bytes, now: int) -> None:
         if lane := self.lanes.get(worker):
-            self._home.streams.write(lane, data)
+            self._unsent[lane] = self._unsent.get(lane, b"") + data
         else:
             self._home._has_new_input = True
             Node.client_data(self._home, self.number, data, now)
+
+    def flush(self) -> None:
+        while self._unsent:
+            self._home.streams.write(*self._unsent.popitem())
 
     def to_client(self, data: bytes) -> None:
         if self._sifted is None:
