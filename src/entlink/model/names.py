@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from functools import lru_cache
 
 NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
 """Nodes and applications."""
@@ -48,6 +49,7 @@ def app_of(flow: str) -> str:
     return flow.partition("/")[2]
 
 
+@lru_cache(maxsize=1024)
 def pair_prefix(link: str, epoch: int, nonce: int) -> str:
     """What the IDs of one epoch's pairs share. Fixed widths make text order the pairs' order."""
     return f"{link}/{epoch:08x}-{nonce:016x}/"

@@ -1,7 +1,7 @@
 """One client's connection: its lines, its limits, and what this node knows of its clock."""
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import msgspec
 
@@ -13,16 +13,19 @@ from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import (
     MAX_REQUEST_BYTES,
     Accept,
+    Ack,
     Error,
     Event,
     Ping,
     Pong,
     Request,
     Resume,
+    Verdict,
 )
 
 _decode = msgspec.json.Decoder(Request).decode
 _COST_NS = SECOND // REQUESTS_PER_S
+_ABOUT_THE_CLIENT = frozenset((Pong, Accept, Resume))
 _REMEMBERED_SENDERS = 1024
 MAX_AWAITED_LINKS = 256
 _log = logging.getLogger("entlink.clients")
@@ -146,11 +149,19 @@ class ClientConnection:
             self._accepts[sender] = (*self._named.get(sender, ()), *matched)
         return order_id.startswith(self._accepts[sender])
 
-    def requests(self, data: bytes, now: int) -> Iterator[Request]:
-        """The requests that `data` completes, up to the first bad one."""
-        *lines, self._partial = (self._partial + data).split(b"\n")
+    def read(self, data: bytes, handlers: "Handlers", now: int) -> None:
+        """Handle the requests that `data` completes, up to the first bad one.
+
+        The rate goes by when lines were sent, as a pause or a cut delivers many at once.
+        """
+        lines = (self._partial + data).split(b"\n")
+        self._partial = lines.pop()
         for line in lines:
-            if self.closed or not self._within_limits(line, now):
+            if self._paid_until < self._sent_at:
+                self._paid_until = self._sent_at
+            self._paid_until += _COST_NS
+            if self.closed or len(line) > MAX_REQUEST_BYTES or self._paid_until > now + SECOND:
+                self._enforce_limits(line)
                 return
             try:
                 request: Request = _decode(line)
@@ -158,34 +169,41 @@ class ClientConnection:
                 if line.strip() or not self.app:
                     self.reject(Error("malformed", f"cannot read the request: {cause}"[:300]))
                 continue
-            self.heard_at, self.pinged = now, False
-            if request.now > self._stamp:
-                self._sent_at = min(self._sent_at + request.now - self._stamp, now)
-                self._stamp = request.now
-            is_suspect = self.clock.heard(request.now, now)
-            if type(request) is Pong:
-                self.clock.ponged(request.now)
-                self.pongs = min(self.pongs + 1, self.pings)
-            elif type(request) is Accept or type(request) is Resume:
-                self.lifeline = request.lifeline or self.lifeline
-            if self.is_of_first_release and first_release.is_later(request):
-                self.is_of_first_release = False
+            self.heard_at, self.pinged, stamp, kind = now, False, request.now, type(request)
+            if stamp > self._stamp:
+                sent_at = self._sent_at + stamp - self._stamp
+                self._stamp, self._sent_at = stamp, sent_at if sent_at < now else now
+            is_suspect = self.clock.heard(stamp, now, kind is Ack or kind is Verdict)
+            if kind in _ABOUT_THE_CLIENT or self.is_of_first_release:
+                self._learn_from(request)
             if is_suspect:
                 self.ping(now)
-            yield request
+            handlers[kind if self.app else None](self, request, now)
         if len(self._partial) > MAX_REQUEST_BYTES:
-            self._within_limits(self._partial, now)
+            self._enforce_limits(self._partial)
             self._partial = b""
 
-    def _within_limits(self, line: bytes, now: int) -> bool:
-        """The rate goes by when lines were sent, as a pause or a cut delivers many at once."""
-        self._paid_until = max(self._paid_until, self._sent_at) + _COST_NS
+    def _learn_from(self, request: Request) -> None:
+        if type(request) is Pong:
+            self.clock.ponged(request.now)
+            self.pongs = min(self.pongs + 1, self.pings)
+        elif type(request) is Accept or type(request) is Resume:
+            self.lifeline = request.lifeline or self.lifeline
+        if self.is_of_first_release and first_release.is_later(request):
+            self.is_of_first_release = False
+
+    def _enforce_limits(self, line: bytes) -> None:
+        if self.closed:
+            return
         if len(line) > MAX_REQUEST_BYTES:
             self.reject(Error("too_large", f"a request is at most {MAX_REQUEST_BYTES} bytes"))
-        elif self._paid_until > now + SECOND:
+        else:
             limit = f"{REQUESTS_PER_S} requests a second, or {ACCEPTS_PER_S} of `accept`"
             self.reject(Error("too_fast", f"the limit is {limit}"))
-        return not self.closed
+
+
+Handlers = dict[type | None, Callable[..., None]]
+"""By a request's type, its handler. That of None takes a connection's first request."""
 
 
 def wildcards_in(acceptance: Accept) -> int:

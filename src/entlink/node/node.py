@@ -98,8 +98,7 @@ class Node:
         if self._heralded:
             self._note_herald(self._heralded, now)
         if sender := self._clients.connections.get(connection):
-            for request in sender.requests(data, now):
-                self._requests.handle(sender, request, now)
+            sender.read(data, self._requests.handlers, now)
 
     def client_closed(self, connection: int, now: int) -> None:
         if closed := self._clients.connections.get(connection):

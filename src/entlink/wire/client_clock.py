@@ -1,11 +1,16 @@
 """What a node knows of a client's clock, and when it must ask for a fresh reading."""
 
+from collections.abc import Sequence
+
 from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER, SECOND
 from entlink.wire.clock import RemoteClock
 
 SUSPECT_NS = 5 * MS
 """A line that seems this late may instead come from a clock that has fallen behind."""
 CHECK_EVERY_NS = SECOND
+TOGETHER_NS = 2 * MS
+"""Lines that a node handles within this time of each other may have come in one read."""
+_SLOWEST = 1 - 2 * MAX_DRIFT
 
 
 class ClientClock(RemoteClock):
@@ -33,9 +38,12 @@ class ClientClock(RemoteClock):
             self._pings -= 1
             self.received_at(self._oldest_ping_at, reading)
 
-    def heard(self, reading: int, now: int) -> bool:
-        """A request has this reading. Returns whether a ping should put the bounds to the test."""
-        if reading < self._latest and now == self._latest_at:
+    def heard(self, reading: int, now: int, can_wait: bool) -> bool:
+        """A request has this reading. Returns whether a ping should put the bounds to the test.
+
+        A client may keep a request that `can_wait` until it sends a release.
+        """
+        if reading < self._latest and now - self._latest_at <= (TOGETHER_NS if can_wait else 0):
             return False  # The line has waited for a later one's company.
         self._latest, self._latest_at = reading, now
         self.sent_at(reading, now)
@@ -44,13 +52,17 @@ class ClientClock(RemoteClock):
         self._check_from = now + CHECK_EVERY_NS
         return True
 
-    def births(self, attempts: list[int], now: int) -> list[int]:
+    def births(self, attempts: Sequence[int], first_at: int, now: int) -> list[int]:
         """Readings from which pairs that are sent `now` age, if `decay_ms` is short by `drift`.
 
+        The attempts are on the link's clock, and the first was no earlier than `first_at` on ours.
         `at_least` would allow for a slew twice over in the age that they already have.
         """
-        reading, scale = self.at_least(now), (1 + MAX_DRIFT) * (1 - self.drift)
-        return [reading - int((now - at) * scale) - 1 for at in attempts]
+        reading, scale = self.at_least(now) - 1, (1 + MAX_DRIFT) * (1 - self.drift)
+        oldest_ns, first, births = now - first_at, attempts[0], []
+        for attempt in attempts:
+            births.append(reading - int((oldest_ns - int((attempt - first) * _SLOWEST)) * scale))
+        return births
 
     def expected_at(self, reading: int) -> int:
         """As `local_after`, if no slew intervenes. It is for deadlines, which may be days away."""

@@ -92,7 +92,7 @@ class Accept(_Question):
     """While it holds, the node keeps this client's unacknowledged pairs."""
 
 
-class Order(_Request):
+class Order(_Request, omit_defaults=True):
     """Answered by `acknowledged` or `refused`; by `status` if an earlier request placed this ID."""
 
     id: OrderId

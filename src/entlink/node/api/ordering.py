@@ -1,7 +1,5 @@
 """New orders and quotes: answered at once if this end can, or else put to the link's lead."""
 
-from msgspec.structs import replace
-
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.names import order_name
@@ -61,8 +59,7 @@ class Ordering:
             stands_ns = link.end.ration.refuses_for_ns(quote, now)
             link.tally.refuse(connection, ticket, quote, now, submitted, stands_ns=stands_ns)
         else:
-            asking = _request(link, connection, ticket, deadline, connection.client, now)
-            asking = replace(asking, submitted=request.submitted, lifeline=request.lifeline)
+            asking = _request(link, connection, ticket, deadline, request, now)
             link.placing.ask(asking, connection, None, deadline, now)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
@@ -127,10 +124,14 @@ def _request(
     connection: ClientConnection,
     ticket: Ticket,
     deadline: int,
-    holder: str | None,
+    order: client.Order | None,
     now: int,
 ) -> Request:
+    """Without an `order`, the request asks for a quote."""
     clock, terms = link.end.clock, ticket.terms
     gives_up = deadlines.gives_up(terms, deadline, connection.clock, now)
     count = link.end.ration.stands_for(ticket)
-    return Request(ticket, clock.at_least(gives_up), holder, clock.name, stands_for=count)
+    until, name = clock.at_least(gives_up), clock.name
+    if order is None:
+        return Request(ticket, until, None, name, stands_for=count)
+    return Request(ticket, until, connection.client, name, order.submitted, order.lifeline, count)

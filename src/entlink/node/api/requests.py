@@ -1,6 +1,6 @@
 """Checks each request of a client, and takes it to the link that it concerns."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from entlink.link.order import LinkOrder
@@ -14,7 +14,7 @@ from entlink.node.api.look_up import link_for, look_up, open_orders
 from entlink.node.api.ordering import Ordering
 from entlink.node.api.syncs import Syncs
 from entlink.node.clients import Clients
-from entlink.node.connection import ClientConnection
+from entlink.node.connection import ClientConnection, Handlers
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
@@ -36,12 +36,13 @@ class Requests:
         self._parking.handle = self._handle_again
         self.ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
-        self._handlers: dict[type, Callable[..., None]] = {
+        self.handlers: Handlers = {
+            None: self._greet,
             client.Order: self._order,
-            client.Ack: self._follow_up,
-            client.Verdict: self._follow_up,
-            client.Resume: self._follow_up,
-            client.LetGo: self._follow_up,
+            client.Ack: self._ack,
+            client.Verdict: self._verdict,
+            client.Resume: self._resume,
+            client.LetGo: self._let_go,
             client.Release: self._release,
             client.Operate: self._operate,
             client.RunProgram: programs.handle,
@@ -58,10 +59,7 @@ class Requests:
             client.Hello: _refuse_hello,
         }
 
-    def handle(self, connection: ClientConnection, request: client.Request, now: int) -> None:
-        if connection.app:
-            self._handlers[type(request)](connection, request, now)
-            return
+    def _greet(self, connection: ClientConnection, request: client.Request, now: int) -> None:
         if replaced := self._clients.greet(connection, request):
             self.hang_up(replaced, now)
         if connection.app:  # A pong says more of the client's clock than a `hello` that waited.
@@ -70,7 +68,7 @@ class Requests:
     def _handle_again(
         self, connection: ClientConnection, request: client.Request, now: int, arrived: int
     ) -> None:
-        self._handlers[type(request)](connection, request, now, arrived)
+        self.handlers[type(request)](connection, request, now, arrived)
 
     def hang_up(self, connection: ClientConnection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
@@ -120,7 +118,7 @@ class Requests:
             link.end.note_cancelled(order)
         acks = [r for r in requests if isinstance(r, client.Ack | client.Resume)]
         for ack in acks:
-            may = _may(connection, order, ack)
+            may = order.app == connection.app and _is_meant(order, connection, ack)
             if not (may and link.progress.save_early(order, connection, ack, now)):
                 return False
         has_verdict = any(isinstance(request, client.Verdict) for request in requests)
@@ -172,53 +170,80 @@ class Requests:
         else:
             self.ordering.place(name, link, connection, request, now)
 
-    def _follow_up(
+    def _ack(
+        self, connection: ClientConnection, request: client.Ack, now: int, arrived: int = 0
+    ) -> None:
+        if name_of_link := connection.reading.get(request.order):
+            link = self._links.use(name_of_link)
+        else:
+            link = link_for(self._links, connection, request)
+        if (order := self._find(link, connection, request, now, arrived or now)) and link:
+            link.progress.acknowledge(order, connection, request, now)
+
+    def _verdict(
+        self, connection: ClientConnection, request: client.Verdict, now: int, arrived: int = 0
+    ) -> None:
+        link = self._links.to(request.peer)
+        if (order := self._find(link, connection, request, now, arrived or now)) and link:
+            link.verdicts.decide(order, connection, request, now)
+
+    def _let_go(
+        self, connection: ClientConnection, request: client.LetGo, now: int, arrived: int = 0
+    ) -> None:
+        """A client that has since come back says what still holds."""
+        link = self._links.to(request.peer)
+        order = self._find(link, connection, request, now, arrived or now)
+        is_latest = self._clients.find(connection.app, connection.client) in (None, connection)
+        if link and order and is_latest:
+            link.claims.let_go(order, connection, request, now)
+
+    def _resume(
+        self, connection: ClientConnection, request: client.Resume, now: int, arrived: int = 0
+    ) -> None:
+        link, arrived = self._links.to(request.peer), arrived or now
+        if not ((order := self._find(link, connection, request, now, arrived)) and link):
+            return
+        knows_more = statements.knows_more(link.end.link, connection.client, request, order)
+        if knows_more and link.end.lacks_word(arrived) and not connection.closed:
+            # The answer would be `unknown`, but it may be this node that is out of date.
+            self._parking.await_word(link.end, connection, request, arrived, now)
+            return
+        holds = request.take_over or order.record.holder.client == connection.client
+        if request.deadline is not None and order.side == REQUESTER and holds:
+            link.restate(order, request.deadline, connection.clock, now)
+        link.claims.resume(order, Claim(connection, request), now)
+
+    def _find(
         self,
+        link: ServedLink | None,
         connection: ClientConnection,
         request: _AboutPairs,
         now: int,
-        arrived: int | None = None,
-    ) -> None:
-        name = request.order
-        if isinstance(request, client.Ack):
-            link = link_for(self._links, connection, request)
-        else:
-            link = self._links.to(request.peer)
-        if link and self._must_park(connection, request, link):
-            self._parking.park(name, link.end, connection, request, arrived or now)
-            return
+        arrived: int,
+    ) -> LinkOrder | None:
+        """The order that the request may act on now. Without one, it is parked or answered here."""
+        if link:
+            name, end = request.order, link.end
+            may_wait = self._parking.orders or end.must_wait(name)
+            if may_wait and self._must_park(connection, request, link):
+                self._parking.park(name, end, connection, request, arrived)
+                return None
+            order = end.book.open.get(name) or end.book.find(name)
+            if order and order.app == connection.app and _is_meant(order, connection, request):
+                return order
+        if isinstance(request, client.Resume | client.Verdict):
+            absences.answer(self._links, connection, request, arrived, now)
+        elif isinstance(request, client.Ack):
+            self._drop_ack(connection, request)
+        return None
 
-        order = link.end.book.find(name) if link else None
-        if link is None or order is None or not _may(connection, order, request):
-            is_ack = isinstance(request, client.Ack)
-            if isinstance(request, client.Resume | client.Verdict):
-                absences.answer(self._links, connection, request, arrived or now, now)
-            elif is_ack and request.peer and request.peer not in self._links.by_peer:
-                connection.await_link(request.peer)
-            elif is_ack:  # A link that is catching up may have its order.
-                ends = (each.end for each in self._links)
-                catching_up = (end.config.peer for end in ends if not end.replica.caught_up)
-                self._syncs.note_dropped(connection, catching_up)
-            return
-        match request:
-            case client.Ack():
-                link.progress.acknowledge(order, connection, request, now)
-            case client.Verdict():
-                link.verdicts.decide(order, connection, request, now)
-            case client.LetGo():  # A client that has since come back says what still holds.
-                if self._clients.find(connection.app, connection.client) in (None, connection):
-                    link.claims.let_go(order, connection, request, now)
-            case client.Resume() if (
-                statements.knows_more(link.end.link, connection.client, request, order)
-                and link.end.lacks_word(arrived or now)
-                and not connection.closed
-            ):  # The answer would be `unknown`, but it may be this node that is out of date.
-                self._parking.await_word(link.end, connection, request, arrived or now, now)
-            case client.Resume():
-                holds = request.take_over or order.record.holder.client == connection.client
-                if request.deadline is not None and order.side == REQUESTER and holds:
-                    link.restate(order, request.deadline, connection.clock, now)
-                link.claims.resume(order, Claim(connection, request), now)
+    def _drop_ack(self, connection: ClientConnection, ack: client.Ack) -> None:
+        if ack.peer and ack.peer not in self._links.by_peer:
+            connection.await_link(ack.peer)
+        else:  # A link that is catching up may have its order.
+            ends = (each.end for each in self._links)
+            catching_up = (end.config.peer for end in ends if not end.replica.caught_up)
+            self._syncs.note_dropped(connection, catching_up)
 
     def _must_park(
         self, connection: ClientConnection, request: _AboutPairs, link: ServedLink
@@ -285,7 +310,7 @@ class Requests:
 
     def _operate(self, connection: ClientConnection, request: client.Operate, now: int) -> None:
         ref = request.ref
-        name, *others = _links_of(action.pair for action in request.actions)
+        name, *others = _links_of([action.pair for action in request.actions])
         if others:
             connection.send(client.Error("invalid", "one request acts on one link's pairs", ref))
         elif (link := self._links.use(name)) is None or link.end.config.is_removed:
@@ -301,7 +326,10 @@ def _is_offered(link: ServedLink, connection: ClientConnection, order: LinkOrder
     return not link.readers.is_unannounced(order, connection)
 
 
-def _links_of(pairs: Iterable[str]) -> dict[str, None]:
+def _links_of(pairs: list[str]) -> Iterable[str]:
+    """If the least ID and the greatest begin with one link's name, so do all between them."""
+    if pairs and max(pairs).startswith((link := min(pairs).partition("/")[0]) + "/"):
+        return (link,)
     return dict.fromkeys([pair.partition("/")[0] for pair in pairs])
 
 
@@ -310,7 +338,8 @@ def _refuse_hello(connection: ClientConnection, _: client.Hello, now: int) -> No
 
 
 def _objection_to(bases: tuple[Basis, ...]) -> str | None:
-    return None if can_be_drawn(bases) else "each basis needs a positive, finite weight"
+    is_fine = bases is client.DEFAULT_BASES or can_be_drawn(bases)
+    return None if is_fine else "each basis needs a positive, finite weight"
 
 
 def _is_valid(connection: ClientConnection, objection: str | None, ref: int | None) -> bool:
@@ -325,15 +354,15 @@ def _is_valid(connection: ClientConnection, objection: str | None, ref: int | No
     return False
 
 
-def _may(connection: ClientConnection, order: LinkOrder, request: _AboutPairs) -> bool:
-    own, record = order.app == connection.app, order.record
-    if not isinstance(request, client.LetGo):
-        own &= is_about(order, request)
-    if isinstance(request, client.Verdict) and order.side == REQUESTER:
-        return own and (request.client or connection.client) in (
-            record.holder.client,
-            *record.holder.earlier,
-        )
-    if isinstance(request, client.Resume) and request.submitted is not None:
-        return own and statements.is_placing(record, connection.client, request.submitted)
-    return own
+def _is_meant(order: LinkOrder, connection: ClientConnection, request: _AboutPairs) -> bool:
+    """Whether the request is about this order, and comes from a client that may make it."""
+    if isinstance(request, client.LetGo):
+        return True
+    if request.opened and not is_about(order, request):
+        return False
+    if type(request) is client.Verdict and order.side == REQUESTER:
+        who, holder = request.client or connection.client, order.record.holder
+        return who == holder.client or who in holder.earlier
+    if type(request) is client.Resume and request.submitted is not None:
+        return statements.is_placing(order.record, connection.client, request.submitted)
+    return True

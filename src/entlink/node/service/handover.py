@@ -8,21 +8,18 @@ from entlink.link.history import rules
 from entlink.link.order import LinkOrder
 from entlink.model.names import pair_prefix
 from entlink.model.orders import Terms
-from entlink.model.time import MAX_DRIFT, MS
+from entlink.model.time import MS
 from entlink.node.connection import ClientConnection
 from entlink.node.service import losses
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, StoredPairs
 from entlink.wire.records import RECEIVER, Commit
-
-_SLOWEST = 1 - 2 * MAX_DRIFT
 
 
 def stored_pairs(end: End, hold: Hold, connection: ClientConnection, now: int) -> StoredPairs:
     """The line for a hold's pairs, with T on the client's clock. Each time errs early."""
     grant, halves, calibration = hold.grant, hold.herald.halves, end.calibration
     clock, first = connection.clock, hold.position - grant.position
-    oldest = end.clock.local_before(halves[0])
-    born = clock.births([oldest + int((half - halves[0]) * _SLOWEST) for half in halves], now)
+    born = clock.births(halves, end.clock.local_before(halves[0]), now)
     steady, terms = 1 - clock.drift, hold.order.record.ticket.terms
     decay_ms = calibration.decay_ms * steady
     least, fidelities = terms.min_at_delivery(decay_ms), None
