@@ -22,7 +22,8 @@ static PyObject *apply_cipher(PyObject *ciphers, uint64_t generation, const uint
     PyObject *clear = nonce ? bytes(header, HEADER_BYTES) : NULL;
     PyObject *which = clear ? PyLong_FromUnsignedLongLong(generation) : NULL;
     Py_INCREF(ciphers);
-    PyObject *cipher = which ? PyObject_GetItem(ciphers, which) : NULL;
+    PyObject *cipher = which ? Py_XNewRef(PyDict_GetItem(ciphers, which)) : NULL;
+    if (which && !cipher) cipher = PyObject_GetItem(ciphers, which);
     PyObject *done = cipher ? PyObject_CallFunctionObjArgs(cipher, nonce, text, clear, NULL) : NULL;
     Py_XDECREF(cipher);
     Py_DECREF(ciphers);

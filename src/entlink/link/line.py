@@ -14,6 +14,7 @@ from entlink.model.allowance import CREDIT_NS, Allowance
 from entlink.model.delays import MEMORY_NS, Samples
 from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import Ticket
@@ -52,7 +53,7 @@ def last_call(request: Request, placed_at: int) -> int:
     return placed_at + int(_WAITS_PART * min(request.ticket.terms.deadline_ns, ANSWER_PATIENCE_NS))
 
 
-class Line:
+class Line(metaclass=Slotted):
     def __init__(self, node: str, load: Load, open_orders: Collection[str]) -> None:
         self.unarmed: dict[Arming, int] = {}
         """Since when each end has had a grant to arm."""

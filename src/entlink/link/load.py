@@ -10,6 +10,7 @@ from collections.abc import Callable
 from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity, Excess
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.peer_messages import Strain
 
@@ -26,7 +27,7 @@ _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
 """After one step or wait so long, others are likely, and a sync may have to outlast them."""
 
 
-class Load:
+class Load(metaclass=Slotted):
     def __init__(self) -> None:
         self.strain = CALM
         self.began_at = 0

@@ -9,6 +9,7 @@ from entlink.link.history.entries import Entry
 from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import ends_of, link_name
+from entlink.model.slotted import Slotted
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
@@ -16,7 +17,7 @@ from entlink.wire.channel import Channel
 from entlink.wire.client_messages import Error
 
 
-class NodeLinks:
+class NodeLinks(metaclass=Slotted):
     def __init__(
         self,
         host: Host,

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
 from entlink.policy.job import Job
@@ -116,7 +117,7 @@ class Room(NamedTuple):
     """The flows among those whose orders are hardest to fit in."""
 
 
-class Shares:
+class Shares(metaclass=Slotted):
     def __init__(self, needs_room: Callable[[Job], bool], reserve: float) -> None:
         """Room is kept only for orders that `needs_room` picks."""
         self._needs_room = needs_room

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec import Struct, msgpack
 
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND
 from entlink.storage.archive import Archive, Extent
 from entlink.storage.directory import Directory
@@ -76,7 +77,7 @@ def set_aside(disk: Disk, cause: Corrupt) -> None:
     disk.set_aside()
 
 
-class DiskLedger:
+class DiskLedger(metaclass=Slotted):
     """Implements `Ledger`. It owns `disk` until `close`."""
 
     def __init__(

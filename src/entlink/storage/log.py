@@ -10,6 +10,7 @@ from functools import partial
 from typing import NamedTuple
 from zlib import crc32
 
+from entlink.model.slotted import Slotted
 from entlink.storage.disk import FORMAT_VERSION, Disk, NewerFormat, read_patiently
 
 GROWTH_BYTES = 64 << 10
@@ -40,7 +41,7 @@ def declared_version(disk: Disk, name: str) -> int:
     return _FORMAT.unpack(header)[1] if is_header else 0
 
 
-class LogFile:
+class LogFile(metaclass=Slotted):
     def __init__(self, disk: Disk, name: str) -> None:
         self._disk, self._name = disk, name
         self._found = read_patiently(disk, name)

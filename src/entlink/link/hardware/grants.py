@@ -17,6 +17,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.physics import Basis
 from entlink.model.recent import Recent
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot, Warmth
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import StreamTable
@@ -51,7 +52,7 @@ class Withdrawn:
     ceiling: int = NEVER
 
 
-class Grants:
+class Grants(metaclass=Slotted):
     def __init__(self, hardware: Hardware, alarms: Alarms) -> None:
         self.queue: dict[int, _Queued] = {}
         """The grants that this end serves, by stamp."""

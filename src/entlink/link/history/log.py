@@ -15,6 +15,7 @@ from entlink.model.limits import (
     HOUSEKEEPING_NS,
     LAZY_SYNC_NS,
 )
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire.peer_messages import DiskState
@@ -41,7 +42,7 @@ _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(tuple[str, Entry]).decode
 
 
-class SharedLog:
+class SharedLog(metaclass=Slotted):
     def __init__(self, ledger: Ledger, load: Load, now: int) -> None:
         """`load` gets how long each sync takes."""
         self.ledger = ledger
@@ -66,6 +67,7 @@ class SharedLog:
         self._checkpointed_at = self._expired_at = now
         self._changed_since_checkpoint = False
         self._has_unsynced = False
+        self._is_suspect = False  # whether the disk has lately been slow, or has failed
         self._followers: list[Callable[[], None]] = []
         self._followers_taken = 0
         self._counted_at = self._checked_at = now
@@ -119,7 +121,9 @@ class SharedLog:
             return NEVER
         if self.links and self._sync_at == NEVER:
             self._sync_at = now + LAZY_SYNC_NS
-        return self.retry_at if self.trouble else min(self._sync_at, self._checkpoint_at)
+        if self.trouble:
+            return self.retry_at
+        return self._sync_at if self._sync_at < self._checkpoint_at else self._checkpoint_at
 
     def is_checkpoint_next(self, now: int) -> bool:
         """Call when due. Whoever waits for a sync goes first, but not for ever."""
@@ -155,14 +159,22 @@ class SharedLog:
             self.links |= taken
             self.report(error, now)
             return False
-        for then in self._followers[: self._followers_taken]:
-            then()
-        del self._followers[: self._followers_taken]
-        complaint, self.trouble = self.complaint, None
+        if self._followers_taken:
+            for then in self._followers[: self._followers_taken]:
+                then()
+            del self._followers[: self._followers_taken]
         self.syncs += 1
-        slow_ns = self._times.delay.slow_ns
-        self._times.add(took_ns, now)
+        before = self._times.delay
+        has_changed = self._times.add(took_ns, now)
         is_news = self.saves.add(self._waited_ns + took_ns) and self._saves_are_news()
+        if has_changed or took_ns > _SLOW_SYNC_NS or self._is_suspect:
+            is_news |= self._review_disk(took_ns, before.slow_ns, now)
+        return (self.ledger.has_unreadable_entries and self._read_again(now)) or is_news
+
+    def _review_disk(self, took_ns: int, slow_ns: int, now: int) -> bool:
+        """Returns whether there is news for the peers. `slow_ns` is from before this sync."""
+        complaint, self.trouble = self.complaint, None
+        self._is_suspect = max(took_ns, self._times.delay.slow_ns) > _SLOW_SYNC_NS
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
             if self._load.strain.was_late and took_ns < _DELAYS_ORDERS_NS:
@@ -178,10 +190,9 @@ class SharedLog:
             _logger.warning("the disk works again")
         elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
             _logger.error("refusing orders: %s", self.complaint)
-        is_news |= self.ledger.has_unreadable_entries and self._read_again(now)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
         if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
-            return is_news or self.disk != was
+            return self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
 
@@ -217,7 +228,7 @@ class SharedLog:
         if self.trouble != str(error):
             _logger.error("refusing orders: %s", error)
         self.trouble, self.disk = str(error), DiskState(is_failing=True)
-        self.retry_at = now + DISK_RETRY_NS
+        self.retry_at, self._is_suspect = now + DISK_RETRY_NS, True
 
     def _read_again(self, now: int) -> bool:
         """Retry unreadable entries, which links wait for. Returns whether a link can catch up."""

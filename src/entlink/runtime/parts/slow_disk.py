@@ -23,7 +23,8 @@ class SlowDisk(Directory):
         return _SlowFile(super().open(name), self._wait)
 
     def _wait(self) -> None:
-        if extra_ns := self.timeline.slow_sync_ns(self._node, now_ns()):
+        timeline, now = self.timeline, now_ns()
+        if timeline.active(now) and (extra_ns := timeline.slow_sync_ns(self._node, now)):
             time.sleep(extra_ns / SECOND)
 
 
