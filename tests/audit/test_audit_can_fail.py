@@ -138,7 +138,8 @@ def power_cut_in_a_regrant(cluster):
 
 def follower_never_arms(cluster):
     """It has the grant on its disk, but does not hear that the lead has too."""
-    cluster.inject("disk_slow", "a", for_s=0.01, value=3)
+    cluster.inject("disk_slow", "a", for_s=60, value=3)
+    sensing(cluster)  # Only a lead that knows its disk to be slow sends a grant before its sync.
     cluster.app("a").order("b", SINGLY)
     cluster.run(0.002)
     cluster.inject("cut", "*>b", for_s=0.2)

@@ -13,7 +13,7 @@ from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
 def test_a_receiver_learns_any_number_of_outcomes_late(monkeypatch):
     monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
     cluster = forgetful()
-    orders = [acknowledged(cluster, "a", "b", key(1000, 60_000)) for _ in range(5)]
+    orders = [acknowledged(cluster, "a", "b", key(1000, 60_000)) for _ in range(8)]
     cluster.inject("disconnect", "b", for_s=0.001)
     cluster.inject("pause_app", "b", for_s=2 * FORGOTTEN_S)
     cluster.run(2 * FORGOTTEN_S + 10)

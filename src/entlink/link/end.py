@@ -82,7 +82,7 @@ class End:
         self.alarms = Alarms()
         self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.succession = Succession(self.book, config)
-        self.replica = Replica(self.book, self.peer, host.log, self.succession)
+        self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
         self.ration = Ration(host.load, self.peer)
@@ -222,8 +222,6 @@ class End:
             replica.catch_up.send_more()
             if replica.catch_up.done:
                 self.role.new_condition(now)
-        if replica.awaits_peer:
-            self.watch.expect_sync(self.host.load.syncs.delay.slow_ns, now)
         if self.grants.needs_the_time:
             self.grants.follow_turns(None, now)
         return min(alarms.values()) if alarms else NEVER
@@ -327,8 +325,9 @@ class End:
 
         A part may change an order again meanwhile. That gets a round of its own afterwards, so no
         part is ever entered twice. Before this end has caught up nothing is done, as every open
-        order gets a round then.
+        order gets a round then. An order that needs this is no longer ordinary.
         """
+        order.deviate()
         if self._is_in_round:
             self._next_rounds.append(order)
         elif self.replica.caught_up:
@@ -356,6 +355,7 @@ class End:
             self.grants.enqueue(order, slot)
         if order.record.revision == order.record.opened:
             deadlines.note(order, self.clock, now)
+            order.begin()
             self.applications.admitted(order, now)
         if slot and not (order.attended and self.grants.generation):
             self.fence(order, now)
@@ -385,6 +385,7 @@ class End:
             self.replica.note(order, records.Notes(cancelled=True))
 
     def fence(self, order: LinkOrder, now: int) -> None:
+        order.deviate()
         if fenced := self.fences.fence(order):
             self.role.tell(fenced, now)
 

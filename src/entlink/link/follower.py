@@ -41,9 +41,7 @@ class Follower:
         decisions = records.OrderStopped, records.TakenOver, records.Rebased, records.Reserved
         return {
             peer.Serve: lambda serve, now: self._open(serve.fact, serve.slot, now),
-            peer.Answer: lambda answer, now: end.applications.answered(
-                answer.name, answer.quote, now
-            ),
+            peer.Answer: self._on_answer,
             Occupied: lambda occupied, _: end.peer.send(occupied),
             peer.Draining: self._on_draining,
             peer.DeadlinesMoved: self._on_deadlines_moved,
@@ -69,6 +67,9 @@ class Follower:
             self._unheard[notice.first_half], pace = notice, Pace.TWICE
             if len(self._unheard) > _MAX_UNHEARD:
                 del self._unheard[next(iter(self._unheard))]
+        elif type(notice) is peer.Request and is_serving:  # Its answer acknowledges it.
+            pace = Pace.TWICE
+            end.watch.expect_answer(notice.ticket.name, now)
         if is_serving:
             end.peer.send(notice, pace)
 
@@ -151,9 +152,14 @@ class Follower:
         self._end.herald_delays.doubt(now)
         self._report_timing((), Pace.TWICE, now)
 
+    def _on_answer(self, answer: peer.Answer, now: int) -> None:
+        self._end.watch.forget(answer.name)
+        self._end.applications.answered(answer.name, answer.quote, now)
+
     def _open(self, fact: records.Fact, slot: Slot | None, now: int) -> None:
         end = self._end
         if order := end.replica.receive(fact):
+            end.watch.forget(order.name)
             end.opened(order, slot, now)
 
     def _on_committed(self, committed: records.Committed, now: int) -> None:

@@ -71,7 +71,16 @@ class Applications(Protocol):
         """The last of these qubits is free."""
 
     def report(self, order: LinkOrder, now: int) -> None:
-        """The order's record has changed, or has become safe."""
+        """The order's record has changed in any way, or has become safe."""
+
+    def announce(self, order: LinkOrder, now: int) -> None:
+        """An ordinary order has become safe. This and the next two are each a part of `report`."""
+
+    def sealed(self, order: LinkOrder) -> None:
+        """One of an ordinary order's applications has acknowledged all its pairs."""
+
+    def fulfilled(self, order: LinkOrder) -> None:
+        """An ordinary order's verdict has become safe."""
 
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""

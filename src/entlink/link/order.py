@@ -51,6 +51,9 @@ class LinkOrder(Struct, eq=False):
     uncertainty_ns: int = 0
     """If `expires` is only a guess, how much later the truth may be."""
 
+    is_ordinary: bool = False
+    """Whether this is a stored order with one grant, which has met only the usual steps so far."""
+
     # The order's pairs
     heralded: int = 0
     """This process has heard of every stored pair before this position."""
@@ -167,8 +170,18 @@ class LinkOrder(Struct, eq=False):
         """Whether lost pairs keep the order from being fulfilled."""
         return self.has_missed_pairs and not self.standing
 
+    def begin(self) -> None:
+        """This process has seen the order admitted."""
+        record = self.record
+        self.is_ordinary = not self.standing and record.granted == record.ticket.terms.pairs
+
+    def deviate(self) -> None:
+        """From now on, every part of the end reviews the order after each change."""
+        self.is_ordinary = False
+
     def fail(self, reason: Reason) -> None:
         """The lead calls this. The first reason stands, unless the record has a failure."""
+        self.is_ordinary = False
         self.failing = self.record.failure or self.failing or reason
 
     def attend(self, present: bool) -> None:

@@ -1,4 +1,14 @@
-"""What one end does about the facts that both ends publish, and about any that has become safe."""
+"""What one end does about the facts that both ends publish, and about any that has become safe.
+
+Nearly every order is *ordinary*: it is stored, has one grant, and is fulfilled without a hitch.
+Each of its steps concerns one or two parts of the end, and the handler here calls just those.
+
+    the order is safe       announce it to its client, and arm its grant
+    a client has all pairs  say `complete` to the holder, and stop the order's timer
+    the verdict is safe     tell both clients, and archive the order
+
+Anything else ends that for good, and `End.changed` then has every part review each change.
+"""
 
 from functools import partial
 
@@ -9,7 +19,16 @@ from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.wire.peer_messages import ArchiveBacklog, Merged, Summary, Synced
-from entlink.wire.records import Accepted, Acked, Decided, Epoch, Fact, Noted, OrderArchived
+from entlink.wire.records import (
+    Accepted,
+    Acked,
+    Decided,
+    Epoch,
+    Fact,
+    Noted,
+    OrderArchived,
+    RecordedVerdict,
+)
 
 
 class Steps:
@@ -32,8 +51,24 @@ class Steps:
         self._replica.end_sync()
         self._take_safe_facts(now)
 
+    def acknowledged(self, order: LinkOrder, now: int) -> None:
+        """The record has a new acknowledgement, of either application."""
+        end = self._end
+        if not order.is_ordinary:
+            end.changed(order, now)
+        elif order.record.ended:
+            end.applications.sealed(order)
+            if end.leads and order.record.commits:  # The second one leaves the lead nothing to do.
+                end.role.advance(order, now)
+
+    def decide(self, order: LinkOrder, verdict: RecordedVerdict, now: int) -> None:
+        """Publish the verdict of the order's holder."""
+        replica = self._replica
+        decided = replica.publish(Decided(order.name, verdict), replica.with_sync())
+        self._decided(decided or order, now)
+
     def _on_news(self, fact: Fact, now: int) -> None:
-        if order := self._replica.receive(fact):
+        if (order := self._replica.receive(fact)) and not order.is_ordinary:
             self._end.changed(order, now)
 
     def _on_acked(self, acked: Acked, now: int) -> None:
@@ -42,11 +77,12 @@ class Steps:
             if order.stored and record.grant is None:
                 end.watch.acknowledged(order)
                 if order.heralded < record.committed:  # The herald that the peer has is late here.
+                    order.deviate()
                     end.hardware.station.probe()
                     end.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
-            if order.has_missed_pairs:
+            if not order.is_ordinary and order.has_missed_pairs:
                 end.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
-            end.changed(order, now)
+            self.acknowledged(order, now)
 
     def _give_up_on_herald(self, order: LinkOrder, now: int) -> None:
         if order.record.grant is None and self._end.grants.fence(order):
@@ -54,7 +90,11 @@ class Steps:
 
     def _on_decided(self, decided: Decided, now: int) -> None:
         if order := self._replica.receive(decided):
-            self._end.watch.forget(order)
+            self._decided(order, now)
+
+    def _decided(self, order: LinkOrder, now: int) -> None:
+        self._end.watch.forget(order)
+        if not order.is_ordinary:
             self._end.changed(order, now)
 
     def _on_synced(self, synced: Synced, now: int) -> None:
@@ -63,19 +103,25 @@ class Steps:
         self._take_safe_facts(now)
 
     def _take_safe_facts(self, now: int) -> None:
-        end = self._end
-        for stamp, fact in self._replica.newly_safe():
+        end, replica = self._end, self._replica
+        while safe := replica.next_safe():
+            stamp, fact = safe
             if isinstance(fact, Epoch):
                 recovery.begin_epoch(end, fact, now)
-                continue
-            if isinstance(fact, Removed):
+            elif isinstance(fact, Removed):
                 recovery.begin_alone(end, now)
-                continue
-            if order := end.book.open.get(fact.name):
-                end.changed(order, now)
+            elif order := end.book.open.get(fact.name):
+                if not order.is_ordinary:
+                    end.changed(order, now)
+                elif stamp:
+                    end.applications.announce(order, now)
+                else:
+                    end.applications.fulfilled(order)
+                    end.role.advance(order, now)
             if stamp in end.grants.queue:
                 end.to_arm.append(stamp)
-        if end.to_arm:
-            end.host.line.unarmed.setdefault(end, now)
+                end.host.line.unarmed.setdefault(end, now)
+        if replica.awaits_peer:
+            end.watch.expect_sync(2 * end.host.load.syncs.delay.slow_ns, now)
         if end.epoch_is_due:
             end.role.new_condition(now)

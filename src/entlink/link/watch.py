@@ -14,7 +14,11 @@ from entlink.wire.channel import Channel
 from entlink.wire.records import REQUESTER
 
 _LONGEST_WAIT_NS = SECOND
-_SYNC = None
+_WORK_NS = 4 * MS
+"""A needless probe wakes both ends, so the peer or its application gets this long for a step."""
+_SYNC = ""
+_Owed = LinkOrder | str
+"""The peer may owe `_SYNC`, an order's next step, or the answer to a request of this name."""
 
 
 class Watch:
@@ -22,11 +26,14 @@ class Watch:
         self._alarms = alarms
         self._peer = peer
         self._station = station
-        self._since: dict[LinkOrder | None, int] = {}  # since when the peer has owed a word
+        self._since: dict[_Owed, int] = {}  # since when the peer has owed a word
 
     def expect_sync(self, sync_ns: int, now: int) -> None:
         if _SYNC not in self._since:
             self._expect(_SYNC, sync_ns, now)
+
+    def expect_answer(self, name: str, now: int) -> None:
+        self._expect(name, _WORK_NS, now)
 
     def forget_sync(self) -> None:
         self.forget(_SYNC)
@@ -49,23 +56,24 @@ class Watch:
                 hold_ns = order.record.ticket.terms.hold_ns  # A verdict may wait for a release.
                 self._expect(order, hold_ns * (hold_ns <= SHORT_HOLD_NS) + 5 * MS, now)
             elif order.far_cursor.through < order.heralded:
-                self._expect(order, MS, now)
+                self._expect(order, _WORK_NS, now)
 
     def acknowledged(self, order: LinkOrder) -> None:
         if order.side == REQUESTER or not order.record.ended:
             self.forget(order)
 
-    def forget(self, owed: LinkOrder | None) -> None:
+    def forget(self, owed: _Owed) -> None:
         if self._since.pop(owed, 0):
             del self._alarms[self._probe_peer, owed]
 
-    def _expect(self, owed: LinkOrder | None, usual_ns: int, now: int) -> None:
+    def _expect(self, owed: _Owed, usual_ns: int, now: int) -> None:
         self._since[owed] = now
         self._alarms[self._probe_peer, owed] = now + usual_ns + self._peer.patience_ns
 
-    def _probe_peer(self, owed: LinkOrder | None, now: int) -> None:
+    def _probe_peer(self, owed: _Owed, now: int) -> None:
         since = self._since[owed]
-        if owed and (owed.record.verdict or now - since > _LONGEST_WAIT_NS):
+        is_moot = not self._peer.backlog if isinstance(owed, str) else owed.record.verdict
+        if owed and (is_moot or now - since > _LONGEST_WAIT_NS):
             del self._since[owed]  # From now on, keep-alives repair any loss.
             return
         self._peer.probe()

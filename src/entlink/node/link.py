@@ -45,9 +45,9 @@ class ServedLink:
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
         self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, end))
-        self.verdicts = Verdicts(end, self.readers, self.tally, clients)
+        self.verdicts = Verdicts(end, self.steps, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
-        self.progress = Progress(end, self.readers)
+        self.progress = Progress(end, self.steps, self.readers)
         self.claims = Claims(end, self.readers, self.verdicts, self.holders, self.progress)
         self.receiving = Receiving(end, self.readers, clients)
         self.waits = DiskWaits(end)
@@ -58,6 +58,7 @@ class ServedLink:
         self._parking = parking
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
+        self.sealed = self.readers.sealed
         end.join(self.lead or Follower(end), self, self.steps.handlers())
 
     # What its end tells it
@@ -77,6 +78,16 @@ class ServedLink:
         order = hold.order
         if hold.sent_to:
             self._lags.freed(order.app, now - hold.since - order.record.ticket.terms.hold_ns, now)
+
+    def announce(self, order: LinkOrder, now: int) -> None:
+        if order.side == REQUESTER:
+            self.placing.acknowledged(order, now)
+        self.readers.announce(order, now)
+
+    def fulfilled(self, order: LinkOrder) -> None:
+        self.readers.fulfilled(order)
+        if order.side == REQUESTER:
+            self.verdicts.recorded(order)
 
     def report(self, order: LinkOrder, now: int) -> None:
         end, record = self.end, order.record

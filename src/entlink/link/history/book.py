@@ -6,6 +6,7 @@ expired, and the two ends drop that at different times, so namesakes meet. They 
 
 from collections import Counter
 from collections.abc import Iterator
+from typing import get_args
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -39,6 +40,7 @@ from entlink.wire.records import (
 
 _MAX_ANCESTRY = 32
 _NOTHING = Lacks()
+_CHANGES = frozenset(get_args(Change))
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Record).decode
@@ -156,13 +158,13 @@ class Book:
 
         A record replaces any namesake, so the caller must know that it is the later order.
         """
-        if isinstance(entry, Change):
-            return self._change(entry)
+        if type(entry) in _CHANGES:
+            return self._change(entry)  # type: ignore[arg-type]
+        if type(entry) is OrderOpened:
+            return self._learn(entry.record)
+        if type(entry) is OrderArchived:
+            return self._file(entry.position, entry.record)
         match entry:
-            case OrderOpened(record):
-                return self._learn(record)
-            case OrderArchived(position, record):
-                return self._file(position, record)
             case SavedOutcomes(name):
                 if order := self.open.get(name):
                     order.keep_outcomes(entry)
@@ -227,6 +229,8 @@ class Book:
     def _change(self, change: Change) -> LinkOrder | None:
         if order := self.open.get(change.name):
             rules.apply(order.record, change)
+            if order.is_ordinary and not rules.is_usual(order.record, change):
+                order.deviate()
             if order.outcomes and isinstance(change, Acked):
                 order.erase_acknowledged_outcomes()
             return order
@@ -241,6 +245,7 @@ class Book:
         """Anything new about a filed order opens it again, and the lead files it again."""
         name = record.ticket.name
         if order := self.open.get(name):
+            order.deviate()
             if order.record.opened == record.opened:
                 order.record = rules.merge(order.record, record)
                 order.erase_acknowledged_outcomes()
@@ -270,8 +275,11 @@ class Book:
         if mine is None or mine.record.opened != record.opened:
             return self._close(name)
         if mine.record != record:
+            mine.deviate()
             mine.record = rules.merge(mine.record, record)
-        return self._close(name) if mine.record == record else self._learn(mine.record)
+            if mine.record != record:
+                return self._learn(mine.record)
+        return self._close(name)
 
     def _close(self, name: str) -> LinkOrder | None:
         if order := self.open.pop(name, None):

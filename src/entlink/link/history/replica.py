@@ -6,8 +6,8 @@ Each session between the ends starts by catching up, and serves once an epoch is
 The end of a removed link can also serve alone, and then needs only its own disk.
 """
 
-from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections import deque
+from collections.abc import Callable
 from enum import Enum
 from operator import attrgetter
 from typing import Any
@@ -21,7 +21,8 @@ from entlink.link.history.log import SharedLog
 from entlink.link.history.succession import Succession
 from entlink.link.order import LinkOrder
 from entlink.link.stages import Stage, stage_of
-from entlink.model.time import NEVER
+from entlink.model.delays import Samples
+from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Synced
 from entlink.wire.records import (
@@ -51,9 +52,12 @@ class ReplicaState(Enum):
 
 
 DOWN, CATCHING_UP, SERVING = ReplicaState
+LATER, TWICE = Pace.LATER, Pace.TWICE
 
-_UNWATCHED = Accepted, OrderArchived, Found, Noted
+_UNWATCHED = frozenset((Accepted, OrderArchived, Found, Noted))
 """Nobody needs to know when facts of these kinds are safe."""
+_BRISK_SYNC_NS = 2 * MS
+_SYNCS_TO_SPARE = 32
 _Watched = OrderOpened | Epoch | Change | Removed
 _OWN_STAMP = attrgetter("stamp")
 _STAMP_OF: dict[type, Callable[[Any], int]] = {
@@ -79,8 +83,9 @@ class _Facts:
 
 class Replica:
     def __init__(
-        self, book: Book, channel: Channel, log: SharedLog, succession: Succession
+        self, book: Book, channel: Channel, log: SharedLog, succession: Succession, syncs: Samples
     ) -> None:
+        """`syncs` has how long this node's syncs take."""
         self.book = book
         self.state = DOWN
         self.safe_stamp = 0
@@ -97,9 +102,10 @@ class Replica:
         """Whether the peer has yet to sync something that is being waited for."""
         self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
         """The orders whose verdicts may not be on both disks, each with the last one that was."""
-        self._syncing_verdicts: Counter[str] = Counter()  # this session's, by order
+        self._syncing_verdicts: dict[str, int] = {}  # this session's, by order
         self._channel = channel
         self._log = log
+        self._syncs = syncs
         self._succession = succession
         self._own, self._received = _Facts(), _Facts()
         self._syncing_merge: CatchUp | None = None
@@ -170,6 +176,16 @@ class Replica:
         self._log.append(self.book.link, entry, urgent)
         return order
 
+    def with_sync(self, spare_ns: int = NEVER) -> Pace:
+        """The pace for a fact that both ends must sync, when there is this much time to spare.
+
+        A fact that waits for this end's `Synced` wakes the peer once, not twice. But the two disks
+        then work in turn, so that is only for a disk that is quick enough.
+        """
+        sync_ns = self._syncs.delay.usual_ns
+        is_brisk = sync_ns <= _BRISK_SYNC_NS and _SYNCS_TO_SPARE * sync_ns <= spare_ns
+        return LATER if is_brisk else TWICE
+
     def publish(self, fact: Fact, pace: Pace, within: Struct | None = None) -> LinkOrder | None:
         """Save a fact here and send it, unless the backlog of a catch-up is yet to carry it.
 
@@ -209,8 +225,7 @@ class Replica:
         if own.here != own.syncing or received.here != received.syncing:
             awaited = own.awaited > own.here or received.awaited > received.here
             own.here, received.here = own.syncing, received.syncing
-            pace = Pace.TWICE if awaited else Pace.LATER
-            self._channel.send(Synced(own.here, received.here), pace)
+            self._channel.send(Synced(own.here, received.here), TWICE if awaited else LATER)
         if self._syncing_merge:
             if self._syncing_merge is self.catch_up:
                 self._syncing_merge.synced()
@@ -221,30 +236,29 @@ class Replica:
         own.there, received.there = synced.received, synced.own
         self.awaits_peer = own.there < own.awaited or received.there < received.awaited
 
-    def newly_safe(self) -> Iterator[tuple[int, _Watched]]:
-        """Yield each fact that has just become safe, with its stamp or 0."""
+    def next_safe(self) -> tuple[int, _Watched] | None:
+        """The next fact that has just become safe, with its stamp or 0."""
         for facts in (self._own, self._received):
             unsafe = facts.unsafe
-            while unsafe and facts.here >= unsafe[0][0] <= facts.there:
+            if unsafe and facts.here >= unsafe[0][0] <= facts.there:
                 _, stamp, fact = unsafe.popleft()
+                syncing = self._syncing_verdicts
                 if stamp:
                     self.safe_stamp = stamp
                 if type(fact) is Decided:
-                    self._verdict_is_safe(fact.name)
-                elif type(fact) in (Epoch, Removed):  # and so is all that came before
-                    syncing, verdicts = self._syncing_verdicts, self.unsafe_verdicts
-                    self.unsafe_verdicts = {name: verdicts[name] for name in syncing}
-                yield stamp, fact
+                    if (others := syncing.pop(fact.name) - 1) > 0:
+                        syncing[fact.name] = others
+                    else:
+                        del self.unsafe_verdicts[fact.name]
+                elif type(fact) in (Epoch, Removed):  # All that came before is safe too.
+                    self.unsafe_verdicts = {name: self.unsafe_verdicts[name] for name in syncing}
+                return stamp, fact
+        return None
 
     def _keep_safe_verdict(self, name: str) -> None:
         if name not in self.unsafe_verdicts:
             order = self.book.find(name)
             self.unsafe_verdicts[name] = order.record.verdict if order else None
-
-    def _verdict_is_safe(self, name: str) -> None:
-        self._syncing_verdicts[name] -= 1
-        if not self._syncing_verdicts[name]:
-            del self._syncing_verdicts[name], self.unsafe_verdicts[name]
 
     def _merge(self, entry: Entry) -> LinkOrder | None:
         """The lead files only what is safe. The order's reader must hear that before it closes."""
@@ -259,7 +273,7 @@ class Replica:
             return self.save(fact, urgent=kind is Noted)
         if type(fact) is Decided:
             self._keep_safe_verdict(fact.name)
-            self._syncing_verdicts[fact.name] += 1
+            self._syncing_verdicts[fact.name] = self._syncing_verdicts.get(fact.name, 0) + 1
         elif kind is not Acked:
             stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))  # type: ignore[arg-type]

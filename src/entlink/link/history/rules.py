@@ -46,19 +46,43 @@ from entlink.wire.records import (
 )
 
 _VERDICT_RANK = {"unconfirmed": 0, "failed": 1, "fulfilled": 2}
+_UNREAD = AckCursor()
 
 
 def apply(record: Record, change: Change) -> None:
+    if type(change) is Acked:
+        requester, receiver = record.cursors
+        if change.side == RECEIVER:
+            record.cursors = (requester, _join_cursors(receiver, change.cursor))
+        else:
+            record.cursors = (_join_cursors(requester, change.cursor), receiver)
+        if change.settled:
+            record.settled = max(record.settled, change.settled)
+        _trim(record)
+    elif type(change) is Decided:
+        record.verdict = _join_verdicts(record.verdict, change.verdict)
+    elif type(change) is not Accepted:
+        _apply_unusual(record, change)
+    elif record.receiver_bases is None:
+        record.receiver_bases = change.bases
+        successor, reader = record.notes.seats
+        if not reader.generation and change.client > reader.client:
+            seat = Seat(0, change.client, change.lifeline)
+            record.notes = replace(record.notes, seats=(successor, seat))
+
+
+def is_usual(record: Record, applied: Change) -> bool:
+    """Whether every stored order that is fulfilled without a hitch has such a change."""
+    if type(applied) is Acked:
+        return not applied.cursor.lost
+    if type(applied) is Decided:
+        is_taken = acknowledged(record) == record.ticket.terms.pairs
+        return is_taken and applied.verdict.state == "fulfilled"
+    return type(applied) is Accepted
+
+
+def _apply_unusual(record: Record, change: Change) -> None:
     match change:
-        case Acked(_, side, cursor):
-            requester, receiver = record.cursors
-            if side == RECEIVER:
-                record.cursors = (requester, _join_cursors(receiver, cursor))
-            else:
-                record.cursors = (_join_cursors(requester, cursor), receiver)
-            if change.settled:
-                record.settled = max(record.settled, change.settled)
-            _trim(record)
         case Committed(_, commit) if commit.stamp > record.revision:
             record.revision = commit.stamp
             record.commits += (commit,)
@@ -72,13 +96,6 @@ def apply(record: Record, change: Change) -> None:
             if record.grant:
                 _close(record, record.grant, ceiling, in_doubt=in_doubt)
             _trim(record)
-        case Accepted(_, bases, client, lifeline) if record.receiver_bases is None:
-            record.receiver_bases = bases
-            successor, reader = record.notes.seats
-            if not reader.generation and client > reader.client:
-                record.notes = replace(record.notes, seats=(successor, Seat(0, client, lifeline)))
-        case Decided(_, verdict):
-            record.verdict = _join_verdicts(record.verdict, verdict)
         case OrderStopped(_, stamp, failure) if stamp > record.revision:
             record.revision, record.ended, record.failure = stamp, True, failure
             _trim(record)
@@ -287,6 +304,8 @@ def _trimmed(cursor: AckCursor, record: Record) -> AckCursor:
 
 
 def _join_cursors(one: AckCursor, other: AckCursor) -> AckCursor:
+    if one == _UNREAD:
+        return other
     lost = one.lost + other.lost
     if one.lost and other.lost:
         lost = tuple({run.position: run for run in sorted(lost)}.values())  # the longest of each

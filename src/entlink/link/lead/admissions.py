@@ -260,7 +260,8 @@ class Admissions:
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)
-        order = end.replica.publish(known, Pace.TWICE, Serve(known, slot) if slot else None)
+        pace = end.replica.with_sync(request.deadline - link_now)
+        order = end.replica.publish(known, pace, Serve(known, slot) if slot else None)
         assert order is not None
         self.reservations.admitted(order, job)
         if not order.stored:

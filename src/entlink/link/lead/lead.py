@@ -296,7 +296,8 @@ class Lead:
         is_over = record.ended and not record.grant
         if is_over and end.replica.is_safe(order) and order.name in end.book.open:
             self._decide(records.OrderArchived(self._epochs.stamp(), record))
-            end.applications.report(order, now)
+            if not order.is_ordinary:
+                end.applications.report(order, now)
 
     def _decide(self, fact: records.Fact) -> None:
         self._end.replica.publish(fact, _LATER)

@@ -3,6 +3,7 @@
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.order import LinkOrder
+from entlink.link.steps import Steps
 from entlink.model.limits import WINDOW
 from entlink.model.orders import Lost
 from entlink.model.runs import union
@@ -15,8 +16,9 @@ from entlink.wire.records import RECEIVER, AckCursor, Acked
 
 
 class Progress:
-    def __init__(self, end: End, readers: Readers) -> None:
+    def __init__(self, end: End, steps: Steps, readers: Readers) -> None:
         self._end = end
+        self._steps = steps
         self._readers = readers
 
     def acknowledge(
@@ -60,7 +62,7 @@ class Progress:
             end.replica.flush()
         if lost and order.standing and rules.may_lose_too_much(order.record):
             end.fence(order, now)  # The next grant waits until both applications have caught up.
-        end.changed(order, now)
+        self._steps.acknowledged(order, now)
         return order
 
     def save_early(

@@ -175,6 +175,24 @@ class Readers:
                 hold.taken_at = max(at, hold.since)
             self._lags.taken(order.app, at - hold.since, at, in_time=in_time)
 
+    def announce(self, order: LinkOrder, now: int) -> None:
+        if not (reader := self._readers[order.name]).announced:
+            self._announce(order, reader, now)
+
+    def sealed(self, order: LinkOrder) -> None:
+        reader, record = self._readers[order.name], order.record
+        if record.cursors[RECEIVER].through < record.committed or reader.concluded:
+            return
+        if order.side == RECEIVER:
+            reader.connection.incoming.discard(order.name)
+        elif reader.sent >= record.committed:
+            self._conclude(order, reader)
+
+    def fulfilled(self, order: LinkOrder) -> None:
+        if order.side == RECEIVER and not (reader := self._readers[order.name]).concluded:
+            self._conclude(order, reader)
+        self._unlink(order.name)
+
     def report(self, order: LinkOrder, now: int) -> None:
         """Tell the order's reader whatever is safe and new to it."""
         if self._watchers and order.name in self._watchers:
@@ -254,6 +272,7 @@ class Readers:
             return False
         given_up = (order.side == REQUESTER and _why_given_up(order)) or None
         if given_up or not _is_accepted(record):  # The client may have missed that refusal.
+            order.deviate()
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
                 self._end.alarms.setdefault(alarm, now + VERDICT_GRACE_NS)

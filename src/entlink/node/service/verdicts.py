@@ -9,6 +9,7 @@ from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
+from entlink.link.steps import Steps
 from entlink.model.limits import (
     DEADLINE_SLACK_NS,
     HOUSEKEEPING_NS,
@@ -26,18 +27,20 @@ from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
-from entlink.wire.channel import Pace
-from entlink.wire.records import RECEIVER, REQUESTER, Decided
+from entlink.wire.records import RECEIVER, REQUESTER
 
 MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
 """A holder that answers pings is waited for so long. The pings take up the remaining time."""
 
 
 class Verdicts:
-    def __init__(self, end: End, readers: Readers, tally: Tally, clients: Clients) -> None:
+    def __init__(
+        self, end: End, steps: Steps, readers: Readers, tally: Tally, clients: Clients
+    ) -> None:
         self.listening_since = 0
         """When this end caught up, or was last unable to hear its clients."""
         self._end = end
+        self._steps = steps
         self._readers = readers
         self._tally = tally
         self._clients = clients
@@ -82,8 +85,11 @@ class Verdicts:
             return
         is_over = order.name not in end.book.open or (record.ended and end.replica.is_safe(order))
         if is_over or not order.stored:
-            for connection in self.unrecorded.pop(order.name):
-                connection.send(client.Recorded(order.name))
+            self.recorded(order)
+
+    def recorded(self, order: LinkOrder) -> None:
+        for connection in self.unrecorded.pop(order.name):
+            connection.send(client.Recorded(order.name))
 
     def speak_for_heir(self, order: LinkOrder, now: int, *, is_holder_gone: bool) -> None:
         """A client has asked to take over an order that has ended, and awaits the answer."""
@@ -154,10 +160,10 @@ class Verdicts:
             earlier[:] = [*(c for c in earlier if not (c.closed or c is holder)), holder]
         else:
             self.unrecorded[order.name] = [holder]
-        end.watch.forget(order)
         if verdict != record.verdict:
-            order = end.replica.publish(Decided(order.name, verdict), Pace.TWICE) or order
-        end.changed(order, now)
+            self._steps.decide(order, verdict, now)
+        else:
+            end.changed(order, now)
 
     def _speak(self, order: LinkOrder, now: int, *, has_heir: bool = False) -> None:
         if verdict := stages.verdict_without_holder(order, now, has_heir=has_heir):
