@@ -188,10 +188,13 @@ class Fleet:
             if self._children.get(part) is child:
                 os.kill(child.pid, control.RELOAD)
 
-    def rearrange(self) -> None:
-        """Stop the parts that left the network file, and start new and failed ones afresh."""
+    def rearrange(self) -> list[str]:
+        """Stop the parts that left the network file, and start new and failed ones afresh.
+
+        Names all that should now run.
+        """
         if self._layout.awaits_version:
-            return
+            return []
         changes.follow_moves(self._layout)
         network = load_network(self._layout)
         before = self.parts
@@ -204,6 +207,7 @@ class Fleet:
         for part in parts:
             if part not in before or part in self._restart_at:
                 self.start(part)
+        return self.started()
 
     def has_version(self) -> bool:
         return self._has_version
