@@ -10,6 +10,9 @@ import pytest
 import entlink
 from entlink import AsyncClient, Client, Terms
 from entlink.client import events
+from entlink.model.refusals import too_busy
+from entlink.model.time import NEVER
+from entlink.wire import client_messages as wire
 
 KEEP = {"pairs": 4, "min_fidelity": 0.9, "deadline_ms": 20_000, "together": True, "hold_ms": 5000}
 MEASURE = {"pairs": 1500, "min_fidelity": 0.9, "deadline_ms": 120_000}
@@ -65,6 +68,22 @@ def test_stored_pairs_match_at_both_ends_and_can_be_worked_on(cluster, here, the
     assert labels(ours) == labels(theirs)
     assert all(0.9 <= pair.fidelity <= 0.98 for pair in ours + theirs)
     assert sum(a != b for a, b in zip(our_bits, their_bits, strict=True)) >= 10
+
+
+def test_a_caller_that_retries_a_standing_refusal_lets_its_other_tasks_run(cluster, bob):
+    async def main():
+        async with AsyncClient(cluster.credential("a", "alice")) as alice:
+            await alice.links()
+            standing = wire.Refused("", too_busy(0), stands_ms=2000)
+            alice.session._holdback.note("b", standing, NEVER // 2)
+            other = asyncio.ensure_future(asyncio.sleep(0))
+            for _ in range(5):
+                with pytest.raises(entlink.Refused) as refused:
+                    await alice.create_keep("b", "bob", **KEEP)
+                assert refused.value.cause == "cpu"
+            assert other.done()
+
+    asyncio.run(main())
 
 
 def test_questions_refusals_and_caller_errors_are_told_apart(cluster, alice, bob):

@@ -12,7 +12,7 @@ from entlink.link.lead.admissions import Admissions
 from entlink.link.line import CALM_LINKS, Line
 from entlink.link.load import Load
 from entlink.model.orders import Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, US
 from entlink.wire.peer_messages import Request
 from entlink.wire.records import Ticket
 from tests.support.virtual import audited, link, run_to_end
@@ -79,6 +79,16 @@ def test_orders_that_have_run_out_of_time_do_not_wait_behind_a_patient_one():
     line.step(CALM_LINKS + 1, 200 * MS)
     assert refused == ["a/app/hasty"]
     assert refusals(orders_to(LEADS, MANY_PER_S, (PAIR, PAIR, PATIENT))) == {("overloaded", "cpu")}
+
+
+@EITHER_ROLE
+def test_a_burst_that_can_be_served_in_time_is_served(hub):
+    cluster = slow_hub(hub)
+    cluster.nodes[hub].cpus.turn_ns = 50 * US
+    cluster.run(2)
+    orders = [cluster.app(hub).order(spoke, PATIENT) for spoke in SPOKES * 15]
+    run_to_end(cluster, *orders)
+    assert fulfilled(orders) == len(orders)
 
 
 def test_most_refusals_cost_the_hub_nothing(monkeypatch):

@@ -101,6 +101,7 @@ class Capacity:
         A gap in which every flow can be served is wide enough, so the excess grows no further.
         """
         cells = self._cells
+        now = max(now, int(cells[_REVIEWED_AT]))  # This process may have been kept from its CPU.
         cells[_FLOWS] += weight * min(pause_ns / _FORGETTING_NS, 1)
         asked_ns = self._price_ns() / (_DRAINING_LOAD if self.wait_ns(0, now) > 0 else _USUAL_LOAD)
         widest = min(_SURELY * cells[_FLOWS] * asked_ns, _WIDEST_GAP_NS) / _UNIT_GAP_NS

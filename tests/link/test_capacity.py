@@ -1,0 +1,82 @@
+"""A capacity finds the rate that fills its cores, whatever an order costs."""
+
+from collections import Counter
+from random import Random
+
+import pytest
+
+from entlink.link.capacity import CROWDED_MACHINE, PROCESS, Capacity, Excess
+from entlink.model.machine import SHARED_CELLS
+from entlink.model.time import MS, SECOND, US
+
+CORES = 8
+
+
+def machine():
+    return Capacity(CROWDED_MACHINE, CORES, [0.0] * SHARED_CELLS)
+
+
+def timers_wait(capacity, wait_ns):
+    capacity.timer_ran(wait_ns // 4, 1 / 30)
+
+
+def flood(capacity, cost_ns, per_ms, for_ms, lateness=timers_wait, cores=1):
+    """Returns how many orders began in each second. They are worked off by so many `cores`."""
+    random, work, begun, backlog_ns = Random(1), Counter(), Counter(), 0
+    for ms in range(for_ms):
+        now, backlog_ns = SECOND + ms * MS, backlog_ns + work.pop(ms, 0)
+        done_ns = min(backlog_ns, int(cores * MS))
+        backlog_ns -= done_ns
+        capacity.spend(done_ns, now)
+        lateness(capacity, int(backlog_ns / cores))
+        for _ in range(int(per_ms + random.random())):
+            capacity.ask(SECOND, 1, now)
+            if capacity.wait_ns(0, now) <= 0:
+                capacity.book(1, now)
+                capacity.begin()
+                begun[ms // 1000] += 1
+                for _ in range(8):
+                    work[ms + random.randint(1, 60)] += cost_ns // 8
+    return [begun[second] for second in range(for_ms // 1000)]
+
+
+@pytest.mark.parametrize("cost_us", [200, 1000, 3000, 10_000])
+@pytest.mark.parametrize("load", [2, 10])
+def test_a_flooded_process_is_kept_nearly_full(cost_us, load):
+    capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+    for begun in flood(capacity, cost_us * US, load * 1000 / cost_us, 4000)[2:]:
+        assert 0.8 < begun * cost_us * US / SECOND < 0.97
+
+
+@pytest.mark.parametrize("cost_us", [500, 1500, 4000])
+@pytest.mark.parametrize("usable", [0.35, 0.7])
+@pytest.mark.parametrize("sign", [Capacity.timer_ran, Capacity.handed_over])
+def test_a_machine_learns_how_much_of_it_the_nodes_can_have(cost_us, usable, sign):
+    def lateness(capacity, wait_ns):
+        sign(capacity, 100 * US + wait_ns, 1 / 30)
+
+    most = usable * CORES * SECOND / (cost_us * US)
+    begun = flood(machine(), cost_us * US, 3 * most / 1000, 5000, lateness, usable * CORES)
+    assert 0.75 < sum(begun[2:]) / 3 / most < 1
+
+
+def test_lateness_that_the_nodes_do_not_cause_holds_no_order_up():
+    def lateness(capacity, _):
+        capacity.timer_ran(5 * MS, 0.25)
+
+    assert flood(machine(), MS, 1, 3000, lateness, CORES)[1:] == [1000, 1000]
+
+
+def test_a_process_that_was_paused_within_a_call_does_not_end_the_gap():
+    capacity, now = machine(), 1500 * MS
+    flood(capacity, 5 * MS, 20, 500, cores=CORES)
+    gap_ns = capacity.spend(0, now)
+    capacity.spend(MS, now - 400 * MS)
+    capacity.ask(SECOND, 1, now - 400 * MS)
+    assert capacity.spend(0, now) > gap_ns / 2 > SECOND
+
+
+def test_a_long_path_is_not_late_but_a_wait_on_it_is():
+    path = Excess()
+    assert [path.of(delay_ms * MS) for delay_ms in (12, 12, 15)] == [0, 0, 3 * MS]
+    assert [path.of(30 * MS) for _ in range(100)][-1] < 100 * US
