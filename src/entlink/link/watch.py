@@ -15,7 +15,7 @@ from entlink.wire.records import REQUESTER
 
 _LONGEST_WAIT_NS = SECOND
 _WORK_NS = 4 * MS
-"""A needless probe wakes both ends, so the peer or its application gets this long for a step."""
+"""A needless probe wakes both ends, so the lead gets this long for an answer."""
 _SYNC = ""
 _Owed = LinkOrder | str
 """The peer may owe `_SYNC`, an order's next step, or the answer to a request of this name."""
@@ -56,7 +56,7 @@ class Watch:
                 hold_ns = order.record.ticket.terms.hold_ns  # A verdict may wait for a release.
                 self._expect(order, hold_ns * (hold_ns <= SHORT_HOLD_NS) + 5 * MS, now)
             elif order.far_cursor.through < order.heralded:
-                self._expect(order, _WORK_NS, now)
+                self._expect(order, MS, now)
 
     def acknowledged(self, order: LinkOrder) -> None:
         if order.side == REQUESTER or not order.record.ended:
