@@ -72,8 +72,8 @@ def spell(load, seed, loss=LOSS):
     return noticed_s, stated, seconds_until(rig, idle, lambda found: not found.fidelity_loss)
 
 
-def share_taken(load, seconds):
-    rig = Rig(relays=True, **HARDWARE)
+def share_taken(load, seconds, seed=1):
+    rig = Rig(seed=seed, relays=True, **HARDWARE)
     seconds_until(rig, load, lambda _: False, seconds)
     samples = rig.messages(Sample)
     return sum(s.share * (s.until - s.number) for s in samples) / SECOND / seconds, len(samples)

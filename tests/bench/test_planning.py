@@ -121,11 +121,11 @@ def test_more_qubits_do_not_help_one_emitter(entlink, scenario):
 
 
 def test_a_plan_agrees_with_a_replay_and_takes_delays_as_it_does(entlink, scenario, tmp_path):
-    folder = scenario(blocks.make_link(0, 1, 1, 1, 60, 2, 2e-3), 8)
+    folder = scenario(blocks.make_link(0, 1, 1, 1, 60, 2, 2e-3), 30)
     delays = "--delays", write_results(tmp_path, 2, 5)
     shares = []
     for options in ((), delays):
-        _, output = entlink("plan", folder, "--orders", 500, "--target", 0.01, *options)
+        _, output = entlink("plan", folder, "--orders", 1500, "--target", 0.01, *options)
         shares.append(table(output)[1][1] / 100)
         replayed = replay(entlink, folder, *options)["orders"]["fulfilled_share"]
         assert shares[-1] == pytest.approx(replayed, abs=0.08)

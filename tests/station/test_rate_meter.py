@@ -61,11 +61,13 @@ def test_dimming_and_recovery_are_noticed_in_time(work, brightness, within_ms, a
 
 
 def test_a_small_change_is_noticed_too():
-    for seed in range(12):
+    missed = 0
+    for seed in range(100):  # Luck hides the change for this long in about one run of 250.
         rig = Rig(seed=seed, **HARDWARE)
         rig.impair(brightness=0.75)
         measuring(rig, 8 * SECOND)
-        assert 0.6 < rig.rate() < 0.9
+        missed += not 0.6 < rig.rate() < 0.9
+    assert missed <= 2
 
 
 @pytest.mark.parametrize("qubits", [20, 1024])

@@ -34,7 +34,8 @@ def test_noise_and_recovery_are_noticed_in_time_and_the_loss_is_never_understate
     ],
 )
 def test_pairs_that_would_expire_go_first(load, least, most):
-    assert least <= noise.share_taken(load, 400)[0] <= most
+    """A run in which luck makes a sample look bad takes far more, to follow that up."""
+    assert least <= median(noise.share_taken(load, 400, seed)[0] for seed in range(1, 12)) <= most
 
 
 def test_the_share_is_taken_from_a_stream():

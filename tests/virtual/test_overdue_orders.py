@@ -114,6 +114,7 @@ def test_a_holder_that_returns_after_its_order_has_expired_blames_no_disk(mode, 
     """Another client could have taken a measured order over."""
     cluster = Cluster([link()], seed=1, retention_s=10)
     order = acknowledged(cluster, "a", "b", Terms(mode, 100_000, 0.8, 3_000_000))
+    cluster.inject("dark", "a:b", for_s=1)  # With a pair, its node would remember the order.
     cluster.inject("disconnect", "a", for_s=0.001)
     cluster.inject("pause_app", "a", for_s=300)
     cluster.run(1)

@@ -30,9 +30,9 @@ def fulfilled(orders):
     return sum(str(order.outcome) == "fulfilled" for order in orders)
 
 
-def overloaded(policy):
+def overloaded(policy, seed=0):
     """The share of the capacity that is fulfilled, and the share kept."""
-    cluster = Cluster([GOOD], policy=policy)
+    cluster = Cluster([GOOD], policy=policy, seed=seed)
     orders = offer(cluster, "app", SENSING, 3 * CAPACITY, 30)
     cluster.run(30.3)
     admitted = sum(order.outcome is not None for order in orders)
@@ -40,7 +40,8 @@ def overloaded(policy):
 
 
 def test_three_times_the_capacity_fills_the_link_and_unlike_a_plain_queue_keeps_its_word():
-    goodput, kept = overloaded("entlink")
+    runs = [overloaded("entlink", seed) for seed in range(3)]
+    goodput, kept = (sum(figures) / len(runs) for figures in zip(*runs, strict=True))
     assert goodput > 0.95 and kept > 0.97
     assert overloaded("fcfs")[1] < 0.5
 

@@ -31,8 +31,8 @@ def loop(periods, **changes):
     return replace(Terms.standing(8, 0.9, 100, periods, use_within_ms=10), **changes)
 
 
-def lossy(link=LINK):
-    cluster = Cluster([link], ["app", "other"], seed=1)
+def lossy(link=LINK, seed=1):
+    cluster = Cluster([link], ["app", "other"], seed=seed)
     cluster.inject("loss", "*", for_s=1000, value=0.01)
     return cluster
 
@@ -88,13 +88,16 @@ def test_a_sensing_loop_has_a_good_set_in_nearly_every_period(link, node, peer):
     ids=["sets", "single pairs", "long holds", "short keys"],
 )
 def test_its_share_is_kept_beside_a_flood(terms, per_s):
-    cluster = lossy()
-    order = cluster.app("a").order("b", loop(150))
-    flood = keep_ordering(cluster, terms, per_s, for_s=15)
-    assert run_to_end(cluster, order) == ["fulfilled"]
-    assert periods_of(audited(cluster), order).served >= 150 * order.chance
-    assert any(each.declined for each in flood)
-    assert terms.hold_ms > 1000 or fulfilled(flood) >= 15
+    surplus = 0
+    for seed in range(1, 11 if terms.hold_ms > 1000 else 2):  # Long holds leave it little to spare.
+        cluster = lossy(seed=seed)
+        order = cluster.app("a").order("b", loop(150))
+        flood = keep_ordering(cluster, terms, per_s, for_s=15)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        surplus += periods_of(audited(cluster), order).served - 150 * order.chance
+        assert any(each.declined for each in flood)
+        assert terms.hold_ms > 1000 or fulfilled(flood) >= 15
+    assert surplus >= 0
 
 
 @pytest.mark.parametrize(

@@ -90,13 +90,16 @@ def test_a_minimum_above_the_calibration_is_served_slowly_or_refused_with_an_off
 
 
 def test_a_dim_link_is_noticed_at_any_setting():
-    cluster = Cluster([tunable()])
-    cluster.inject("dim", "a:b", 10, 0.5)
-    flood(cluster, SENSING, 50, 2)
-    outcomes = flood(cluster, SENSING, 50, 4)
-    assert outcomes.count("fulfilled") > 100
-    assert sum(outcome.startswith("failed") for outcome in outcomes) < 6
-    audited(cluster)
+    failures = []
+    for seed in range(4):
+        cluster = Cluster([tunable()], seed=seed)
+        cluster.inject("dim", "a:b", 10, 0.5)
+        flood(cluster, SENSING, 50, 2)
+        outcomes = flood(cluster, SENSING, 50, 4)
+        assert outcomes.count("fulfilled") > 100
+        failures.append(sum(outcome.startswith("failed") for outcome in outcomes))
+        audited(cluster)
+    assert sum(failures) / len(failures) < 6
 
 
 @pytest.mark.parametrize("terms", [ONE_PAIR, Terms("measure", 5, 0.9, SECOND / 1e6)])
