@@ -16,6 +16,7 @@ import csv
 import json
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
@@ -71,6 +72,13 @@ def trials(folder, seed, args):
             for order, row, hit in zip(scenario.orders, rows, is_hit, strict=True)
         )
 
+    def setbacks_elsewhere(rows):
+        return Counter(
+            f"{row['cause'] or row['reason']} at {int(order.at_s) - FAULT_AT_S} s"
+            for order, row, hit in zip(scenario.orders, rows, is_hit, strict=True)
+            if row["outcome"] != "fulfilled" and not hit
+        )
+
     report, calm = replay(folder, seed, args)
     cores, found = report["service_cores"], flaws(report)
     print(f"{seed:>5}  no fault    {cores:.1f} cores  {', '.join(found) or 'sound'}", flush=True)
@@ -98,6 +106,9 @@ def trials(folder, seed, args):
             f"{refused_s:.2f}  others {others[0] / others[1]:.3f}  {', '.join(found) or 'sound'}",
             flush=True,
         )
+        if others[0] < 0.95 * others[1]:
+            extra = setbacks_elsewhere(rows) - setbacks_elsewhere(calm)
+            print("       " + ", ".join(f"{count} {what}" for what, count in extra.most_common(8)))
         yield found, max(serving_s, refused_s), *others
 
 

@@ -10,9 +10,12 @@ import pytest
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import publishing, standbys
 from entlink.runtime.config.board import HostReport, Notices, Version
+from entlink.runtime.config.keyring import node_config, station_configs
 from entlink.runtime.config.memory import VersionMemory
 from entlink.runtime.config.network import ApplicationEntry, Revision, Takeover
+from entlink.runtime.config.vault import issue_secrets
 from entlink.runtime.setup import TakeoverPlan, plan_network
+from entlink.runtime.supervision.news import concerned_parts
 from entlink.runtime.takeover import rules
 from tests.support.cluster import CHAIN, FAST
 
@@ -144,6 +147,22 @@ def test_an_edit_and_a_take_over_give_the_same_file_in_either_order(seed):
 
     latest = after_losing(base := drawn(seed), LOST)
     assert publishing.rebased(edited(base), base, latest) == edited(latest)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_take_over_reloads_just_the_parts_whose_configuration_it_changes(seed):
+    after = after_losing(before := drawn(seed), HOSTS[seed % len(HOSTS)])
+    keyrings = issue_secrets(before, Random(seed).randbytes).keyrings
+
+    def config(network, part):
+        read = node_config if part in network.nodes else station_configs
+        return read(network, part, keyrings[part])
+
+    parts = before.nodes | before.stations
+    changed = {part for part in parts if config(before, part) != config(after, part)}
+    assert concerned_parts(before, after) == changed | {*before.processors}
+    after.retention_s += 1
+    assert concerned_parts(before, after) == {*before.parts}
 
 
 def test_the_memory_has_the_last_version_that_was_written():

@@ -12,7 +12,7 @@ from typing import Self, TypeVar
 from entlink.lab.bench.host_faults import host_strikes
 from entlink.runtime.config import versions
 from entlink.runtime.config.addresses import LOOPBACK
-from entlink.runtime.config.export import export_host
+from entlink.runtime.config.export import export_hosts
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
@@ -43,8 +43,7 @@ class LocalHosts:
         self._schedule: tuple[list[Fault], int] = [], 0
         self._spent_cpu_s: dict[str, float] = {}
         self._deaths: list[Death] = []
-        for host, own in self.layouts.items():
-            export_host(layout, host, own.directory)
+        export_hosts(layout, {host: own.directory for host, own in self.layouts.items()})
 
     def __enter__(self) -> Self:
         try:

@@ -1,5 +1,6 @@
 """Picks out the files that one machine needs."""
 
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -20,22 +21,27 @@ def export_host(layout: Layout, host: str, directory: Path) -> Layout:
     A host whose parts have all moved away gets only the network file, which stops them there.
     With take-over, a host also gets the secrets of the parts for which it stands by.
     """
+    export_hosts(layout, {host: directory})
+    return Layout(directory)
+
+
+def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
     with files.locked(layout.directory):
         network, published = load_network(layout), None
         if publishing.is_draft(layout, network):
             network, published = publishing.publish(layout)
-        target = _export_secrets(layout, network, host, directory)
-        files.write(
-            target.network_file, published or layout.network_file.read_bytes(), files.PUBLIC
-        )
-        return target
+        else:
+            upkeep.follow_addresses(layout, network)
+        for host, directory in directories.items():
+            _export_secrets(layout, network, host, directory)
+            data = published or layout.network_file.read_bytes()
+            files.write(Layout(directory).network_file, data, files.PUBLIC)
 
 
-def _export_secrets(layout: Layout, network: Network, host: str, directory: Path) -> Layout:
+def _export_secrets(layout: Layout, network: Network, host: str, directory: Path) -> None:
     target = Layout(directory)
     if _is_anothers_first_folder(target, network):
         raise NetworkError(f"{directory} holds another network, whose files this would replace")
-    upkeep.follow_addresses(layout, network)
     if host not in incarnations.former_hosts(layout, network):
         network.placed_on(host)
     parts = network.parts_held_by(host)
@@ -51,7 +57,6 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
     if not directory.samefile(layout.directory):
         copies[target.host_mark(host)] = b""
     files.write_all(copies, files.PRIVATE)
-    return target
 
 
 def _secrets_of(layout: Layout, network: Network, part: str) -> bytes:

@@ -21,6 +21,8 @@ REPORT = signal.SIGUSR2
 SIGNALS = STOP | {RELOAD, READ_SCHEDULE, REPORT}
 TRUST_FILES = signal.SIGUSR2
 """It tells a warden to let its host start without etcd."""
+NEW_VERSION = signal.SIGUSR2
+"""It tells a launcher that its warden has put another network file in their memory."""
 SWITCH = signal.SIGUSR1
 """It tells a launcher to end with `SWITCH_STATUS`, so that the installed release can start."""
 SWITCH_STATUS = 75

@@ -32,6 +32,7 @@ from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, PartStatus
 from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import CpuAffinity
+from entlink.runtime.supervision.news import News, concerned_parts
 from entlink.system.paths import exists
 
 NODE_NICENESS = 15
@@ -94,7 +95,7 @@ class Fleet:
         self._layout = layout
         self._host = host
         changes.follow_moves(layout)
-        self._network = load_network(layout)
+        self._network = self._told = load_network(layout)
         self.parts = self._network.placed_on(host)
         self._has_version = layout.memory is None
         """With take-over, no part starts until the warden has confirmed the network file."""
@@ -118,6 +119,7 @@ class Fleet:
         self._gauge = cast(MutableSequence[float], shared.cast("d"))
         """Shared across each fork."""
         self._options = options
+        self._news = News(self._cpus)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._affinity = CpuAffinity(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
         # Under a quota, processes wait for their allowance and not for each other.
@@ -182,11 +184,15 @@ class Fleet:
             child.paused = False
 
     def reload(self) -> None:
-        running = dict(self._children)
         self.rearrange()
-        for part, child in running.items():
-            if self._children.get(part) is child:
-                os.kill(child.pid, control.RELOAD)
+        self.signal_all(control.RELOAD)
+
+    def follow_version(self) -> None:
+        """Take on the version that the warden has put in memory."""
+        running = list(self._children)
+        self.rearrange()
+        concerned, self._told = concerned_parts(self._told, self._network), self._network
+        self._news.add([part for part in running if part in concerned], linux.now_ns())
 
     def rearrange(self) -> list[str]:
         """Stop the parts that left the network file, and start new and failed ones afresh.
@@ -268,13 +274,15 @@ class Fleet:
         return list(self._deaths)
 
     def tend(self) -> int:
-        """Restart the dead that are due, review the CPU affinity, and say when to call again."""
+        """Do the restarts, reloads and review of CPUs that are due, and say when to call again."""
         now = linux.now_ns()
         for part in [part for part, at in self._restart_at.items() if at <= now]:
             self.start(part)
+        for child in filter(None, map(self._children.get, self._news.take_due(now))):
+            os.kill(child.pid, control.RELOAD)
         if now >= self._affinity.review_at:
             self._affinity.review(now)
-        return min([self._affinity.review_at, *self._restart_at.values()])
+        return min([self._affinity.review_at, self._news.due_at, *self._restart_at.values()])
 
     def _excused(self, status: PartStatus) -> PartStatus:
         """Nobody waits for the links of a node that is meant to be stopped."""

@@ -55,7 +55,7 @@ class Launcher:
         self._loop.watch(owner.fileno(), self._answer)
         # The owner's own forks may keep its end of the socket open after it is gone.
         self._loop.watch(linux.pidfd_open(owner_pid), self._abandon)
-        self._loop.watch_signals(control.STOP | {control.RELOAD, control.SWITCH}, self._obey)
+        self._loop.watch_signals(control.SIGNALS, self._obey)
         self._warden: Wardship | None = None
         if layout.memory:
             of_warden = WardenOptions(host, release, os.urandom(8).hex(), options.schedule_file)
@@ -109,7 +109,10 @@ class Launcher:
             self.status = 0 if signals & control.STOP else control.SWITCH_STATUS
             return
         try:
-            self._fleet.reload()
+            if control.NEW_VERSION in signals:
+                self._fleet.follow_version()
+            if control.RELOAD in signals:
+                self._fleet.reload()
         except NetworkError as error:
             log.error("kept the old configuration: %s", error)
 

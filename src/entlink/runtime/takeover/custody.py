@@ -9,6 +9,7 @@ from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.parts import control
 
 log = logging.getLogger(__name__)
 
@@ -16,17 +17,17 @@ log = logging.getLogger(__name__)
 class Custody:
     """No part sees a version before it is on the disk, so a reboot never goes back."""
 
-    def __init__(self, layout: Layout, host: str, reload_parts: Callable[[], None]) -> None:
+    def __init__(self, layout: Layout, host: str, signal_supervisor: Callable[[int], None]) -> None:
         assert layout.memory is not None
         self._layout, self._memory, self._host = layout, layout.memory, host
-        self._reload_parts = reload_parts
+        self._signal_supervisor = signal_supervisor
         self.secrets = ""
         """The fingerprint of those that it has."""
         self.lacks: list[str] = []
         self._file_stamp = self._secrets_stamp = -1
         if self.is_confirmed:  # An earlier warden of this supervisor has died.
             self.version = Version.parse(self._memory.read(), "the supervisor's version")
-            reload_parts()
+            signal_supervisor(control.RELOAD)
         else:
             self.version = versions.newest(layout)
         self._check_secrets()
@@ -42,7 +43,7 @@ class Custody:
         self._save(version)
         self._memory.write(version.data)
         self.version = version
-        self._reload_parts()
+        self._signal_supervisor(control.NEW_VERSION)
         self._check_secrets()
         log.info("has version %d", version.revision.number)
 
@@ -53,7 +54,7 @@ class Custody:
             self._check_secrets()
             if entry and had != self.secrets == entry.secrets:  # The copy is complete.
                 log.info("has its new secrets")
-                self._reload_parts()
+                self._signal_supervisor(control.RELOAD)
         if self.is_confirmed and files.stamp(self._layout.network_file) != self._file_stamp:
             self._save(self.version)
 

@@ -58,7 +58,7 @@ class Warden:
     def __init__(self, layout: Layout, options: WardenOptions) -> None:
         self._layout, self._options, self._host = layout, options, (host := options.host)
         self._tell_supervisor = partial(os.kill, os.getppid())
-        self._custody = Custody(layout, host, partial(self._tell_supervisor, control.RELOAD))
+        self._custody = Custody(layout, host, self._tell_supervisor)
         self._board = self._new_board()
         self._witnesses = Witnesses(layout, self._network, host, set())
         self._returns = Returns(layout, host)
