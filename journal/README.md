@@ -41,6 +41,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 
 ## Processes and speed
 
+- [One node in several workers](workers.md)
 - [The baseline](baseline.md)
 - [The event loop, and what a wake-up costs](event-loop.md)
 - [Why the channel is in C](native.md)
@@ -94,7 +95,7 @@ Each of these names a commit that has its code.
 | [Making a cold turn cheaper](cold-turns.md) | [Why the channel is in C](native.md) |
 | [Shortening the hand-over](hand-over.md) | [Grant or direct](grant-or-direct.md) |
 | [Counting wake-ups](wake-ups.md) | [Grant or direct](grant-or-direct.md) |
-| [A hub's burst](hubs.md) | [Admitting only what a node has the time for](overload.md) |
+| [A hub's burst](hubs.md) | [One node in several workers](workers.md) |
 | [When the node is the bottleneck](strain.md) | [Admitting only what a node has the time for](overload.md) |
 | [The other paths that users wait for, and what one client can cost its node](other-paths.md) | [Admitting only what a node has the time for](overload.md) |
 | [The metro on separate machines](separate-machines.md) | [Grant or direct](grant-or-direct.md) |

@@ -1,6 +1,6 @@
 # A hub's burst
 
-*This describes worker processes, which one process that paces a burst has replaced. Commit c0a837b has that code.*
+*This describes workers behind a front. One process replaced them, and [workers without a front](workers.md) have replaced that. Commit c0a837b has that code.*
 
 `hub` puts a sensing order on each of 120 links of one node at the same instant. One process fulfilled 22% of
 them ([strain.md](strain.md)). The aim is over 90%, with 98% kept. All runs are of 6 to 20 s, on real processes on

@@ -15,8 +15,9 @@ from entlink.node.workers.division import Division
 from entlink.runtime import linux
 from entlink.runtime.config import changes
 from entlink.runtime.parts.disk_swap import RESTORED
-from entlink.runtime.setup import create_network
+from entlink.runtime.setup import create_network, plan_network
 from entlink.runtime.workers import ledgers
+from entlink.runtime.workers.count import division_for, wanted_workers
 from entlink.storage.directory import RealFile
 from entlink.storage.disk import ForeignDisk
 from entlink.storage.interface import ArchivedOrder
@@ -141,6 +142,24 @@ def test_a_bad_number_or_node_changes_nothing(tmp_path, words, capsys):
     before = layout.network_file.read_bytes()
     assert command(layout, "workers", *words) == 2
     assert words[-1] in capsys.readouterr().err and layout.network_file.read_bytes() == before
+
+
+@pytest.mark.parametrize(
+    ("links", "cpus", "wanted"), [(31, 64, 1), (32, 64, 4), (256, 64, 8), (256, 6, 3), (256, 1, 1)]
+)
+def test_a_node_chooses_its_workers_from_its_links_and_cpus(monkeypatch, links, cpus, wanted):
+    monkeypatch.setattr(linux, "cpu_quota", lambda: 64)
+    network = plan_network({(HUB, f"n{number}"): FAST for number in range(links)})
+    assert wanted_workers(network, HUB, cpus) == wanted
+    assert wanted_workers(network, "n0", cpus) == 1
+
+
+def test_a_division_is_kept_until_it_is_lopsided():
+    links = [f"a:n{number}" for number in range(80)]
+    present = Division.even(links[:64], 8)
+    assert division_for(links, 8, present) == present
+    few = [link for link in links if present.worker_of(link) < 3]
+    assert division_for(few, 8, present) == Division.even(few, 8)
 
 
 def fill(folder):

@@ -74,6 +74,8 @@ def _health(snapshot: NetworkSnapshot, reports: list[Report]) -> Iterator[Metric
     yield _family("node_draining", "1 if told to refuse new orders.", "node", draining)
     disks = (([r.node], r.disk_trouble is not None) for r in reports)
     yield _family("node_disk_trouble", "1 if its disk is failing or too slow.", "node", disks)
+    workers = (([r.node], r.workers) for r in reports)
+    yield _family("node_workers", "The processes that serve its links.", "node", workers)
 
 
 def _measurements(

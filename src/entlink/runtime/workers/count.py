@@ -1,4 +1,4 @@
-"""How many workers a node starts. journal/hubs.md has the measurements."""
+"""How many workers a node starts. journal/workers.md has the measurements."""
 
 import os
 from collections.abc import Collection
@@ -8,7 +8,7 @@ from entlink.node.workers.division import Division
 from entlink.runtime import linux
 from entlink.runtime.config.network import Network
 
-WORKERS_FROM_LINKS: dict[int, int] = {}
+WORKERS_FROM_LINKS = {32: 4, 64: 8, 512: 16}
 """A node with fewer links than any of these stays one process."""
 CPUS_PER_WORKER = 2
 """The node's stations and applications need about as much again."""

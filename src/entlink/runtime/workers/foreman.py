@@ -10,6 +10,7 @@ import os
 import select
 import signal
 import socket
+from collections.abc import Iterator
 from contextlib import closing
 from functools import partial
 from typing import NamedTuple, NoReturn
@@ -83,7 +84,9 @@ class Foreman:
                 pid = fork(names[worker], partial(self._become, names[worker], post, run, theirs))
             self._workers.append(_Forked(names[worker], pid, ours))
             loop.watch(ours.fileno(), self._end_with_workers, select.EPOLLRDHUP)
-        self.unready_links()  # Each has then opened its disk and its desk.
+        for status in self._statuses():  # Each has then opened its disk and its desk.
+            if status.error:
+                self._end_with_workers(error=status.error)
 
     def turn(self) -> int:
         self._let_go_on()
@@ -114,15 +117,7 @@ class Foreman:
         self._signal_all(control.READ_SCHEDULE)
 
     def unready_links(self) -> list[str]:
-        self._signal_all(control.REPORT)
-        unready = []
-        for worker in self._workers:
-            self._await(worker.reports.fileno())
-            status = _status_of(worker)
-            if status is None or status.error:
-                self._end_with_workers(error=status.error if status else None)
-            unready += status.unready_links
-        return unready
+        return [link for status in self._statuses() for link in status.unready_links]
 
     def stop(self) -> None:
         self._end_workers()
@@ -140,6 +135,12 @@ class Foreman:
             return WorkerHost(loop, layout, settings, options.machine, post)
 
         run_worker(layout, settings.name, name, options, reports, make_host)
+
+    def _statuses(self) -> Iterator[PartStatus]:
+        self._signal_all(control.REPORT)
+        for worker in self._workers:
+            self._await(worker.reports.fileno())
+            yield _status_of(worker) or self._end_with_workers()
 
     def _signal_all(self, number: int) -> None:
         for worker in self._workers:
