@@ -1,7 +1,12 @@
 # Needs Python 3.11 or newer with its headers, and a C compiler. Everything else is installed into .venv.
 
-PYTHON ?= $(shell for p in python3 python3.11 python3.12 python3.13 python3.14; do \
-	$$p -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null && echo $$p && break; done)
+# An interpreter that was built with profile-guided optimisation saves about 5% of the CPU.
+FIRST_PYTHON = $(shell for p in python3 python3.11 python3.12 python3.13 python3.14 /usr/bin/python3; do \
+	$$p -c 'import os, sys, sysconfig as c; assert sys.version_info >= (3, 11); $(1)' 2>/dev/null \
+	&& echo $$p && break; done)
+IS_OPTIMISED := import ensurepip; os.stat(c.get_path("include") + "/Python.h"); \
+	assert "--enable-optimizations" in c.get_config_var("CONFIG_ARGS") or sys.base_prefix == "/usr"
+PYTHON ?= $(or $(call FIRST_PYTHON,$(IS_OPTIMISED)),$(call FIRST_PYTHON))
 VENV ?= .venv
 BIN := $(VENV)/bin
 JOBS ?= auto
