@@ -41,7 +41,7 @@ typedef struct {
     Budget *budget;
     Member *members;
     size_t count;
-    Ns wake_at;
+    Ns wake_at, routine_at;
     bool has_news; /* for Python, since the set last transmitted */
 } ChannelSet;
 

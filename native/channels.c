@@ -150,7 +150,7 @@ static int init(ChannelSet *self, PyObject *args, PyObject *Py_UNUSED(keywords))
     self->budget = (Budget *)Py_NewRef(budget);
     self->deliver = Py_NewRef(deliver);
     self->greeted = Py_NewRef(greeted);
-    self->wake_at = NEVER;
+    self->wake_at = self->routine_at = NEVER;
     return 0;
 }
 
@@ -188,6 +188,7 @@ static PyMethodDef methods[] = {
 
 static PyMemberDef members[] = {
     {"wake_at", T_LONGLONG, offsetof(ChannelSet, wake_at), READONLY, NULL},
+    {"routine_at", T_LONGLONG, offsetof(ChannelSet, routine_at), 0, NULL},
     {0},
 };
 

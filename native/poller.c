@@ -16,24 +16,46 @@ typedef struct {
     ChannelSet *channels;
     double max_slew;
     Ns max_oversleep_ns;
+    double slew;
+    Ns compared_at, timer_clock_then;
     int epoll, timer, port_fd;
-    Ns timer_at; /* NEVER once it has rung */
+    Ns sure_at, timer_at; /* NEVER once it has rung */
     long long turns;
     char was_full; /* whether more may have been ready in the last turn */
 } Poller;
 
-/* Returns whether it could. Nothing is set if `until` has come, which `is_due` says. */
-static bool set_timer(Poller *self, Ns until, bool *is_due) {
+/* By how much the timer's clock has lately run slow. */
+static double recent_slew(Poller *self, Ns now) {
+    if (now - self->compared_at >= SECOND) {
+        struct timespec time;
+        clock_gettime(CLOCK_BOOTTIME, &time);
+        Ns timer_clock = time.tv_sec * SECOND + time.tv_nsec;
+        Ns passed_ns = timer_clock - self->timer_clock_then;
+        self->slew = 1 - (double)passed_ns / (double)(now - self->compared_at);
+        self->compared_at = now;
+        self->timer_clock_then = timer_clock;
+    }
+    return self->slew < self->max_slew ? self->slew : self->max_slew;
+}
+
+/* Returns whether it could. Nothing is set if `until` has come, which `is_due` says.
+ *
+ * To be sure of ending on time, a long sleep must wake several times. Only `sure_at` is worth that.
+ */
+static bool set_timer(Poller *self, Ns until, Ns sure_at, bool *is_due) {
     struct itimerspec timer = {0}; /* which disarms it */
     if (until < NEVER) {
-        Ns left_ns = minus(until, now_ns());
-        if ((*is_due = left_ns <= 0)) return true;
+        Ns now = now_ns(), sleep_ns = minus(until, now);
+        if ((*is_due = sleep_ns <= 0)) return true;
         /* As `sleep_ns` of entlink/system/clock.py. */
-        double sure_ns = (double)plus(left_ns, self->max_oversleep_ns) * (1 - self->max_slew);
-        Ns sleep_ns = sure_ns > 1 && sure_ns < (double)left_ns ? (Ns)sure_ns : left_ns;
+        double most_ns = ((double)sure_at - now + self->max_oversleep_ns) * (1 - self->max_slew);
+        double likely_ns = until < sure_at ? sleep_ns * (1 - recent_slew(self, now)) : most_ns;
+        if (likely_ns < most_ns) most_ns = likely_ns;
+        if (most_ns > 1 && most_ns < (double)sleep_ns) sleep_ns = (Ns)most_ns;
         timer.it_value = (struct timespec){sleep_ns / SECOND, sleep_ns % SECOND};
     }
     self->timer_at = until;
+    self->sure_at = sure_at;
     return timerfd_settime(self->timer, 0, &timer, NULL) == 0 || PyErr_SetFromErrno(PyExc_OSError);
 }
 
@@ -76,8 +98,9 @@ static bool tend_channels(Poller *self, Ns now) {
 
 static PyObject *wait_until(Poller *self, PyObject *argument) {
     struct epoll_event events[MAX_EVENTS];
-    Ns until;
-    if (!read_time(argument, &until)) return NULL;
+    Ns sure_at;
+    if (!read_time(argument, &sure_at)) return NULL;
+    Ns until = self->channels ? least(sure_at, self->channels->routine_at) : sure_at;
     if (!self->handlers) return PyErr_Format(PyExc_ValueError, "the poller has no epoll");
     self->turns++;
     for (;;) { /* The timer may ring early, or for the channels alone. */
@@ -85,7 +108,8 @@ static PyObject *wait_until(Poller *self, PyObject *argument) {
         if (self->channels)
             wake_at = least(until, least(self->channels->wake_at, port_wake_at(self->port)));
         bool is_due = false, has_news = false;
-        if (wake_at != self->timer_at && !set_timer(self, wake_at, &is_due)) return NULL;
+        bool is_set = wake_at == self->timer_at && sure_at >= self->sure_at;
+        if (!is_set && !set_timer(self, wake_at, sure_at, &is_due)) return NULL;
         int ready = sleep_once(self, is_due ? 0 : -1, events);
         if (ready < 0) return NULL;
         for (int i = 0; i < ready; i++) {

@@ -60,7 +60,7 @@ def test_a_few_sleeps_on_a_slewed_timer_end_on_time(rate):
 
 
 def test_the_loop_sleeps_on_when_its_timer_rings_early(monkeypatch):
-    monkeypatch.setattr(loop_module, "sleep_ns", lambda left_ns: left_ns // 2)
+    monkeypatch.setattr(loop_module, "MAX_SLEW", 0.75)
     loop, until = Loop(), now_ns() + 30 * MS
     loop.wait(until)
     assert now_ns() >= until

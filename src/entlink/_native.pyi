@@ -229,6 +229,8 @@ class ChannelSet(Generic[_Owner]):
 
     wake_at: Final[int]
     """When to call `transmit` again, unless a channel is used before."""
+    routine_at: int
+    """When the owner next has work that, like a keep-alive, need not be done on time."""
 
     def __init__(
         self,

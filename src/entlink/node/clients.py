@@ -11,6 +11,7 @@ from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.orders import Reason, Terms
+from entlink.model.slotted import Slotted
 from entlink.node.connection import ClientConnection, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
@@ -39,7 +40,7 @@ def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
     )
 
 
-class Clients:
+class Clients(metaclass=Slotted):
     def __init__(self, config: NodeConfig, load: Load) -> None:
         self.config = config
         self.connections: dict[int, ClientConnection] = {}

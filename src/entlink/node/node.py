@@ -15,6 +15,7 @@ from entlink.link.host import Host
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND, US
 from entlink.node.api import reports
 from entlink.node.api.console import Console
@@ -49,10 +50,10 @@ class Output(msgspec.Struct):
     more: bool = False
     """Call `advance` again."""
     wake_at: int = NEVER
-    """The node's `channels` have a time of their own. At that, advance or have them transmit."""
+    """The node's `channels` have two more times to wake, for which a host may be late."""
 
 
-class Node:
+class Node(metaclass=Slotted):
     def __init__(
         self, config: NodeConfig, ledger: Ledger, random_bytes: Callable[[int], bytes], now: int
     ) -> None:
@@ -63,6 +64,7 @@ class Node:
         self._processor = processor = Processor(config.name, random_bytes)
         processor.configure(config.processor, now)
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
+        self._line = self._host.line
         self._host.draining = config.starts_drained
         self._links = NodeLinks(self._host, clients, self._deliver, self._greeted)
         self.channels = self._links.channels
@@ -74,22 +76,15 @@ class Node:
         self._programs = Programs(processor, self._links, clients)
         self._requests = Requests(self._links, clients, console, self._programs)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS
+        self.channels.routine_at = self._housekeeping_at
         self._timers_at = self._timers_set_at = now
         self._syncing: list[ServedLink] = []
         self._heralded: ServedLink | None = None  # whose end has an `unnoted` herald
         self._links.recover(config, now)
 
     @property
-    def is_handing_over(self) -> bool:
-        """Whether a herald or a release may come at any moment, so the node should not block."""
-        for link in self._links.wake_at:
-            if link.end.qubits.by_pair or (link.end.grants.queue and link.end.grants.is_armed):
-                return True
-        return bool(self._host.line.flows)
-
-    @property
     def may_block_on_sync(self) -> bool:
-        return self._log.is_quick and not self.is_handing_over
+        return self._log.is_quick and not self._is_handing_over()
 
     def client_connected(self, connection: int, now: int) -> None:
         self._clients.open(connection, now)
@@ -110,44 +105,45 @@ class Node:
         return known.app if known else ""
 
     def advance(self, now: int) -> Output:
-        links, log, clients = self._links, self._log, self._clients
+        links, line, outbox = self._links, self._line, self._clients.outbox
         if self._heralded:
-            if clients.outbox:
+            if outbox:
                 return self._hand_over(now)
             self._note_herald(self._heralded, now)
         if now >= self._timers_at:
             self._run_timers(now)
-        line = self._host.line
         if line.unarmed or line.flows or line.has_run_long:
             for name in line.step(len(links.stirred), now):
                 links.use(name)
             if line.has_run_long:  # Stamped with `now`, its probes would show the step as a delay.
                 return Output([], [], [], [], more=True)
         line.is_taken = False
-        output, stirred, wake_at = Output([], [], [], []), links.stirred, links.wake_at
-        while stirred or clients.outbox:
+        output, stirred = Output([], [], [], []), links.stirred
+        while stirred or outbox:
             while stirred:
-                link, _ = stirred.popitem()
+                link = stirred.popitem()[0]
                 try:
                     if links.parking.orders:
                         links.parking.resume(link.end, now)
-                    wake_at[link] = link.end.settle(now)
+                    links.wake_at[link] = link.end.settle(now)
                 except DiskError as error:
                     self._fall_out_of_step(link, error, now)
-            if clients.outbox:
+            if outbox:
                 self._take_lines(output, now)
         self.channels.transmit(now, output.commands, output.datagrams)
-        if now >= (disk_at := log.due_at(now)):
-            disk_at = self._use_the_disk(output, now)
-        own_at = min(self._housekeeping_at, disk_at, clients.wake_at, self._rounds.wake_at)
+        if now >= (wake_at := self._log.due_at(now)):
+            wake_at = self._use_the_disk(output, now)
         if self._processor.channel:
-            own_at = min(own_at, self._processor.transmit(output.commands, now))
-        output.wake_at = self._timers_at = min([own_at, self.load.probe_at, *wake_at.values()])
+            wake_at = min(wake_at, self._processor.transmit(output.commands, now))
+        own = self._clients.wake_at, self._rounds.wake_at, self.load.probe_at
+        for at in (*own, *links.wake_at.values()):
+            if at < wake_at:
+                wake_at = at
+        self._timers_at = wake_at if wake_at < self._housekeeping_at else self._housekeeping_at
         self._timers_set_at = now
         if line.unarmed or line.flows:
-            output.wake_at = max(min(line.wake_at, output.wake_at), now + _NEXT_TURN_NS)
-        if stirred:  # A channel has fallen silent.
-            output.wake_at = now
+            wake_at = max(min(line.wake_at, wake_at), now + _NEXT_TURN_NS)
+        output.wake_at = now if stirred else wake_at  # A channel may have fallen silent.
         return output
 
     def synced(self, error: DiskError | None, now: int) -> None:
@@ -248,6 +244,17 @@ class Node:
             self._processor.receive(data, now)
         return None
 
+    def _is_handing_over(self) -> bool:
+        """Whether a herald or a release may come at any moment, so the node should not block."""
+        wake_at = self._links.wake_at
+        for link in [*wake_at]:
+            end = link.end
+            if end.qubits.by_pair or (end.grants.queue and end.grants.is_armed):
+                return True
+            if wake_at[link] == NEVER:
+                del wake_at[link]  # It stays idle until it is next stirred.
+        return bool(self._line.flows)
+
     def _hand_over(self, now: int) -> Output:
         """Pairs decay, so their lines wait only for the devices' commands."""
         output = Output([], [], [], [], more=True)
@@ -276,7 +283,7 @@ class Node:
     def _use_the_disk(self, output: Output, now: int) -> int:
         log = self._log
         if log.is_checkpoint_next(now):
-            output.checkpoint = not (self.is_handing_over and log.put_off_checkpoint(now))
+            output.checkpoint = not (self._is_handing_over() and log.put_off_checkpoint(now))
             output.more = output.checkpoint
             return log.due_at(now)
         self._syncing = [link for name in log.links if (link := self._links.get(name))]
@@ -317,6 +324,7 @@ class Node:
             self._note_deafness(now)
         missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
+        self.channels.routine_at = self._housekeeping_at
         retention_ns = int(self._clients.config.retention_s * SECOND)
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
         for link in self._links:

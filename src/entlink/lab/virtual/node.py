@@ -250,7 +250,8 @@ class NodeProcess(Process):
             yield self._sync_ns()
             self._writing = None
             self.node.checkpoint(self.now())
-        self._sleep_until(min(out.wake_at, self.node.channels.wake_at))
+        channels = self.node.channels
+        self._sleep_until(min(out.wake_at, channels.wake_at, channels.routine_at))
         if out.sync:
             self.note("syncs")
             self.syncs += 1

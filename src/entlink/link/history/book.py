@@ -23,6 +23,7 @@ from entlink.link.history.entries import (
 )
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
 from entlink.storage import interface as storage
 from entlink.wire.records import (
@@ -60,7 +61,7 @@ def submitted(record: Record) -> int:
     return record.deadline - record.ticket.terms.deadline_ns
 
 
-class Book:
+class Book(metaclass=Slotted):
     """Replaying a log's entries through `apply` gives back the book that wrote them."""
 
     def __init__(

@@ -12,6 +12,7 @@ from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
 from entlink.model.refusals import GIVEN_UP, kept_waiting, refusal
 from entlink.model.runs import Runs, covers
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
 from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
@@ -51,7 +52,7 @@ class _Reader(Struct):
     has_period: bool = False
 
 
-class Readers:
+class Readers(metaclass=Slotted):
     def __init__(self, end: End, tally: Tally, lags: Lags) -> None:
         self._end = end
         self._tally = tally
