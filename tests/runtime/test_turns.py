@@ -3,6 +3,8 @@
 import contextlib
 import socket
 import ssl
+import threading
+from functools import partial
 
 import pytest
 
@@ -12,6 +14,7 @@ from entlink.runtime.config.addresses import LOOPBACK
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.keyring import Identity
 from entlink.runtime.io import listener
+from entlink.runtime.io.side_thread import SideThread
 from entlink.runtime.io.tls import TlsFilter, server_context
 from entlink.runtime.linux import now_ns
 from tests.runtime.test_listener import Rig
@@ -86,7 +89,43 @@ def test_long_steps_get_a_tenth_of_the_time_and_others_need_not_wait(timed):
     assert 20 * MS <= rig.cpu_ns <= (now_ns() - began + CREDIT_NS) / 10 + 20 * MS
 
 
-def test_strangers_get_one_handshake_a_turn(secure):
+def test_handshakes_take_a_few_side_threads_and_hold_up_no_line(timed, monkeypatch):
+    rig = timed(server_context(Identity(*self_signed("a", LOOPBACK))))
+    may_finish, threads, decrypt = threading.Event(), [], TlsFilter.decrypt
+
+    def held_up(tls, data):
+        threads.append(threading.current_thread())
+        assert threads[-1] is not threading.main_thread()
+        may_finish.wait()
+        return decrypt(tls, data)
+
+    monkeypatch.setattr(TlsFilter, "decrypt", held_up)
+    crowd = [rig.connect()[0] for _ in range(30)]
+    for client in crowd:
+        client.send(client_hello())
+    rig.until(lambda: threads)
+    rig.listener.tls = None
+    plain, number = rig.greet()
+    plain.send(b"0\n")
+    rig.until(lambda: rig.data[number])
+    assert len(threads) <= listener.MAX_HANDSHAKE_THREADS
+    may_finish.set()
+    assert all(rig.retry(partial(client.recv, 4096)) for client in crowd)
+
+
+def test_a_connection_that_is_closed_during_its_handshake_frees_its_thread(secure):
+    for _ in range(2 * listener.MAX_HANDSHAKE_THREADS):
+        client, number = secure.connect()
+        client.send(client_hello())
+        connection = secure.listener._connections[number]
+        secure.until(lambda connection=connection: connection.reads)
+        secure.listener.write(number, b"too late\n")
+        secure.listener.close(number)
+        assert b"too late" not in secure.read_to_end(client)
+
+
+def test_without_threads_strangers_get_one_handshake_a_turn(secure, monkeypatch):
+    monkeypatch.setattr(SideThread, "get_thread", lambda _: False)
     for client in [secure.connect()[0] for _ in range(30)]:
         client.send(client_hello())
     while (before := secure.cpu_ns) < 30 * MS:

@@ -7,6 +7,7 @@ connections it opens. All strangers together count as one more, and give way whe
 import contextlib
 import itertools
 import logging
+import os
 import resource
 import socket
 import ssl
@@ -21,6 +22,7 @@ from typing import Protocol
 from entlink.model.allowance import Allowance
 from entlink.model.time import NEVER, SECOND, US
 from entlink.runtime.io.loop import Loop
+from entlink.runtime.io.side_thread import SideThread
 from entlink.runtime.io.tls import TlsFilter
 from entlink.runtime.io.udp import Place, socket_at
 from entlink.runtime.linux import now_ns
@@ -35,10 +37,13 @@ TURN_NS = 500 * US
 """A party's turn ends after so many reads, or with the step that takes it past this time."""
 GREETING_READS = 4
 """Enough for a TLS handshake and a `hello`."""
+MAX_HANDSHAKE_THREADS = 3
+"""Answering a TLS greeting takes up to 3 ms. The threads get at most half of the CPUs."""
 MAX_UNSENT_BYTES = 16 << 20
 MAX_UNSENT_BYTES_IN_ALL = 128 << 20
 LINGER_NS = SECOND
 """Closing at once would reset the connection, and the client might never read why."""
+_TLS_FAILED = "dropped a client whose TLS failed: %s"
 _HUNG_UP = EPOLLRDHUP | EPOLLHUP | EPOLLERR
 
 log = logging.getLogger(__name__)
@@ -88,6 +93,8 @@ class _Connection:
     reads: int = 0
     closing: bool = False
     """The service is done with it: nothing more is read."""
+    is_lent: bool = False
+    """A thread is answering its TLS greeting, so nothing is read or written meanwhile."""
 
     @property
     def awaits_handshake(self) -> bool:
@@ -100,6 +107,18 @@ def _next_in(party: _Party) -> _Connection:
     if not first.awaits_handshake:
         return first
     return next(each for each in reversed(party.queue) if each.awaits_handshake)
+
+
+_Answered = tuple[_Connection, bytes | None]
+
+
+def _answer_greeting(connection: _Connection, tls: TlsFilter, greeting: bytes) -> _Answered:
+    """This runs on a side thread. The answer is None if the greeting is faulty."""
+    try:
+        return connection, tls.decrypt(greeting)[1]
+    except ssl.SSLError as error:
+        log.info(_TLS_FAILED, error)
+        return connection, None
 
 
 class ClientListener:
@@ -132,12 +151,14 @@ class ClientListener:
         self._unsent_bytes = 0
         self._lingering: deque[tuple[int, _Connection]] = deque()
         self._gone: list[int] = []
+        self._handshakers: list[SideThread[_Answered]] = []
+        self._spare_handshakes = min(MAX_HANDSHAKE_THREADS, len(os.sched_getaffinity(0)) // 2 or 1)
         self.wake_at = NEVER
         """When to call `tidy`."""
 
     def write(self, number: int, data: bytes) -> None:
         connection = self._connections.get(number)
-        if connection and not connection.closing:
+        if connection and not (connection.closing or connection.is_lent):
             if connection.party is self._strangers:
                 self._move(connection, self._parties[self._application_of(number)])
             try:
@@ -159,7 +180,7 @@ class ClientListener:
         while self._lingering and self._lingering[0][0] <= now:
             self._drop(self._lingering.popleft()[1])
         for party in list(self._queued):
-            while party.queue and self._has_turn(party):
+            while party.queue and self._has_turn(next(iter(party.queue))):
                 self._take_turn(_next_in(party))
             if not party.queue:
                 del self._queued[party]
@@ -168,7 +189,8 @@ class ClientListener:
         self._gone.clear()
         self.wake_at = self._lingering[0][0] if self._lingering else NEVER
         for party in self._queued:
-            self.wake_at = min(self.wake_at, party.allowance.ready_at)
+            if not (party.queue and self._awaits_thread(next(iter(party.queue)))):
+                self.wake_at = min(self.wake_at, party.allowance.ready_at)
 
     def _accept(self, _events: int) -> None:
         # When full, go slowly enough for a newcomer to be heard before it is the oldest stranger.
@@ -201,19 +223,50 @@ class ClientListener:
         if connection.closing:
             if events & (EPOLLHUP | EPOLLERR):
                 self._drop(connection)
+        elif connection.is_lent:
+            return
         elif connection.awaits_handshake and events & _HUNG_UP:
             self._drop(connection)  # It has tired of waiting, here or before it was accepted.
         elif events & (EPOLLIN | _HUNG_UP) and connection not in connection.party.queue:
-            if not connection.party.queue and self._has_turn(connection.party):
+            if not connection.party.queue and self._has_turn(connection):
                 self._take_turn(connection)
             else:
                 self._enqueue(connection)
 
-    def _has_turn(self, party: _Party) -> bool:
+    def _has_turn(self, connection: _Connection) -> bool:
+        if not connection.reads and self._awaits_thread(connection):
+            return False
+        party = connection.party
         if party.turn != self._loop.turns:
             party.turn, party.reads, party.took_ns = self._loop.turns, 0, 0
         is_left = party.reads < READS_PER_TURN and party.took_ns < TURN_NS
         return is_left and party.allowance.ready_at <= now_ns()
+
+    def _awaits_thread(self, connection: _Connection) -> bool:
+        return connection.awaits_handshake and not self._spare_handshakes
+
+    def _lend(self, connection: _Connection, tls: TlsFilter, greeting: bytes) -> bool:
+        """Have a side thread answer a TLS greeting. Returns False if no thread can start."""
+        if not (thread := next((each for each in self._handshakers if not each.is_busy), None)):
+            self._handshakers.append(thread := SideThread(self._loop, "handshakes", self._answered))
+        if thread.get_thread():
+            self._spare_handshakes -= 1
+            connection.is_lent = True
+            self._rewatch(connection)
+            thread.submit(partial(_answer_greeting, connection, tls, greeting))
+        return connection.is_lent
+
+    def _answered(self, answered: _Answered, _now: int) -> None:
+        connection, answer = answered
+        connection.is_lent = False
+        self._spare_handshakes += 1
+        if self._strangers.queue:
+            self.wake_at = 0
+        if answer is None:
+            self._drop(connection)
+        elif connection.number in self._connections:
+            self._send(connection, answer)
+            self._rewatch(connection)
 
     def _enqueue(self, connection: _Connection) -> None:
         party = connection.party
@@ -268,6 +321,8 @@ class ClientListener:
             if tls and tls.ended:
                 data = b""
             elif (data := connection.stream.recv(READ_BYTES_PER_TURN)) and tls:
+                if connection.reads == 1 and self._lend(connection, tls, data):
+                    return b""
                 plain, answer = tls.decrypt(data)
                 self._send(connection, answer)
                 return plain
@@ -275,7 +330,7 @@ class ClientListener:
             return b""
         except OSError as error:
             if isinstance(error, ssl.SSLError):
-                log.info("dropped a client whose TLS failed: %s", error)
+                log.info(_TLS_FAILED, error)
             data = b""
         if not data:
             self._drop(connection)
@@ -322,7 +377,7 @@ class ClientListener:
 
     def _rewatch(self, connection: _Connection) -> None:
         reading = 0 if connection.closing else EPOLLIN
-        if connection in connection.party.queue:
+        if connection.is_lent or connection in connection.party.queue:
             reading = EPOLLET | EPOLLRDHUP  # or else a hang-up would be reported at every turn
         writing = EPOLLOUT if connection.unsent else 0
         self._loop.change(connection.stream.fileno(), reading | writing)
