@@ -480,7 +480,7 @@ A node is short of CPU, or one client costs it too much.
 - [A starved node took a few punctual timers for the end of its spell](spell-of-stalls-ends-early.md)
 - [Many standing orders stalled the lead](standing-orders-stall.md)
 - [A node that was starved of CPU blamed its peer and its disk, and overstated its chances](starved-node-blames-others.md)
-- [Partly mended: a crowd of TLS applications is slow to come back](tls-crowd-barely-reconnects.md)
+- [A crowd of TLS applications is slow to come back](tls-crowd-barely-reconnects.md)
 - [Strangers' TLS handshakes stalled a node](tls-handshakes-stall.md)
 - [A node that had been paused threw out a client as too fast](too-fast-after-pause.md)
 - [Waiting requests could take 250 MB a connection](waiting-requests-memory.md)
