@@ -37,6 +37,7 @@ MISTAKES = {
     "first_bases": ("streams", "measured pairs had the wrong parity"),
     "unsigned": ("any angle", "tilted basis had the wrong parity"),
     "untilted": ("any angle", "tilted basis had the wrong parity"),
+    "timing_alone": ("set timers", "gave a half"),
     "briefly_remembering": ("repeated", "and its repeat with"),
     "undercounting": ("rate", "`attempts` makes the link seem"),
     "uncounted": ("counts", "`attempts` gives no rate"),

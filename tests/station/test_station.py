@@ -16,7 +16,6 @@ from entlink.wire.station_messages import (
     Dropped,
     Herald,
     LinkHealth,
-    Waiting,
     Withdraw,
 )
 from tests.support.midpoint import ENDS, FOLLOWER, HOUR, LEAD, Rig, recipe, stream
@@ -148,17 +147,25 @@ def test_a_grant_is_bound_only_in_its_own_epoch():
     assert bound_after(rig) == 0
 
 
-def test_the_lead_hears_at_once_of_a_grant_that_both_have_armed():
+def test_an_urgent_arm_is_answered_at_once_although_no_pair_is_ready():
     rig = Rig()
-    for count in (1, 2):
-        arm = rig.arm(rig.grant(1), [LEAD])
-        assert len(rig.messages(Waiting)) == count - 1
-        rig.arm(arm, [FOLLOWER])
-        assert len(rig.messages(Waiting)) == count
+    rig.send("station", LEAD, rig.grant(1), Pace.URGENT)
+    assert not rig.channels["station", LEAD].backlog
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_a_herald_with_time_to_spare_is_repeated_only_if_its_hold_ends_in_silence(is_acknowledged):
+    rig = Rig()
     rig.command(Rule(HOUR))
-    rig.run(SECOND)
-    rig.arm(rig.grant(1))
-    assert (len(rig.messages(Waiting)), len(rig.halves())) == (2, 3)
+    herald = rig.next_herald(rig.arm(replace(rig.grant(1), hold_ns=5 * MS)))
+    ends = [rig.channels["station", end] for end in ENDS]
+    heard_at = [end.heard_at for end in ends]
+    rig.run(6 * MS)
+    for end in ends if is_acknowledged else ():
+        end.acknowledge()
+    rig.run(3 * MS)
+    assert not herald.is_urgent
+    assert ([end.heard_at for end in ends] == heard_at) == is_acknowledged
 
 
 def test_the_station_asks_for_an_arm_whose_datagrams_were_lost():

@@ -168,6 +168,9 @@ first_bases = misreading(
 )
 unsigned = _acting(_unsigned)
 untilted = _acting(_untilted)
+timing_alone = misreading(
+    Rule, lambda r: replace(r, cutoff_ns=r.set_timer.lone_cutoff_ns) if r.set_timer else r
+)
 briefly_remembering = device(_operate=_briefly_remembering)
 undercounting = station(attempts=lambda self, _: (self._attempts[0], self._attempts[1] // 3))
 uncounted = station(attempts=lambda *_: (0.0, 0))

@@ -89,8 +89,8 @@ def test_a_set_timer_covers_brief_pairs_with_no_word_to_the_device(node, pairs):
     terms = Terms("keep", pairs, 0.9, 500, together=True, hold_ms=5, confidence=0)
     cluster.app(node).habits = Habits(brink=1, hoard=1)
     for count in range(1, 4):
-        cluster.app("a").order("b", terms)
-        cluster.run(0.0006)  # Both devices now have the rule.
+        order = cluster.app("a").order("b", terms)
+        cluster.run_until(lambda order=order: order.chance)  # Both devices now have the rule.
         cluster.inject("device_loss", node, for_s=0.5, value=1)
         cluster.run(5)
         assert len(handed_over(cluster, node)) == count * pairs

@@ -97,7 +97,7 @@ class End:
         )
         self.readout = Readout(self.replica)
         self.heralds = Heralds(self.hardware, self.alarms, self._take_herald)
-        self._commands = Commands(self.hardware.device)
+        self._commands = Commands(self.hardware)
         self.qubits = Qubits(
             self.link,
             self.clock,
@@ -407,7 +407,6 @@ class End:
             self.role.new_condition(now)
 
     def _on_herald(self, herald: station.Herald, now: int) -> None:
-        self.watch.answered()
         delay_ns = herald.limit - herald.bound_at - (self.clock.local_before(herald.limit) - now)
         if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
             self.herald_delays.add(delay_ns, now)
@@ -461,5 +460,5 @@ class End:
     def arm(self, now: int) -> None:
         for stamp in self.to_arm:
             if slot := self.grants.arm(stamp):
-                self.watch.armed(slot, self.grants, self.clock.at_least(now), now, leads=self.leads)
+                self.watch.armed(slot, self.grants, self.clock.at_least(now), now)
         self.to_arm.clear()

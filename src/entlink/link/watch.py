@@ -38,16 +38,10 @@ class Watch:
     def forget_sync(self) -> None:
         self.forget(_SYNC)
 
-    def armed(self, slot: Slot, grants: Grants, link_now: int, now: int, *, leads: bool) -> None:
-        """The station answers the lead's arm, and itself asks for a follower's that is missing."""
-        if leads:
-            self._alarms[self._probe_station, None] = now + 2 * self._station.patience_ns
+    def armed(self, slot: Slot, grants: Grants, link_now: int, now: int) -> None:
         every_ns = max(int(slot.recipe.margin_ns / 8 / MAX_DRIFT), 50 * MS)
         if slot.expires - link_now > every_ns:
             self._alarms[self._read_clock, (grants, every_ns)] = now + every_ns
-
-    def answered(self) -> None:
-        self._alarms.pop((self._probe_station, None), None)
 
     def heralded(self, order: LinkOrder, now: int) -> None:
         """After a grant's last herald comes the other application's acknowledgement, or verdict."""
@@ -78,9 +72,6 @@ class Watch:
             return
         self._peer.probe()
         self._alarms[self._probe_peer, owed] = now + min(now - since, _LONGEST_WAIT_NS)
-
-    def _probe_station(self, _: None, now: int) -> None:
-        self._station.probe()
 
     def _read_clock(self, waiting: tuple[Grants, int], now: int) -> None:
         """In a long wait, drift would eat up the margin of the hand-over."""

@@ -1,6 +1,7 @@
 """The link's clock, which runs on while the process is down and never goes back."""
 
 import time
+from collections.abc import Callable
 from hashlib import sha256
 from typing import Self
 
@@ -56,13 +57,15 @@ class LinkClock(Struct, frozen=True, array_like=True):
         identity = f"{self.boot_id}/{self.drift_ppb}/{self.offset_ns}"
         return self.kept_name or int.from_bytes(sha256(identity.encode()).digest()[:7]) + 1
 
+    def converters(self) -> tuple[Callable[[int], int], Callable[[int], int]]:
+        """`read` and `host_time`. Without drift they are built-ins, which cost far less."""
+        if self.drift_ppb:
+            return self.read, self.host_time
+        return self.offset_ns.__add__, self.offset_ns.__rsub__
+
     def read(self, host_time: int) -> int:
-        if not self.drift_ppb:
-            return self.offset_ns + host_time
         return self.offset_ns + host_time + host_time * self.drift_ppb // _BILLION
 
     def host_time(self, reading: int) -> int:
         """The first time on the host's clock at which this one shows at least `reading`."""
-        if not self.drift_ppb:
-            return reading - self.offset_ns
         return -((self.offset_ns - reading) * _BILLION // (_BILLION + self.drift_ppb))

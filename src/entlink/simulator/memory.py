@@ -87,6 +87,8 @@ class Memory:
         self.unkept[end].clear()
 
     def last_reset(self, until: int) -> int:
+        if until < self.next_reset:
+            return 0
         lead, follower = self.timers
         return max(filter(until.__ge__, [0, *lead.values(), *follower.values()]))
 
@@ -108,6 +110,8 @@ class Memory:
                 if pair.born:
                     named.append(pair.born)
         self.changed = True
+        if not pairs:
+            self.next_reset = NEVER
         if named:
             self._truth.halves_ended(end, named, by_application, now)
             self.is_pressing |= not by_application  # It may break a promise, so the audit needs it.

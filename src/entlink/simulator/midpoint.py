@@ -57,7 +57,8 @@ class Midpoint:
         self._clock = LinkClock.start(
             host, now, past.clock if past else None, past.saved_at + MAX_UNSAVED_NS if past else 0
         )
-        self._now = self._clock.read(now)
+        self._read, self._host_time = self._clock.converters()
+        self._now = self._read(now)
         self._truth = TruthWriter(config, self._clock, write_truth)
         if past is None:
             self._state = NatureSnapshot(self._clock, self._now, 1, True, {}, ({}, {}))
@@ -101,7 +102,7 @@ class Midpoint:
         self._due_at = self._now  # when the station is next to look at the optics
         self._shows_at = NEVER  # when nature next has something to show
         self._sends_at = NEVER
-        self._has_served = self._was_triggered = False
+        self._was_triggered = False
         self.ahead_from = NEVER
         """If `wake_at` gave a herald's time, the host may advance to that once this has come.
 
@@ -114,56 +115,57 @@ class Midpoint:
         A command takes effect as of its arrival, since a device need not wake. That time is an
         estimate, so the bounds on the link's clock do not rest on it.
         """
-        read, name = self._clock.read, data[CHANNEL_ID]
+        name, now = data[CHANNEL_ID], self._read(now)
+        if now < self._now:
+            now = self._now
         if device := self._device_of.get(name):
-            arrived_at = self._catch_up(read(arrived_at))
-            now = max(read(now), arrived_at)
+            arrived_at, nature = self._catch_up(self._read(arrived_at)), self._nature
             device.receive(data, arrived_at, now)
-            if self._nature.has_news:
+            if nature.has_news:
                 self._due_at = min(self._due_at, arrived_at)
-            return (
-                self._nature.is_stirred or self._memory.is_pressing or device.channel.wake_at <= now
-            )
+            return nature.is_stirred or self._memory.is_pressing or device.channel.wake_at <= now
         if (end := self._end_of.get(name)) is not None:
-            self._station.receive(end, data, max(read(now), self._now))
+            self._station.receive(end, data, now)
         return end is not None
 
     def set_conditions(self, conditions: HardwareConditions, now: int) -> bool:
         """Returns whether they are new, so that `advance` is due."""
         if is_new := conditions != self._conditions:
-            now = self._catch_up(self._clock.read(now))
+            now = self._catch_up(self._read(now))
             self._nature.set_conditions(*conditions, now)
             self._conditions, self._due_at = conditions, min(self._due_at, now)
         return is_new
 
     def advance(self, now: int) -> list[Datagram]:
         """What to send. Every datagram that arrived before `now` must have been received."""
-        now = self._catch_up(self._clock.read(now))
-        if now >= self._due_at or now >= self._station.serve_at:
+        now, station = self._catch_up(self._read(now)), self._station
+        if now >= self._due_at or now >= station.serve_at:
             self._serve(now)
         out: list[Datagram] = []
-        lead, follower = self._device_channels
-        sends_at = self._station.transmit(now, out)
-        lead.transmit(now, out)
-        follower.transmit(now, out)
-        self._sends_at = min(sends_at, lead.wake_at, follower.wake_at)
+        sends_at = station.transmit(now, out)
+        for channel in self._device_channels:
+            if channel.wake_at < NEVER:
+                channel.transmit(now, out)
+                sends_at = min(sends_at, channel.wake_at)
+        self._sends_at = sends_at
         if out or self._memory.is_pressing:
             self._record()
         return out
 
     def wake_at(self) -> int:
         """When `advance` is next due. Ask after each, once its datagrams have left."""
-        if self._has_served or self._nature.is_stirred:
-            self._has_served = False
-            self._shows_at = self._nature.wake_at(self._station.serve_at)
-            self._due_at = min(self._shows_at, self._station.serve_at)
+        nature = self._nature
+        if nature.is_stirred:
+            serve_at = self._station.serve_at
+            self._shows_at = at = nature.wake_at(serve_at)
+            self._due_at = at if at < serve_at else serve_at
         at = min(self._due_at, self._sends_at, self._station.serve_at)
         self.ahead_from = NEVER
         if at >= NEVER:
             return NEVER
-        if at == self._shows_at and self._nature.trigger is not None:
-            self.ahead_from = self._clock.host_time(self._memory.last_reset(at))
-        return self._clock.host_time(at)
+        if at == self._shows_at and nature.trigger is not None:
+            self.ahead_from = self._host_time(self._memory.last_reset(at))
+        return self._host_time(at)
 
     def occupied(self) -> tuple[int, int]:
         """How many qubits hold a half that the station has bound, at the lead and the follower."""
@@ -203,18 +205,18 @@ class Midpoint:
 
     def _serve(self, now: int) -> None:
         nature = self._nature
-        self._truth.late_ns = max(now - self._shows_at, 0)
-        if now >= self._shows_at or nature.is_awaited():
+        late_ns = now - self._shows_at
+        self._truth.late_ns = late_ns if late_ns > 0 else 0
+        if late_ns >= 0 or nature.is_awaited():
             nature.run(now)
         self._station.serve(now)
-        self._has_served, nature.has_news = True, False
+        nature.is_stirred, nature.has_news = True, False
         if self._was_triggered != (nature.trigger is not None):
             self._was_triggered = not self._was_triggered
             self._truth.attempted(now, nature.so_far)
-        for outcomes in nature.outcomes:
-            for channel, message in zip(self._device_channels, outcomes, strict=True):
+        while nature.outcomes:
+            for channel, message in zip(self._device_channels, nature.outcomes.pop(0), strict=True):
                 channel.send(message)
-        nature.outcomes.clear()
 
     def _record(self) -> None:
         """The truth goes first: whatever nature remembers after a kill is then on record."""

@@ -24,7 +24,7 @@ class TruthWriter:
         self._ends = config.ends
         self._fidelity = config.calibration.fidelity
         self._is_tunable = config.calibration.best_fidelity is not None
-        self._host_time = clock.host_time
+        self._host_time = clock.converters()[1]
         self._write = write
         self._unwritten: list[TruthRecord] = []
         self._attempted_at = 0

@@ -6,7 +6,8 @@ and along axes a and b the two agree with probability (1 + v·Σ aᵢ·tᵢ·b�
 
 import math
 from functools import lru_cache
-from itertools import accumulate, product
+from itertools import accumulate, compress, product
+from operator import mul
 from random import Random
 from typing import Literal, NamedTuple
 
@@ -85,16 +86,27 @@ class StreamStatistics(NamedTuple):
     bases: tuple[tuple[Basis, ...], tuple[Basis, ...]]
 
     def draw(self, count: int, random: Random) -> Readings:
-        cases, cumulative = _table(self.fidelity, *self.bases)
-        rows = b"".join(random.choices(cases, cum_weights=cumulative, k=count))
-        width = len(Readings._fields)
-        return Readings(*(rows[column::width] for column in range(width)))
+        """One random byte decides most pairs. Those with a higher byte get a second draw."""
+        table, draws = _table(self.fidelity, *self.bases), random.randbytes(count)
+        places = list(compress(range(count), draws.translate(table.is_undecided)))
+        rows = b"".join(random.choices(table.cases, cum_weights=table.rest, k=len(places)))
+        columns = [bytearray(draws).translate(column) for column in table.columns]
+        for index, column in enumerate(columns):
+            any(map(column.__setitem__, places, rows[index :: len(columns)]))
+        return Readings(*map(bytes, columns))
+
+
+class _Table(NamedTuple):
+    columns: list[bytes]
+    """For each field of the readings, its value by the random byte."""
+    is_undecided: bytes
+    cases: list[bytes]
+    rest: list[float]
+    """The cases' cumulative weights, without what whole bytes have given them."""
 
 
 @lru_cache(maxsize=256)
-def _table(
-    fidelity: float, a: tuple[Basis, ...], b: tuple[Basis, ...]
-) -> tuple[list[bytes], list[float]]:
+def _table(fidelity: float, a: tuple[Basis, ...], b: tuple[Basis, ...]) -> _Table:
     """Up to 4,096 cases, so only a stream that gets pairs has them worked out."""
     cases, weights = [], []
     for bell, (i, axis_a, weight_a), (j, axis_b, weight_b) in product(
@@ -104,7 +116,13 @@ def _table(
         for bit_a, bit_b in product((0, 1), repeat=2):
             cases.append(bytes((bell, i, bit_a, j, bit_b)))
             weights.append(weight_a * weight_b * (same if bit_a == bit_b else 1 - same))
-    return cases, list(accumulate(weights))
+    scale = 256 / sum(weights) * (1 + 1e-12)  # Rounding must not cost a case a whole byte.
+    counts = [int(weight * scale) for weight in weights]
+    rows = b"".join(map(mul, cases, counts))
+    width, decided = len(Readings._fields), sum(counts)
+    columns = [rows[index::width].ljust(256) for index in range(width)]
+    rest = (weight * scale - count for weight, count in zip(weights, counts, strict=True))
+    return _Table(columns, bytes(decided).ljust(256), cases, list(accumulate(rest)))
 
 
 def _choices(bases: tuple[Basis, ...]) -> list[tuple[int, Vector, float]]:

@@ -1,6 +1,6 @@
 """The success chance that a station really sees."""
 
-import math
+from math import log, sqrt
 
 from entlink.model.physics import Calibration
 from entlink.model.time import MS, SECOND
@@ -61,7 +61,7 @@ class RateMeter:
         for index, multiple in enumerate(self._multiples):
             since = self._suspected.get(index, self._changed)
             expected, made = so_far[0] - since[0], so_far[1] - since[1]
-            evidence = made * math.log(multiple) - (multiple - 1) * self.rate * expected
+            evidence = made * log(multiple) - (multiple - 1) * self.rate * expected
             if evidence <= 0:
                 self._suspected[index] = so_far
             elif evidence > (EVIDENCE_OF_RECOVERY if multiple == 1 / self.rate else EVIDENCE):
@@ -75,7 +75,7 @@ class RateMeter:
 
     def _estimate(self, since: Counts, so_far: Counts) -> None:
         expected, made = so_far[0] - since[0], so_far[1] - since[1] + 0.5
-        if made > max(expected - 2.5 * math.sqrt(abs(expected)), 0.8 * expected):
+        if made > max(expected - 2.5 * sqrt(abs(expected)), 0.8 * expected):
             self._set(1.0)
         else:
             self._set(max(made / expected, LOWEST_RATE))
@@ -83,7 +83,7 @@ class RateMeter:
 
     def _set(self, rate: float) -> None:
         self.rate, self.pairs_per_s = rate, rate * self._calibrated
-        self._multiples = (*_LOWER, 1 / rate, min(1 / math.sqrt(rate), 2)) if rate < 1 else _LOWER
+        self._multiples = (*_LOWER, 1 / rate, min(1 / sqrt(rate), 2)) if rate < 1 else _LOWER
 
     def _change(self, so_far: Counts, expected: float) -> None:
         self._changed, self._refine_after = so_far, max(expected, _FEWEST_TO_REFINE)

@@ -32,7 +32,6 @@ from entlink.wire.station_messages import (
     LinkHealth,
     Remind,
     ToStation,
-    Waiting,
     Withdraw,
 )
 
@@ -111,7 +110,6 @@ class Station:
         self._failed = FailedOrders()
         self._measured, self._stored = StreamCounts(), StreamCounts()
         self._run = int.from_bytes(random_bytes(8)) or 1
-        self._is_news = False  # whether the lead has yet to hear that a grant is armed
         self._nudge_at = NEVER
         self._acknowledged_by = NEVER  # the ends should have acknowledged every herald by then
         self._bound_at = 0
@@ -149,15 +147,14 @@ class Station:
             optics.abandoned = []
             for channel in self.channels:
                 channel.send(Abandoned(halves))
-        before_ns, self._cutoff_ns = self._cutoff_ns, optics.cutoff_ns
-        if optics.longest_cutoff_ns > optics.cutoff_ns or self._hold_up_a_turn(before_ns, now):
+        before_ns, self._cutoff_ns = self._cutoff_ns, (cutoff_ns := optics.cutoff_ns)
+        if optics.longest_cutoff_ns > cutoff_ns or (
+            MIN_CUTOFF_NS < before_ns < cutoff_ns and self._hold_up_a_turn(now)
+        ):
             self._drop(now)
         if now >= self._sampler.due_at:
             self._sample(now)
         expires = self._serve_queue(now)
-        if self._is_news:
-            self._is_news = False
-            lead.send(Waiting(), Pace.TWICE)
         while batch := optics.next_batch(self._number, now):
             self._measured.add(batch.stream, len(batch.bells))
             lead.send(BatchMeasured(*batch))
@@ -178,14 +175,17 @@ class Station:
 
     def transmit(self, now: int, out: list[Datagram]) -> int:
         """Append the datagrams that are due. Returns when to call again."""
-        lead, follower = self.channels
         if now >= self._nudge_at:
             self._nudge()
         if now >= self._acknowledged_by:
             self._repeat_heralds()
-        lead.transmit(now, out)
-        follower.transmit(now, out)
-        return min(self._nudge_at, self._acknowledged_by, lead.wake_at, follower.wake_at)
+        at = self._nudge_at if self._nudge_at < self._acknowledged_by else self._acknowledged_by
+        for channel in self.channels:
+            if now >= channel.wake_at:
+                channel.transmit(now, out)
+            if channel.wake_at < at:
+                at = channel.wake_at
+        return at
 
     def _begin_session(self, end: int, now: int) -> None:
         """The end has forgotten its arms, and may have missed a herald."""
@@ -247,9 +247,7 @@ class Station:
             if len(self._queue) == len(self._open):
                 self._nudge_at = NEVER
             if self._queue[0][1] == stamp or self._open[self._queue[0][1]].arm.slot.cadence:
-                self._is_news, self.serve_at = True, now
-            else:
-                self.channels[LEAD].send(Waiting(), Pace.TWICE)
+                self.serve_at = now
 
     def _withdraw(self, end: int, withdraw: Withdraw, now: int) -> None:
         stamp = withdraw.stamp
@@ -342,14 +340,12 @@ class Station:
         optics.trigger = None
         return until
 
-    def _hold_up_a_turn(self, cutoff_ns: int, now: int) -> bool:
-        """Whether halves from under this earlier cut-off keep qubits from a turn that has begun.
+    def _hold_up_a_turn(self, now: int) -> bool:
+        """Whether halves from under a shorter cut-off keep qubits from a turn that has begun.
 
         Its share rests on an empty memory at worst. They may be reset too soon for its margin.
         """
         optics = self._optics
-        if not MIN_CUTOFF_NS < cutoff_ns < optics.cutoff_ns:
-            return False
         for _, stamp in self._queue:
             grant = self._open[stamp]
             cadence, recipe = grant.arm.slot.cadence, grant.arm.slot.recipe
@@ -375,8 +371,8 @@ class Station:
         self, first: _Open, pairs: list[tuple[int, int]], spare: int, turn: Turn | None, now: int
     ) -> None:
         grant, recipe, done = first.arm.grant, first.arm.slot.recipe, first.bound
-        halves, resets = map(list, zip(*pairs, strict=True))
-        reset = min(resets)  # The devices may have run several cut-offs.
+        resets = dict(pairs)
+        halves, reset = [*resets], min(resets.values())  # The timers may differ.
         limit = min(halves[0] + recipe.life_ns, reset - recipe.grace_ns, now + HANDOVER_LIMIT_NS)
         settings = None
         if handicap := recipe.handicap:
@@ -388,7 +384,7 @@ class Station:
         first.bound += len(halves)
         if turn:
             first.period, limit = turn.period + 1, min(limit, turn.due)
-        self._is_news, self._bound_at = False, now
+        self._bound_at = now
         wait_ns = first.arm.hold_ns + self.channels[LEAD].patience_ns
         is_urgent = wait_ns > min(_MOST_UNACKNOWLEDGED_NS, (limit - now) // 3)
         if not is_urgent:

@@ -55,10 +55,6 @@ class Herald(Struct, frozen=True, array_like=True, omit_defaults=True, tag=3):
     """The one that a standing order's set is for."""
 
 
-class Waiting(Struct, frozen=True, array_like=True, tag=4):
-    """To the lead: both ends have armed a grant, and there is no herald yet."""
-
-
 class Dropped(Struct, frozen=True, array_like=True, tag=5):
     """To both ends: no pair from up to this time will be bound."""
 
@@ -134,7 +130,6 @@ class Totals(Struct, frozen=True, array_like=True, tag=20):
 ToStation = Arm | Withdraw | Remind | Sampled | FailedOrderHashes
 FromStation = (
     Herald
-    | Waiting
     | Dropped
     | Abandoned
     | Counted

@@ -262,6 +262,22 @@ def _timers(probe: DriverProbe) -> None:
         _expect_halves(probe, half, (False, False), "after the time in its Keep")
 
 
+@_check("halves last for as long as their herald says, whether or not the devices run set timers")
+def _set_timers(probe: DriverProbe) -> None:
+    """Devices that run set timers must not keep a lone half for a set's time, or the reverse."""
+    for pairs, timed_ns in ((1, 3 * _TIMER_NS // 2), (probe.link.qubits + 1, _TIMER_NS // 2)):
+        probe.begin()
+        timer = device.SetTimer(pairs, _TIMER_NS // 2, _TIMER_NS // 2, 3 * _TIMER_NS // 2)
+        probe.ask_for(1, _TIMER_NS, set_timer=timer)
+        herald, _ = (probe.take(end, station.Herald, 1) for end in BOTH)
+        probe.command(Rule())
+        half, reset = herald.halves[0], herald.lasts_until
+        _expect(reset - half in (_TIMER_NS, timed_ns), f"{timer} gave a half {reset - half} ns")
+        _expect_until(probe, [half], reset, "the time in its herald")
+        _sleep_past(probe, reset)
+        _expect_halves(probe, half, (False, False), "after the time in its herald")
+
+
 @_check("Release, Discard and Begin reset the halves that they name, and no others")
 def _resets(probe: DriverProbe) -> None:
     for end in BOTH:

@@ -207,10 +207,15 @@ class DriverProbe:
             end.inbox.clear()
 
     def ask_for(
-        self, pairs: int, cutoff_ns: int = LONG_NS, ends: Iterable[int] = BOTH, batch: int = 1
+        self,
+        pairs: int,
+        cutoff_ns: int = LONG_NS,
+        ends: Iterable[int] = BOTH,
+        batch: int = 1,
+        set_timer: device.SetTimer | None = None,
     ) -> None:
         """Have these ends store pairs, and the station herald each batch at once."""
-        self.command(device.Rule(cutoff_ns), ends)
+        self.command(device.Rule(cutoff_ns, set_timer=set_timer), ends)
         self._stamp = next(self._numbers)
         grant = Grant(self._stamp, 0, self.nonce, self.nonce, 1, bytes(pairs))
         arm = station.Arm(grant, Slot(0, NEVER, Recipe(cutoff_ns, 0, 0, batch, NEVER, NEVER)))

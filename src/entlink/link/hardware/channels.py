@@ -9,12 +9,19 @@ from entlink.hardware.device import FromDevice
 from entlink.model.config import LinkEnd
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER, US
-from entlink.wire.channel import KEEPALIVE_NS, Channel, device_channel_name, station_channel_name
+from entlink.wire.channel import (
+    KEEPALIVE_NS,
+    Channel,
+    Pace,
+    device_channel_name,
+    station_channel_name,
+)
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Route
 from entlink.wire.station_messages import FromStation
 
 _LOCAL_GRACE_NS = 100 * US
+_SLOW_PAIRS_PER_S = 12
 _FROM_STATION = msgpack.Decoder(FromStation)
 _FROM_DEVICE = msgpack.Decoder(FromDevice)
 _log = logging.getLogger("entlink.link")
@@ -52,7 +59,8 @@ class Hardware:
             keepalive_ns=NEVER,
             parties=end.parties.with_device,
         )
-        self._is_local = end.device_is_local
+        self.arm_pace = Pace.URGENT if node < end.peer else Pace.TWICE
+        self._note_device(end)
         self._calibration_name = end.calibration.name
         self._at_odds: list[str] = []  # the channels to parts with another calibration
         self._unanswered_bytes = 0
@@ -70,10 +78,18 @@ class Hardware:
     def configure(self, end: LinkEnd) -> None:
         self.station.readdress(end.station_address, end.station_secrets, end.parties.with_station)
         self.device.readdress(end.device_address, end.device_secrets, end.parties.with_device)
-        self._is_local = end.device_is_local
+        self._note_device(end)
         if end.calibration.name != self._calibration_name:
             self._calibration_name = end.calibration.name
             self.station.reset()  # which ends the epoch, and makes it say again what it has found
+
+    def _note_device(self, end: LinkEnd) -> None:
+        """A machine loses its own datagrams only when a socket is full, and then both copies."""
+        self._is_local, link = end.device_is_local, end.calibration
+        self.command_pace = Pace.ONCE if self._is_local else Pace.TWICE
+        is_slow = link.emitters * link.emitter_rate <= _SLOW_PAIRS_PER_S and not link.best_fidelity
+        self.is_slow = self._is_local and is_slow
+        """Whether a rule that comes a few milliseconds late costs only a small part of one pair."""
 
     def shares_calibration(self, channel: Channel) -> bool:
         return channel.calibration_name == self._calibration_name

@@ -13,14 +13,13 @@ from entlink.hardware.device import (
     Operate,
     Release,
 )
-from entlink.wire.channel import Channel, Pace
-
-_TWICE = Pace.TWICE
+from entlink.link.hardware.channels import Hardware
 
 
 class Commands:
-    def __init__(self, device: Channel) -> None:
-        self._device = device
+    def __init__(self, hardware: Hardware) -> None:
+        self._hardware = hardware
+        self._device = hardware.device
         self._session = 0
         self._unanswered: dict[int, Operate] = {}
         self._unsent: deque[Operate | Release] = deque()
@@ -33,10 +32,10 @@ class Commands:
         if self._unsent:
             self._unsent.append(Release(halves, by_application))
         else:
-            self._device.send(Release(halves, by_application), _TWICE)
+            self._device.send(Release(halves, by_application), self._hardware.command_pace)
 
     def keep(self, halves: list[int], until: int) -> None:
-        self._device.send(Keep(halves, until, is_awaited=False), _TWICE)
+        self._device.send(Keep(halves, until, is_awaited=False), self._hardware.command_pace)
 
     def answered(self, operation: int) -> None:
         self._unanswered.pop(operation, None)
@@ -53,7 +52,7 @@ class Commands:
         while self._unsent:
             command = self._unsent[0]
             if isinstance(command, Release):
-                self._device.send(command, _TWICE)
+                self._device.send(command, self._hardware.command_pace)
             elif self._has_room_for(command):
                 self._unanswered[command.operation] = command
                 self._device.send(command)

@@ -24,7 +24,8 @@ from entlink.wire.peer_messages import StreamTable
 from entlink.wire.records import Epoch, Grant
 from entlink.wire.station_messages import Arm, Herald, Withdraw
 
-_TWICE = Pace.TWICE
+_LATER, _TWICE = Pace.LATER, Pace.TWICE
+_BRIEF_HOLD_MS = 5
 _NO_TABLE = StreamTable([], (), [])
 _REMEMBERED_FENCES = 128
 _REMEMBERED_ROUNDS = 2
@@ -68,6 +69,7 @@ class Grants(metaclass=Slotted):
         self._takes_turns = False  # and whether its turns change the rule
         self._table = _NO_TABLE
         self._rule = Rule()
+        self._is_rule_unsent = False
         self._fidelity_loss = 0.0
         self._warmth = Warmth()  # for while the queue is empty
         self._set_timer: SetTimer | None = None  # the last order's, also for that time
@@ -101,21 +103,28 @@ class Grants(metaclass=Slotted):
         self._set_timer = set_timer_for(order.record.ticket.terms, slot.recipe)
         self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
         self._has_turns |= order.standing
-        self.warm(slot.recipe.warmth)
+        self._warmth = slot.recipe.warmth
+        self._retune(can_wait=True)
 
     def warm(self, warmth: Warmth) -> None:
         self._warmth = warmth
         self._retune()
 
     def arm(self, stamp: int) -> Slot | None:
-        """Call once, when the decision with this stamp is safe. Returns its slot if it has one."""
+        """Call once, when the decision with this stamp is safe. Returns its slot if it has one.
+
+        Only the lead's arm needs an answer, as the station then asks for a missing follower's.
+        """
         if (queued := self.queue.get(stamp)) is None:
             return None
         queued.armed = True
+        if self._is_rule_unsent:
+            self._is_rule_unsent = False
+            self._hardware.device.acknowledge()  # That datagram carries the rule.
         record = queued.order.record
         about = self._fidelity_loss, record.opened, record.ticket.terms.hold_ns
         arm = Arm(queued.grant, queued.slot, *about)
-        self._hardware.station.send(arm, _TWICE)
+        self._hardware.station.send(arm, self._hardware.arm_pace)
         return queued.slot
 
     def heralded(self, herald: Herald) -> tuple[LinkOrder, Grant] | None:
@@ -132,7 +141,8 @@ class Grants(metaclass=Slotted):
         if order.heralded == grant.end:
             order.note_fenced(grant.stamp, order.heralded, is_final=True)
             del self.queue[grant.stamp]
-            self._retune()
+            is_brief = order.record.ticket.terms.hold_ms <= _BRIEF_HOLD_MS
+            self._retune(can_wait=is_brief and not self.queue)
         return order, grant
 
     def fence(self, order: LinkOrder) -> bool:
@@ -167,11 +177,11 @@ class Grants(metaclass=Slotted):
             self._hardware.device.send(Streams(table.streams, bases))
             self._retune()
 
-    def _retune(self) -> None:
+    def _retune(self, *, can_wait: bool = False) -> None:
         if self._has_turns:
             self.needs_the_time = True
         else:
-            self._run(self._rule_for(self.queue))
+            self._run(self._rule_for(self.queue), can_wait=can_wait)
 
     def follow_turns(self, _: None, now: int) -> None:
         """A standing order is in the queue only during its turns. Alone, it may need no alarm."""
@@ -206,7 +216,9 @@ class Grants(metaclass=Slotted):
             return Rule(MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
         return Rule(warmth.cutoff_ns, len(table.ranks), shared, 0, warmth.ramp, self._set_timer)
 
-    def _run(self, rule: Rule) -> None:
+    def _run(self, rule: Rule, *, can_wait: bool = False) -> None:
+        """A rule that `can_wait` goes with the next arm or release, if the link is slow."""
         if rule != self._rule and self.generation:
-            self._rule = rule
-            self._hardware.device.send(rule, _TWICE)
+            self._rule, hardware = rule, self._hardware
+            self._is_rule_unsent = can_wait and hardware.is_slow
+            hardware.device.send(rule, _LATER if self._is_rule_unsent else hardware.command_pace)

@@ -60,7 +60,6 @@ class Lead:
             peer.Overstay: lambda overstay, now: self._on_overstay(overstay, 1, now),
             peer.Condition: self._on_condition,
             peer.FollowerTiming: self._admissions.timings.follower_says,
-            station.Waiting: lambda _, now: self._end.watch.answered(),
             station.BatchMeasured: self._on_measured,
             station.LinkHealth: self._on_health,
             Occupied: self._on_occupied,

@@ -2,10 +2,11 @@
 
 import socket
 from collections.abc import Callable
+from time import time_ns
 
 from entlink._native import MAX_DATAGRAMS_PER_TURN, BatchPort
 from entlink.model.config import Address
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.config.addresses import family_of
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.impairment import Impairment
@@ -18,6 +19,9 @@ BUFFER_BYTES = 4 << 20
 """Room for a burst on every link of a hub during a sync. The kernel caps it at rmem_max."""
 
 _SO_TIMESTAMP = 29
+_BRIEF_WAIT_NS = MS
+"""A stamp that is younger than this needs no check for jumps of the wall clock."""
+_CLOCKS_EVERY_NS = SECOND
 
 Place = Address | socket.socket
 """An address to listen at, or a socket that is bound already."""
@@ -79,11 +83,18 @@ class StampedUdpPort(UdpPort):
         """Returns a time up to which every datagram has been received: now, except in a flood."""
         began = now = now_ns()
         clocks, count = self._empty, 0
-        while batch := self._read_stamped():
+        if now - clocks.now > _CLOCKS_EVERY_NS:
             clocks = read_clocks()
+        while batch := self._read_stamped():
+            wall, now = time_ns(), now_ns()
             for data, stamp in batch:
-                arrived_at = time_of(stamp, self._empty, clocks)
-                self._receive_stamped(data, clocks.now, arrived_at)
+                if 0 <= (waited_ns := wall - stamp) < _BRIEF_WAIT_NS:
+                    arrived_at = now - waited_ns * 9 // 10  # The wall clock may be slewed.
+                else:
+                    clocks = read_clocks()
+                    arrived_at, now = time_of(stamp, self._empty, clocks), clocks.now
+                    wall = clocks.wall
+                self._receive_stamped(data, now, arrived_at)
             count += len(batch)
             if count > MAX_DATAGRAMS_PER_TURN and arrived_at > began:
                 return arrived_at
@@ -91,8 +102,8 @@ class StampedUdpPort(UdpPort):
         self._empty = clocks
         return now
 
-    def _drain(self, _events: int) -> None:
-        """Waking the loop is enough."""
+    _drain = staticmethod(bool)  # type: ignore[assignment]
+    """Waking the loop is enough, so the handler is a built-in that does nothing."""
 
 
 def socket_at(place: Place, kind: int, *, is_shared: bool = False) -> socket.socket:

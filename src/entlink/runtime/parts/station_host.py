@@ -1,10 +1,11 @@
 """A station's process, or a device's: the hardware of many links behind one socket."""
 
-import heapq
 import logging
 import secrets
+from heapq import heappop, heappush
 
 from entlink._native import RepeatBudget
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.files import make_private_directory
@@ -54,7 +55,7 @@ class _Link:
         """For a herald, earlier by the head start."""
 
 
-class StationHost:
+class StationHost(metaclass=Slotted):
     def __init__(self, loop: Loop, layout: Layout, name: str, options: PartOptions) -> None:
         self._layout = layout
         self._name = name
@@ -70,6 +71,7 @@ class StationHost:
         self._unopened: dict[str, str] = {}
         """Why each link that is to be tried again has failed."""
         self._retry_at, self._retry_ns = NEVER, RETRY_NS[0]
+        self._chores_at = NEVER  # when a fault begins or ends, or a link is to be tried again
         self._has_new_trouble = False
         self._network: Network
         self._read_files(None)
@@ -91,27 +93,31 @@ class StationHost:
 
     def turn(self) -> int:
         port, stirred, alarms = self._port, self._stirred, self._alarms
-        now = self._hear()
-        if now >= self._retry_at:
-            self._open_missing()
-            now = self._hear()
-        for count, link in enumerate(list(stirred)):
-            if count:
-                now = self._hear()
+        now = port.read_all()
+        if now >= self._chores_at:
+            now = self._do_chores(now)
+        if stirred:
+            link, *others = stirred
             del stirred[link]
             self._send(link, link.rig.advance(now), now)
-        if alarms and alarms[0][0] <= now:
-            self._budget.timer_ran(now - alarms[0][0], now)
-        while alarms and alarms[0][0] <= now:
-            at, name = heapq.heappop(alarms)
+            for link in others:
+                now = self._hear()
+                del stirred[link]
+                self._send(link, link.rig.advance(now), now)
+        wake_at = NEVER
+        while alarms:
+            at, name = alarms[0]
             link = self._links[name]
+            if link.alarm_at == at and at > now:
+                wake_at = at
+                break
+            heappop(alarms)
             if link.alarm_at == at:
+                self._budget.timer_ran(now - at, now)
                 self._ring(link)
         if port.wake_at <= now:
             port.send([], now)
-        if stirred:
-            return now
-        return min(self._next_alarm(), port.wake_at, self._faults.changes_at, self._retry_at)
+        return now if stirred else min(wake_at, port.wake_at, self._chores_at)
 
     def reload(self) -> None:
         self._read_files(self._network)
@@ -156,11 +162,19 @@ class StationHost:
     def _hear(self) -> int:
         """The time to which a link may advance, as it must not pass a command in the socket."""
         now = self._port.read_all()
-        self._follow_faults(now)
+        if now >= self._chores_at:
+            self._follow_faults(now)
         return now
 
+    def _do_chores(self, now: int) -> int:
+        self._follow_faults(now)
+        if now >= self._retry_at:
+            self._open_missing()
+        return self._hear()
+
     def _receive(self, data: bytes, now: int, arrived_at: int) -> None:
-        self._follow_faults(arrived_at)
+        if arrived_at >= self._chores_at:
+            self._follow_faults(arrived_at)
         link = self._by_channel.get(data[CHANNEL_ID])
         if link and link.rig.datagram_received(data, now, arrived_at):
             self._stirred[link] = None
@@ -183,21 +197,12 @@ class StationHost:
         if at != link.alarm_at:
             link.alarm_at = at
             if at < NEVER:
-                heapq.heappush(self._alarms, (at, link.name))
-
-    def _next_alarm(self) -> int:
-        if len(self._alarms) > MAX_ALARMS_PER_LINK * len(self._links):
-            self._rebuild_alarms()
-        alarms = self._alarms
-        while alarms:
-            at, name = alarms[0]
-            if self._links[name].alarm_at == at:
-                return at
-            heapq.heappop(alarms)
-        return NEVER
+                heappush(self._alarms, (at, link.name))
+                if len(self._alarms) > MAX_ALARMS_PER_LINK * len(self._links):
+                    self._rebuild_alarms()
 
     def _rebuild_alarms(self) -> None:
-        self._alarms = sorted((link.alarm_at, name) for name, link in self._links.items())
+        self._alarms[:] = sorted((link.alarm_at, name) for name, link in self._links.items())
 
     def _follow_faults(self, now: int) -> None:
         """Each change takes effect at its own time, however late the process is."""
@@ -206,6 +211,7 @@ class StationHost:
 
     def _update_conditions(self, now: int) -> None:
         self._faults.active(now)
+        self._chores_at = min(self._faults.changes_at, self._retry_at)
         for link in self._links.values():
             if link.rig.set_conditions(conditions_of(self._faults, link.name, now), now):
                 self._stirred[link] = None
@@ -273,8 +279,8 @@ class StationHost:
                 if before.get(name) != str(error):
                     log.error("%s; trying again", error)
         now = self._hear()
-        self._update_conditions(now)
         self._retry_at = now + self._retry_ns if self._unopened else NEVER
+        self._update_conditions(now)
         self._retry_ns = min(2 * self._retry_ns, RETRY_NS[1])
 
     def _open(self, setup: Setup) -> None:
