@@ -15,6 +15,7 @@ import msgspec
 
 from entlink._native import use_compact_heap, use_huge_pages
 from entlink.model.incarnations import Replaced
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import files, incarnations
@@ -184,7 +185,7 @@ class _Part:
                 self._answer(host, *desk.waiting.popleft())
             while not signals:
                 wake_at = turn()
-                if wake_at > collect_at:
+                if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
                     heap.give_back()
                     collect_at = linux.now_ns() + GC_EVERY_NS
                 wait(wake_at)
