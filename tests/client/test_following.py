@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import pytest
@@ -21,7 +22,7 @@ def _knock_often(monkeypatch):
 
 
 class PlayedNode:
-    """It welcomes each client unless it has no incarnation, and then says no more."""
+    """It welcomes each client as the node that its token names, unless it has no incarnation."""
 
     def __init__(self, incarnation):
         self.incarnation, self.clients, self._writers = incarnation, [], []
@@ -37,9 +38,9 @@ class PlayedNode:
     async def _serve(self, reader, writer):
         self._writers.append(writer)
         with suppress(OSError, ValueError):
-            self.clients.append(json.loads(await reader.readline())["client"])
+            self.clients.append((hello := json.loads(await reader.readline()))["client"])
             if self.incarnation is not None:
-                welcome = {"type": "welcome", "node": "a", "version": 1}
+                welcome = {"type": "welcome", "node": hello["token"], "version": 1}
                 writer.write(json.dumps(welcome | {"incarnation": self.incarnation}).encode())
                 writer.write(b"\n")
 
@@ -53,8 +54,8 @@ class Stage:
         self._stack.callback(node.die)
         return node
 
-    def session(self):
-        credential = Credential("alice", "a", HOST, self._port, "token", standby=STANDBY)
+    def session(self, node="a"):
+        credential = Credential("alice", node, HOST, self._port, node, standby=STANDBY)
         connection = Connection(credential, lambda _: None)
         self._stack.push_async_callback(connection.close)
         return connection.session
@@ -124,5 +125,24 @@ def test_the_clients_of_one_loop_share_a_knock(monkeypatch):
             sessions = [stage.session() for _ in range(20)]
             await until(lambda: all(session.connected for session in sessions))
             assert len(set(new.clients)) == len(sessions) + 1
+
+    asyncio.run(play())
+
+
+def test_clients_of_many_nodes_knock_in_turn_and_all_follow(monkeypatch):
+    knocks, knock = [], following._Door._knock
+    monkeypatch.setattr(following._Door, "_knock", lambda *its: knocks.append(1) or knock(*its))
+
+    async def play():
+        async with staged() as stage:
+            await stage.node(HOST, 0)
+            sessions = [stage.session(f"n{number}") for number in range(40)]
+            await until(lambda: all(session.connected for session in sessions))
+            knocks.clear()
+            began_s = time.monotonic()
+            await asyncio.sleep(0.5)
+            assert len(knocks) <= 2 + 4 * (time.monotonic() - began_s)
+            new = await stage.node(STANDBY, 1)
+            await until(lambda: all(session.client_id in new.clients for session in sessions))
 
     asyncio.run(play())

@@ -6,6 +6,7 @@ there, so an idle client never wakes its node. journal/take-over.md compares thi
 """
 
 import asyncio
+import math
 import secrets
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -21,12 +22,41 @@ from entlink.wire import client_messages as wire
 
 KNOCK_EVERY_S = 0.5
 ANSWER_WITHIN_S = 3.0
+_CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = 0.25, 0.005, 5.0
+
+
+class _Street:
+    """Paces one event loop's knocks for the nodes that have the same two hosts.
+
+    Hundreds of knocks at once would make outcomes late. Those nodes are lost together, so a few
+    knocks a second are enough, until one is answered or a connection breaks.
+    """
+
+    def __init__(self) -> None:
+        self.doors = WeakValueDictionary[tuple[str, int], "_Door"]()
+        self.sessions: set[Session] = set()
+        self._turn = asyncio.Lock()
+        self._now_s = asyncio.get_running_loop().time
+        self._knocked_at_s = self._hurried_until_s = -math.inf
+
+    def hurry(self) -> None:
+        self._hurried_until_s = self._now_s() + _HURRY_FOR_S
+
+    async def await_turn(self) -> None:
+        async with self._turn:
+            is_calm = self._now_s() > self._hurried_until_s and all(
+                s.connected for s in self.sessions
+            )
+            gap_s = _CALM_GAP_S if is_calm else _HURRIED_GAP_S
+            await asyncio.sleep(max(self._knocked_at_s + gap_s - self._now_s(), 0))
+            self._knocked_at_s = self._now_s()
 
 
 class _Door:
     """The clients of one event loop take turns at an address, and share what they learn there."""
 
-    def __init__(self, host: str, port: int) -> None:
+    def __init__(self, street: _Street, host: str, port: int) -> None:
+        self._street = street
         self._resolver = dialling.BackgroundResolver(host, port)
         self._turn = asyncio.Lock()
         self._found = NO_INCARNATION
@@ -38,9 +68,11 @@ class _Door:
         while True:
             async with self._turn:
                 if loop.time() >= self._due_s:
+                    await self._street.await_turn()
                     self._found = await self._knock(session.credential)
                     self._due_s = loop.time() + KNOCK_EVERY_S
                 if self._found > session.incarnation:
+                    self._street.hurry()
                     return self._found
                 await asyncio.sleep(self._due_s - loop.time())
 
@@ -70,7 +102,7 @@ class _Door:
             writer.transport.abort()
 
 
-_doors = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, str, int], _Door]()
+_streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, str], _Street]()
 
 
 class Lookout:
@@ -105,10 +137,16 @@ class Lookout:
                     watch.cancel()
 
     async def _watch(self, host: str, limit: asyncio.Timeout) -> None:
-        who = self._session.credential
-        key = asyncio.get_running_loop(), who.node, host, who.port
-        door = _doors.get(key) or _doors.setdefault(key, _Door(host, who.port))
-        self._session.incarnation = await door.await_successor(self._session)
+        session, who = self._session, self._session.credential
+        street = _streets.setdefault(
+            (asyncio.get_running_loop(), self.resolver.host, host), _Street()
+        )
+        door = street.doors.setdefault((who.node, who.port), _Door(street, host, who.port))
+        street.sessions.add(session)
+        try:
+            session.incarnation = await door.await_successor(session)
+        finally:
+            street.sessions.discard(session)
         self._turn_to(host)
         limit.reschedule(0)
 
