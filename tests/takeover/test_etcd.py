@@ -67,7 +67,7 @@ def test_a_removed_link_is_settled_before_any_export(site, capsys):
     ):
         bob.accept("*/alice")
         order = alice.create_measure("b", "bob", pairs=10**6, min_fidelity=0.9, deadline_ms=1e7)
-        site.said(capsys, "link", "remove", "a:b", status=0)
+        assert "export" not in site.said(capsys, "link", "remove", "a:b", status=0)
         list(order)
         assert order.outcome().reason == "no_such_link"
     site.export(A)

@@ -146,14 +146,14 @@ def _removed_links(
         (peer,), removals = {*ends_of(link)} - {name}, network.removals[link]
         if link in network.links:
             continue
-        if peer in network.nodes and (secrets := _secrets_after_removal(network, keyring, link)):
+        if peer in network.nodes and (secrets := secrets_after_removal(network, keyring, link)):
             end = LinkEnd.removed(peer, removals, locate(network.nodes[peer]), secrets)
             yield replace(end, parties=link_parties(network, link, name))
         else:
             yield LinkEnd.removed(peer, removals)
 
 
-def _secrets_after_removal(network: Network, keyring: Keyring, link: str) -> tuple[bytes, ...]:
+def secrets_after_removal(network: Network, keyring: Keyring, link: str) -> tuple[bytes, ...]:
     """With take-over, the ends hear of a removal before they are given its secret."""
     if (secrets := keyring.shared.get(removed_key(link), ())) or not network.takeover:
         return secrets

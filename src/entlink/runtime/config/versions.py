@@ -7,9 +7,10 @@ import msgspec
 
 from entlink.runtime.config import files
 from entlink.runtime.config.board import Version
-from entlink.runtime.config.keyring import Keyring
+from entlink.runtime.config.keyring import Keyring, removed_key, secrets_after_removal
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.config.vault import shared_keys
 from entlink.system.paths import exists
 
 _KEPT = 16
@@ -37,10 +38,20 @@ def newest(layout: Layout) -> Version:
 
 
 def fingerprint(network: Network, host: str, keyrings: Mapping[str, Keyring]) -> str:
-    """It shows whether a host has the right secrets, and gives none of them away."""
-    held = [
-        (part, keyring.shared, keyring.token_digests, keyring.identities)
-        for part in sorted(network.parts_held_by(host))
-        if (keyring := keyrings.get(part))
-    ]
-    return hashlib.sha256(msgspec.json.encode(held, order="sorted")).hexdigest()[:16]
+    """It shows whether a host has the secrets that it needs, and gives none of them away."""
+    held = {part: keyrings.get(part, Keyring()) for part in network.parts_held_by(host)}
+    removed = {removed_key(link): link for link in network.removed_links}
+    needed: dict[str, object] = {}
+    for key, *parts in shared_keys(network):
+        for part in held.keys() & parts:
+            needed[f"{part} {key}"] = (
+                secrets_after_removal(network, held[part], removed[key])
+                if key in removed
+                else held[part].shared.get(key)
+            )
+    for node in held.keys() & network.nodes:
+        tokens = {
+            app: held[node].token_digests.get(app) for app in network.nodes[node].applications
+        }
+        needed[node] = tokens, held[node].identities
+    return hashlib.sha256(msgspec.json.encode(needed, order="sorted")).hexdigest()[:16]
