@@ -16,7 +16,7 @@ from entlink.runtime import linux
 from entlink.runtime.config import changes
 from entlink.runtime.parts.disk_swap import RESTORED
 from entlink.runtime.setup import create_network, plan_network
-from entlink.runtime.workers import ledgers
+from entlink.runtime.workers import ledgers, ports
 from entlink.runtime.workers.count import division_for, wanted_workers
 from entlink.storage.directory import RealFile
 from entlink.storage.disk import ForeignDisk
@@ -152,6 +152,11 @@ def test_a_node_chooses_its_workers_from_its_links_and_cpus(monkeypatch, links, 
     network = plan_network({(HUB, f"n{number}"): FAST for number in range(links)})
     assert wanted_workers(network, HUB, cpus) == wanted
     assert wanted_workers(network, "n0", cpus) == 1
+
+
+def test_a_kernel_that_ignores_the_filter_is_found_out(monkeypatch):
+    monkeypatch.setattr(ports, "_steer", lambda *_: None)
+    assert not ports.can_steer.__wrapped__()
 
 
 def test_a_division_is_kept_until_it_is_lopsided():

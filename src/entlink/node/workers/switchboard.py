@@ -22,6 +22,7 @@ from entlink.wire import client_messages as client
 MAX_WAITING = 2048
 """So many of a connection's requests may await several workers."""
 MAX_WAITING_PROGRAMS = 256
+MAX_UNANSWERED_PINGS = 4096
 MAX_HELD_BYTES = 1 << 20
 
 _PING = b'{"type":"ping"}\n'
@@ -70,6 +71,7 @@ class Switchboard:
         self._unwelcomed: set[int] = set()
         self._pinging: deque[int] = deque()
         """The lane of each `ping` that the client has yet to answer."""
+        self._forgotten_pings = 0  # These came before them.
         self._gatherings: dict[int, list[_Gathering]] = {}  # by `ref`
         self._first_accept: _Gathering | None = None
         self._last_id = 0, ""
@@ -104,6 +106,9 @@ class Switchboard:
             request = _decode_request(line)
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError):
             self._wires.to_lane(self._home, line, now)  # That lane says what is wrong with it.
+            return
+        if type(request) is client.Pong and self._forgotten_pings:
+            self._forgotten_pings -= 1
             return
         if type(request) is client.Pong or type(request) is client.Hello:
             is_owed = self._pinging and type(request) is client.Pong
@@ -199,6 +204,9 @@ class Switchboard:
     def _forward(self, worker: int, lines: bytes) -> None:
         if _PING in lines:
             self._pinging.extend([worker] * lines.count(_PING))
+            while len(self._pinging) > MAX_UNANSWERED_PINGS:
+                self._pinging.popleft()
+                self._forgotten_pings += 1
         self._wires.to_client(lines)
 
     def _is_gathered(self, worker: int, line: bytes, now: int) -> bool:

@@ -7,6 +7,7 @@ from entlink.model.names import links_at
 from entlink.node.workers.division import Division
 from entlink.runtime import linux
 from entlink.runtime.config.network import Network
+from entlink.runtime.workers.ports import can_steer
 
 WORKERS_FROM_LINKS = {32: 4, 64: 8, 512: 16}
 """A node with fewer links than any of these stays one process."""
@@ -25,7 +26,7 @@ def wanted_workers(network: Network, node: str, cpus: int) -> int:
         return chosen
     links = len(links_at(node, network.links))
     counts = [count for least, count in WORKERS_FROM_LINKS.items() if links >= least]
-    if not counts:
+    if not (counts and can_steer()):
         return 1
     return max(min(max(counts), int(min(cpus, linux.cpu_quota()) / CPUS_PER_WORKER)), 1)
 

@@ -1,17 +1,22 @@
 """The workers' sockets. All have the node's one address, so nobody else need know of workers."""
 
 import ctypes
+import logging
 import socket
 import struct
+from contextlib import ExitStack, suppress
+from functools import cache
 from typing import NamedTuple
 
 from entlink.model.config import Address
 from entlink.node.workers.division import Division
+from entlink.runtime.config.addresses import LOOPBACK
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.udp import socket_at
 from entlink.wire.header import CHANNEL_ID
 
 _SO_ATTACH_REUSEPORT_CBPF = 51
+_ARRIVES_WITHIN_S = 1
 _INSTRUCTION = struct.Struct("HBBI")
 _LOAD_WORD, _SKIP_IF_AT_LEAST, _RETURN = 0x20, 0x35, 0x06
 
@@ -31,6 +36,26 @@ def open_sockets(address: Address, division: Division) -> list[Sockets]:
     ]
     _steer(sockets[0].udp, division)
     return sockets
+
+
+@cache
+def can_steer() -> bool:
+    """Try it on loopback. The kernels of some sandboxes lack the filter, or ignore it."""
+    with suppress(OSError, NetworkError), ExitStack() as stack:
+        with socket_at((LOOPBACK, 0), socket.SOCK_DGRAM) as spare:
+            address = spare.getsockname()
+        first, second = (
+            stack.enter_context(socket_at(address, socket.SOCK_DGRAM, is_shared=True))
+            for _ in range(2)
+        )
+        _steer(first, Division((0, 1)))
+        for member, fill in (first, b"\x00"), (second, b"\xff"):
+            first.sendto(fill * CHANNEL_ID.stop, address)
+            member.settimeout(_ARRIVES_WITHIN_S)
+            member.recv(CHANNEL_ID.stop)
+        return True
+    logging.getLogger(__name__).warning("stays one process, as workers cannot share a port here")
+    return False
 
 
 def _steer(member: socket.socket, division: Division) -> None:
