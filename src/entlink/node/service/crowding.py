@@ -3,8 +3,6 @@
 Only the node sees all of an application's clients. Only a client knows whether it is still reading.
 """
 
-from collections import Counter
-
 from entlink.link.history.book import Book
 from entlink.model.limits import MAX_LATE_ORDERS, MAX_LATE_PAIRS
 from entlink.node.service.readers import Readers
@@ -12,13 +10,13 @@ from entlink.node.service.readers import Readers
 
 def ask_for_room(book: Book, readers: Readers) -> None:
     """Ask the readers of an application's oldest ended orders to give up their pairs."""
-    orders, pairs = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
+    late: dict[tuple[str, int], tuple[int, int]] = {}
     for order in reversed(book.open.values()):
         if order.stored or not order.record.ended:
             continue
         unsaved, who = order.record.committed - order.cursor.through, (order.app, order.side)
         if unsaved > 0:
-            orders[who] += 1
-            pairs[who] += unsaved
-            if orders[who] > MAX_LATE_ORDERS or pairs[who] > MAX_LATE_PAIRS:
+            orders, pairs = late.get(who, (0, 0))
+            orders, pairs = late[who] = orders + 1, pairs + unsaved
+            if orders > MAX_LATE_ORDERS or pairs > MAX_LATE_PAIRS:
                 readers.urge(order, crowded=True)

@@ -66,8 +66,9 @@ class Holders:
                 self._end.cancel(order, Reason.CANCELLED, now)
 
     def keep_house(self) -> None:
-        is_open = self._end.book.open.__contains__
-        self._absences = {o: absence for o, absence in self._absences.items() if is_open(o.name)}
+        for order in list(self._absences):
+            if order.name not in self._end.book.open:
+                del self._absences[order]
 
     def _may_be_back(self, order: LinkOrder, now: int) -> bool:
         """A holder that was not seen to hang up gets longer, as it has yet to find this node."""
