@@ -23,6 +23,7 @@ import uvloop
 from entlink import AsyncClient, Client, Credential, Terms, now_ns
 from entlink.client import events
 from entlink.client.connection import Connection
+from entlink.client.line import Line
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 
@@ -73,8 +74,8 @@ class Trace:
         frame.f_trace_opcodes = True
         if event == "opcode":
             self.steps.append((code, frame.f_lasti))
-        elif event == "call" and code is Connection._read.__code__:
-            if b"stored_pairs" in frame.f_locals["data"]:
+        elif event == "return" and code is Line.read.__code__:
+            if b"stored_pairs" in result:
                 self._arrived_at = len(self.steps)
         elif event == "return" and code is now_ns.__code__:
             self._readings[result] = len(self.steps)

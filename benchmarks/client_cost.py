@@ -13,6 +13,7 @@ from entlink.client.credential import Credential
 from entlink.client.events import PairsReady
 from entlink.client.session import Session
 from entlink.model.orders import Terms
+from entlink.model.refusals import too_busy
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 
@@ -55,6 +56,20 @@ def sensing_order_us(count: int = 5000) -> float:
     return (time.process_time() - started) / count * 1e6
 
 
+def refused_order_us(stands_ms: float, count: int = 5000) -> float:
+    """While a refusal stands, the client repeats it without asking its node."""
+    session, quote = connected(), too_busy(SECOND)
+    answers = [wire.Refused(f"a/alice/{n}", quote, stands_ms=stands_ms) for n in range(count)]
+    script = [lines([answer]) for answer in answers]
+    started = time.process_time()
+    for number, data in enumerate(script):
+        order = session.place("b", "bob", SENSING, NOW, id=str(number))
+        if session.data_to_send():
+            session.data_received(data, NOW)
+        assert session.events.pop().order is order and order.declined
+    return (time.process_time() - started) / count * 1e6
+
+
 def measured_pair_us(size: int, read: Callable, blocks: int = 1000) -> float:
     session = connected()
     order = session.place("b", "bob", Terms("measure", size * blocks, 0.9, 1e6), NOW)
@@ -86,7 +101,9 @@ def check_us(count: int = 20_000) -> float:
 def main() -> None:
     print("µs of CPU, the least of 5 runs")
     print(f"sensing order at the requester: {min(sensing_order_us() for _ in range(5)):.1f}")
-    print(f"  of which checking the input: {min(check_us() for _ in range(5)):.1f}")
+    print(f"  and for checking new terms: {min(check_us() for _ in range(5)):.1f}")
+    for name, stands_ms in ("by the node", 0), ("while a refusal stands", 1000):
+        print(f"order refused {name}: {min(refused_order_us(stands_ms) for _ in range(5)):.1f}")
     ways = {
         "columns": lambda block: block.outcomes,
         "NumPy": lambda block: block.to_numpy(),

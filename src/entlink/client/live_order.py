@@ -72,9 +72,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         """The node has said that it would refuse this order so, and is spared the work."""
         self._request, self.submitted_ns = request, request.submitted
         self._set_terms(request.terms, request.bases)
-        self._hold_until(request.submitted + request.terms.deadline_ns, 0)
-        self._move(UNSENT)
-        self._receive_refused(wire.Refused(self.name, quote), now)
+        self._decline(quote)
+        self._out.events.append(events.OrderRefused(now, self, quote))
 
     def offered(self, incoming: wire.Incoming, now: int) -> None:
         """The node may offer an order again, to a client that already runs it."""
