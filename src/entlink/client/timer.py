@@ -32,6 +32,8 @@ class Timers:
     def __init__(self, loop: asyncio.AbstractEventLoop, *, is_exact: bool) -> None:
         self.earliest = NEVER
         """The alarm rings by then, and no timer is due sooner."""
+        self.set_alarm: Callable[[int], None] = self._use_the_loop
+        """A host with a timer of its own may replace this, and call `ring_overdue` in time."""
         self._due: dict[Ring, int] = {}
         self._loop, self._is_exact = loop, is_exact
         self._handle: asyncio.TimerHandle | None = None
@@ -42,9 +44,10 @@ class Timers:
         if at < NEVER:
             self._due[ring] = at
             if at < self.earliest:
-                self._set_alarm(at)
+                self.earliest = at
+                self.set_alarm(at)
         elif self._due.pop(ring, None) and self._precise and not self._due:
-            self._set_alarm(NEVER)  # The loop may be about to close, which would leak it.
+            self._use_the_loop(NEVER)  # The loop may be about to close, which would leak it.
 
     def ring_overdue(self, now: int) -> None:
         """Ring every timer that is due. Call it with no connection's lock held.
@@ -60,9 +63,10 @@ class Timers:
                 if due.pop(ring, None) is not None:
                     ring()
         finally:
-            self._set_alarm(min(due.values(), default=NEVER))
+            self.earliest = min(due.values(), default=NEVER)
+            self.set_alarm(self.earliest)
 
-    def _set_alarm(self, at: int) -> None:
+    def _use_the_loop(self, at: int) -> None:
         self.earliest = at
         if self._handle:
             self._handle.cancel()
@@ -81,7 +85,7 @@ class Timers:
         if at <= (now := now_ns()):
             self.ring_overdue(now)
         elif at - now > SHORT_NS or not self._finish_precisely(at):
-            self._set_alarm(at)
+            self._use_the_loop(at)
 
     def _finish_precisely(self, at: int) -> bool:
         if sys.platform != "linux" or not self._is_exact:

@@ -39,6 +39,10 @@ class LeanLoop(asyncio.SelectorEventLoop):
         super().__init__(selector := _Selector(self._wait))
         self._poller.watch(selector.fileno(), self._want_turn)
 
+    def wake_by(self, at: int) -> None:
+        if at < self.wake_at:
+            self.wake_at = at
+
     def add_reader(self, fd: Any, callback: Callable[[*Ts], object], *args: *Ts) -> None:
         def on_ready(_: int) -> None:
             callback(*args)

@@ -155,7 +155,8 @@ class _Generator:
         margin_ns = min((order.terms.verdict_margin_ns for _, order in self._orders), default=NEVER)
         self._watch_every_ns = min(max(margin_ns // 2, WATCH_EVERY_NS[0]), WATCH_EVERY_NS[1])
         self._loop, loop.on_time = loop, self._wake
-        self._deadlines = timers_of(loop)
+        self._deadlines, self._loose_timers = timers_of(loop), timers_of(loop, is_exact=False)
+        self._deadlines.set_alarm = self._loose_timers.set_alarm = loop.wake_by
         self._applications: dict[Seat, _Application] = {}
         self._not_yet_accepting = assignment.seats
 
@@ -209,8 +210,7 @@ class _Generator:
         at = application.alarm_at = application.player.wake_at
         if at < NEVER:
             heapq.heappush(self._releases, (at, id(application), application))
-            if at - self._ahead_ns < self._loop.wake_at:
-                self._loop.wake_at = at - self._ahead_ns
+            self._loop.wake_by(at - self._ahead_ns)
 
     def _wake(self, now: int) -> None:
         """Outcomes go first, and orders one at a time, so that decaying pairs need not wait."""
@@ -231,7 +231,9 @@ class _Generator:
             application = self._applications[order.node, order.app]
             application.player.submit(row, order)
             application.connection.flush()
-        wake_at = now + self._watch_every_ns
+        if now >= self._loose_timers.earliest:
+            self._loose_timers.ring_overdue(now)
+        wake_at = min(now + self._watch_every_ns, deadlines.earliest)
         if due and due[-1][0] < wake_at:
             wake_at = due[-1][0]
         if releases and releases[0][0] - self._ahead_ns < wake_at:
