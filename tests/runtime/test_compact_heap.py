@@ -39,7 +39,7 @@ def test_freed_blocks_are_used_again():
     """)
 
 
-def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_two_huge_pages():
+def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_three_huge_pages():
     run("""
         from entlink.runtime.compact import load_compactly
 
@@ -47,6 +47,6 @@ def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_two_huge_p
         import decimal
         assert use_huge_pages() == 0
         import entlink.runtime.parts.node_host
-        assert 1 << 20 < use_huge_pages() < 4 << 20
+        assert 1 << 20 < use_huge_pages() < 6 << 20
         assert not use_compact_heap(False)
     """)

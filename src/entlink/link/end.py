@@ -38,6 +38,7 @@ from entlink.model.names import link_name
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, refusal
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
@@ -51,7 +52,7 @@ _EARLY_NS = 5 * MS
 """The lead need not hear of qubits that are freed within this of their hold's end."""
 
 
-class End:
+class End(metaclass=Slotted):
     role: Role
     applications: Applications
 

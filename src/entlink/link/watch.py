@@ -9,6 +9,7 @@ from entlink.link.hardware.grants import Grants
 from entlink.link.order import LinkOrder
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.slot import Slot
+from entlink.model.slotted import Slotted
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.records import REQUESTER
@@ -21,7 +22,7 @@ _Owed = LinkOrder | str
 """The peer may owe `_SYNC`, an order's next step, or the answer to a request of this name."""
 
 
-class Watch:
+class Watch(metaclass=Slotted):
     def __init__(self, alarms: Alarms, peer: Channel, station: Channel) -> None:
         self._alarms = alarms
         self._peer = peer

@@ -1,21 +1,21 @@
 """Loads the code of a node's turns into the compact heap, and all other code outside it."""
 
+import marshal
 import sys
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
-from types import CodeType, ModuleType
+from types import ModuleType
 
 from entlink._native import use_compact_heap
 
 _PACKAGES = "hardware", "link", "model", "node", "policy", "runtime.io", "storage", "wire"
 _OF_TURNS = (*[f"entlink.{name}." for name in _PACKAGES], "entlink.runtime.parts.node_host")
-_SELDOM_RUN = "entlink.node.programs.", "entlink.node.workers.", "entlink.hardware.processor"
-
-
-def _copy(code: CodeType) -> CodeType:
-    """The copy shares its strings and its table of lines, which a turn seldom reads."""
-    constants = tuple([_copy(each) if type(each) is CodeType else each for each in code.co_consts])
-    return code.replace(co_consts=constants)
+_SELDOM_RUN = (
+    "entlink.node.programs.",
+    "entlink.node.workers.",
+    "entlink.hardware.processor",
+    "entlink.storage.memory",
+)
 
 
 class _Loader(SourceFileLoader):
@@ -23,10 +23,10 @@ class _Loader(SourceFileLoader):
         """The compiler runs outside the heap, as its garbage would leave holes."""
         was_compact = use_compact_heap(False)
         try:
-            is_hot = self.name.startswith(_OF_TURNS) and not self.name.startswith(_SELDOM_RUN)
-            if is_hot and (code := self.get_code(self.name)):
+            if self.name.startswith(_OF_TURNS) and not self.name.startswith(_SELDOM_RUN):
+                code = marshal.dumps(self.get_code(self.name))
                 use_compact_heap(True)
-                exec(_copy(code), vars(module))
+                exec(marshal.loads(code), vars(module))
             else:
                 super().exec_module(module)
         finally:

@@ -19,6 +19,7 @@ from entlink.model.names import flow_of, measuring_nonce
 from entlink.model.orders import Reason
 from entlink.model.physics import Calibration, Measurements
 from entlink.model.refusals import GIVEN_UP, NO_FAULT
+from entlink.model.slotted import Slotted
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
@@ -29,7 +30,7 @@ _MAX_BYTES_FILED = 1 << 20
 """No more is filed at once, as large orders that expire together could overflow the channel."""
 
 
-class Lead:
+class Lead(metaclass=Slotted):
     def __init__(self, end: End) -> None:
         self.station_run = 0
         """The run of the station that was last heard. A link that is added again gets a new one."""

@@ -20,6 +20,7 @@ from time import thread_time_ns
 from typing import Protocol
 
 from entlink.model.allowance import Allowance
+from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND, US
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.side_thread import SideThread
@@ -121,7 +122,7 @@ def _answer_greeting(connection: _Connection, tls: TlsFilter, greeting: bytes) -
         return connection, None
 
 
-class ClientListener:
+class ClientListener(metaclass=Slotted):
     def __init__(
         self,
         loop: Loop,

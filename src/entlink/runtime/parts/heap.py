@@ -31,7 +31,7 @@ def environment() -> dict[str, str]:
 
 def prepare_to_share() -> None:
     """Before forking: remove the children's needless reasons to write to, and so copy, a page."""
-    _policy_caches()  # To look for them is to write to every module.
+    forget_plans()  # To look for their caches is to write to every module.
     _clear_method_cache()  # To evict a name from it is to write to that name.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
