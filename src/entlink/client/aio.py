@@ -113,8 +113,7 @@ class AsyncClient(BaseClient):
         """Reach the node for the first time. From then on the client reconnects by itself."""
         if self._session:
             raise InvalidRequest("a client connects only once")
-        self._connection = Connection(self._source, self._dispatch)
-        self._session = self._connection.session
+        self._use(Connection(self._source, self._dispatch))
         try:
             await self._connection.ready(self.timeout_s)
         except BaseException:

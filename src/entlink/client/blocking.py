@@ -197,8 +197,7 @@ class Client(BaseClient):
 
     async def _serve(self, connected: Future[None]) -> None:
         try:
-            self._connection = Connection(self._source, self._dispatch, self._lock)
-            self._session = self._connection.session
+            self._use(Connection(self._source, self._dispatch, self._lock))
             await self._ready_unless_closed()
         except Exception as error:
             connected.set_exception(error)

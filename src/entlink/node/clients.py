@@ -104,6 +104,7 @@ class Clients(metaclass=Slotted):
         connection.flow = f"{self.config.name}/{hello.app}"
         connection.token_digest, connection.greeted_at = digest, hello.now
         connection.clock.trust(steady=hello.steady is True)
+        connection.is_patient = hello.patient
         connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})

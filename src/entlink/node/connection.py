@@ -54,6 +54,8 @@ class ClientConnection:
         self.lifeline = ""
         self.backlog_sent = 0
         """How many old measured pairs the client has been sent since its last `pong`."""
+        self.is_patient = False
+        """Whether the client can wait to hear that an order is fulfilled, or its verdict safe."""
         self.closed = False
         self.rejected = False
         """Whether this node closed the connection."""

@@ -157,7 +157,7 @@ class ServedLink:
         if end.replica.caught_up:
             self.last_words.keep_house(now)
             end.old_disks.keep_house()
-        if not (end.book.open and end.replica.caught_up):
+        if len(end.book.open) == len(end.replica.resting) or not end.replica.caught_up:
             return end.is_removed
         for order in end.book.open.values():
             if not order.record.verdict:

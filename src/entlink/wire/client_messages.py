@@ -66,6 +66,12 @@ class Hello(_Request):
     client: OrderId
     steady: bool | UnsetType = UNSET
     """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
+    patient: bool = False
+    """The client can wait 2 s for a fulfilled order's `ended` or `recorded`."""
+
+
+class Hurry(_Request):
+    """The client is no longer `patient`."""
 
 
 class Pong(_Request):
@@ -184,7 +190,7 @@ class Verdict(_Request, omit_defaults=True):
     outcome: Outcome
     reason: Reason | None = None
     hurry: bool = False
-    """Has no effect: every verdict is synced at once."""
+    """Has no effect. Only `patient` clients' verdicts are not synced at once."""
     submitted: Count | None = None
     """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
     opened: Count = 0
@@ -277,7 +283,7 @@ class Drain(_Question, omit_defaults=True):
 
 Request = (
     Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
-    | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram
+    | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
 )  # fmt: skip
 
 

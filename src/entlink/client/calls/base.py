@@ -63,6 +63,11 @@ class BaseClient(ABC):
             ids = [pair.id for pair in self._own_pairs(pairs) if not pair.lost]
         self._act(lambda: self.session.release(ids, now_ns()))
 
+    def _use(self, connection: Connection) -> None:
+        """An `on_event` may be waiting for any outcome. Other applications show when they wait."""
+        connection.session.is_patient = self._on_event is None
+        self._connection, self._session = connection, connection.session
+
     def _unrecorded(self) -> list[Unrecorded]:
         return self._session.unrecorded(now_ns()) if self._session else []
 

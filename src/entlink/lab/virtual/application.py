@@ -135,6 +135,7 @@ class ApplicationProcess(Process):
         self.session = Session(
             self.credential, self.rng.randbytes(8).hex(), self.name, steady=steady
         )
+        self.session.is_patient = self.timing.patient_clients
         if self.timing.lifelines:
             self._node.living_clients.add(self.session.show_life(self.session.client_id))
         record = self._record if steady else self._record_forecast

@@ -64,6 +64,7 @@ class SharedLog(metaclass=Slotted):
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
         self._unarchived = 0
+        self._wants_sync = False
         self._checkpointed_at = self._expired_at = now
         self._changed_since_checkpoint = False
         self._has_unsynced = False
@@ -81,12 +82,17 @@ class SharedLog(metaclass=Slotted):
             yield _decode(record)
 
     def append(self, link: str, entry: Entry, urgent: bool) -> None:
-        """An entry that is not `urgent` waits for the next sync."""
+        """An entry that is not `urgent` waits for the next sync, for a limited time.
+
+        An archiving can wait until the next checkpoint, since the lead would only repeat it.
+        """
         self.ledger.append(_encode((link, entry)))
         self.links[link] = None
         if urgent:
             self._sync_at = 0
-        if type(entry) is OrderArchived:
+        if type(entry) is not OrderArchived:
+            self._wants_sync = True
+        else:
             self._unarchived += 1
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
@@ -119,7 +125,7 @@ class SharedLog(metaclass=Slotted):
             if not (self._sync_at or self._urgent_since):
                 self._urgent_since = now
             return NEVER
-        if self.links and self._sync_at == NEVER:
+        if self._wants_sync and self._sync_at == NEVER:
             self._sync_at = now + LAZY_SYNC_NS
         if self.trouble:
             return self.retry_at
@@ -142,7 +148,7 @@ class SharedLog(metaclass=Slotted):
             self._changed_since_checkpoint = True
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
-        self._taken, self.links = self.links, {}
+        self._taken, self.links, self._wants_sync = self.links, {}, False
         self._followers_taken = len(self._followers)
         self._began_at, self._sync_at = now, NEVER
         self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
@@ -157,6 +163,7 @@ class SharedLog(metaclass=Slotted):
         taken, self._taken = self._taken, {}
         if error:
             self.links |= taken
+            self._wants_sync = True
             self.report(error, now)
             return False
         if self._followers_taken:

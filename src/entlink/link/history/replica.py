@@ -4,6 +4,8 @@
 
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
 The end of a removed link can also serve alone, and then needs only its own disk.
+
+A verdict that no client waits for *rests*: it shares the next syncs, unless it is hurried.
 """
 
 from collections import deque
@@ -24,7 +26,7 @@ from entlink.link.stages import Stage, stage_of
 from entlink.model.delays import Samples
 from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Channel, Pace
-from entlink.wire.peer_messages import Synced
+from entlink.wire.peer_messages import Hurry, Synced
 from entlink.wire.records import (
     STAMP_BITS,
     Accepted,
@@ -102,6 +104,9 @@ class Replica:
         """Whether the peer has yet to sync something that is being waited for."""
         self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
         """The orders whose verdicts may not be on both disks, each with the last one that was."""
+        self.resting: set[str] = set()
+        """The orders whose verdicts were left to rest, until those are safe."""
+        self._is_unhurried = False
         self._syncing_verdicts: dict[str, int] = {}  # this session's, by order
         self._channel = channel
         self._log = log
@@ -129,8 +134,13 @@ class Replica:
         return stage_of(order.record, self.safe_stamp, is_open=order.name in self.book.open)
 
     def safe_verdict(self, order: LinkOrder) -> RecordedVerdict | None:
-        """The verdict that applications may be told. An archived order's is always safe."""
+        """The verdict that applications may be told. An archived order's is always safe.
+
+        Whoever asks this wants to know, so a resting verdict is hurried.
+        """
         if order.name in self.unsafe_verdicts and order.name in self.book.open:
+            if order.name in self.resting:
+                self.hurry()
             return self.unsafe_verdicts[order.name]
         return order.record.verdict
 
@@ -147,7 +157,7 @@ class Replica:
         self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
         self.is_alone = False
-        self._syncing_verdicts.clear()
+        self._syncing_verdicts, self.resting, self._is_unhurried = {}, set(), False
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
             self.unsafe_verdicts.setdefault(name, order.record.verdict)
         if self._channel.session:
@@ -212,6 +222,20 @@ class Replica:
             self._log.hurry()
             self._channel.probe()
 
+    def hurry(self, pace: Pace = Pace.URGENT) -> None:
+        """Have both ends sync the resting verdicts now."""
+        if self._is_unhurried:
+            self._await_all()
+            self._channel.send(Hurry(), LATER if self._awaits_own_disk else pace)
+
+    def peer_hurries(self, hurry: Hurry) -> None:
+        """An answer brings the peer this end's last `Synced`, and hurries any later verdict."""
+        if self._is_unhurried:
+            self._await_all()
+        elif hurry.is_answer:
+            return
+        self._channel.send(Hurry(is_answer=True), LATER if self._awaits_own_disk else TWICE)
+
     def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
 
@@ -223,7 +247,7 @@ class Replica:
     def end_sync(self) -> None:
         own, received = self._own, self._received
         if own.here != own.syncing or received.here != received.syncing:
-            awaited = own.awaited > own.here or received.awaited > received.here
+            awaited = self._awaits_own_disk
             own.here, received.here = own.syncing, received.syncing
             self._channel.send(Synced(own.here, received.here), TWICE if awaited else LATER)
         if self._syncing_merge:
@@ -246,6 +270,7 @@ class Replica:
                 if stamp:
                     self.safe_stamp = stamp
                 if type(fact) is Decided:
+                    self.resting.discard(fact.name)
                     if (others := syncing.pop(fact.name) - 1) > 0:
                         syncing[fact.name] = others
                     else:
@@ -254,6 +279,19 @@ class Replica:
                     self.unsafe_verdicts = {name: self.unsafe_verdicts[name] for name in syncing}
                 return stamp, fact
         return None
+
+    @property
+    def _awaits_own_disk(self) -> bool:
+        return self._own.awaited > self._own.here or self._received.awaited > self._received.here
+
+    def _await_all(self) -> None:
+        self._is_unhurried = False
+        for facts in (self._own, self._received):
+            if facts.unsafe:
+                facts.awaited = facts.unsafe[-1][0]
+                self.awaits_peer |= facts.there < facts.awaited
+        if self._awaits_own_disk:
+            self._log.hurry()
 
     def _keep_safe_verdict(self, name: str) -> None:
         if name not in self.unsafe_verdicts:
@@ -277,5 +315,9 @@ class Replica:
         elif kind is not Acked:
             stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))  # type: ignore[arg-type]
+        if type(fact) is Decided and fact.may_rest:
+            self.resting.add(fact.name)
+            self._is_unhurried = True
+            return self.save(fact)
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return self.save(fact, urgent=True)

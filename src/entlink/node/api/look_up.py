@@ -5,11 +5,15 @@ from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
+from entlink.model.time import MS
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
+
+_HURRY_NS = 100 * MS
+"""A look-up waits no longer than this for a peer or a disk."""
 
 
 def link_of(
@@ -34,6 +38,22 @@ def link_for(
     if may_wait and (end := links.parking.end_of(request.order, connection)):
         return links.use(end.link)
     return link_of(links, connection, request)
+
+
+def answer_look_up(
+    links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
+) -> None:
+    """A verdict that rests is made safe first, or its order would seem to be running still."""
+
+    def answer(_: bool, now: int) -> None:
+        connection.send(look_up(links, clients, connection, request, now))
+
+    name, link = request.order, link_of(links, connection, request)
+    if link and name in link.end.replica.resting and (order := link.end.book.open.get(name)):
+        safe_verdict = link.end.replica.safe_verdict
+        link.waits.add(order, connection, lambda o: bool(safe_verdict(o)), answer, now, _HURRY_NS)
+    else:
+        answer(True, now)
 
 
 def look_up(
@@ -74,7 +94,7 @@ def open_orders(
         return Error("busy", f"the link to {request.peer} is catching up", request.ref)
     listed = []
     for order in link.end.book.open.values():
-        if order.app == connection.app:
+        if order.app == connection.app and order.name not in link.end.replica.resting:
             found = link.holders.status(order, now)
             has_unread = not order.stored and order.cursor.through < found.committed
             if found.state == "running" or has_unread:

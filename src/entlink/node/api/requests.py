@@ -10,7 +10,7 @@ from entlink.model.physics import Basis, can_be_drawn
 from entlink.node.api import absences, cancels, reports
 from entlink.node.api.absences import is_about, made_no_order
 from entlink.node.api.console import Console
-from entlink.node.api.look_up import link_for, look_up, open_orders
+from entlink.node.api.look_up import answer_look_up, link_for, open_orders
 from entlink.node.api.ordering import Ordering
 from entlink.node.api.syncs import Syncs
 from entlink.node.clients import Clients
@@ -47,11 +47,12 @@ class Requests:
             client.Operate: self._operate,
             client.RunProgram: programs.handle,
             client.Pong: self._pong,
+            client.Hurry: self._hurry,
             client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
-            client.LookUp: self._look_up,
+            client.LookUp: partial(answer_look_up, links, clients),
             client.GetOrders: self._get_orders,
             client.GetLinks: self._get_links,
             client.Inspect: console.handle,
@@ -133,8 +134,10 @@ class Requests:
         if _is_valid(connection, request.terms.objection, request.ref):
             self.ordering.quote(connection, request, now)
 
-    def _look_up(self, connection: ClientConnection, request: client.LookUp, now: int) -> None:
-        connection.send(look_up(self._links, self._clients, connection, request, now))
+    def _hurry(self, connection: ClientConnection, _: client.Hurry, now: int) -> None:
+        was_patient, connection.is_patient = connection.is_patient, False
+        for link, order in self._orders_read_by(connection) if was_patient else ():
+            link.end.changed(order, now)  # Only an ordinary order's verdict rests.
 
     def _get_orders(
         self, connection: ClientConnection, request: client.GetOrders, now: int

@@ -49,7 +49,8 @@ class Progress:
             self._readers.taken(order, through, lost, taken_at)
             for_good = bool(lost) and end.qubits.waive(order, lost, connection.client, now)
         if order.stored and not order.standing:
-            acked = Acked(order.name, order.side, AckCursor(through, lost), for_good)
+            cursor, is_patient = AckCursor(through, lost), connection.is_patient
+            acked = Acked(order.name, order.side, cursor, for_good, None, is_patient)
         else:
             cursor = _cursor(order, through, lost, ack)
             acked = rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))

@@ -161,7 +161,7 @@ class Verdicts:
         else:
             self.unrecorded[order.name] = [holder]
         if verdict != record.verdict:
-            self._steps.decide(order, verdict, now)
+            self._steps.decide(order, verdict, now, is_patient=holder.is_patient)
         else:
             end.changed(order, now)
 

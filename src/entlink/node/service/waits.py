@@ -1,5 +1,6 @@
 """Answers that wait for one link's disks, each for a limited time."""
 
+from bisect import insort
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -38,14 +39,16 @@ class DiskWaits:
         is_done: Callable[[LinkOrder], bool],
         answer: Callable[[bool, int], None],
         now: int,
+        patience_ns: int = PATIENCE_NS,
     ) -> None:
         """`answer` is called once, and is told whether `is_done` came true in time."""
         if (done := is_done(order)) or self._by_app[connection.app] >= MAX_OPEN_PER_APPLICATION:
             answer(done, now)
             return
-        wait = _Wait(order.name, connection, is_done, answer, now + PATIENCE_NS)
+        order.deviate()
+        wait = _Wait(order.name, connection, is_done, answer, now + patience_ns)
         self.by_order.setdefault(order.name, []).append(wait)
-        self._by_age.append(wait)
+        insort(self._by_age, wait, key=lambda each: each.until)
         self._by_app[connection.app] += 1
         self._end.alarms[self._give_up, None] = self._by_age[0].until
 

@@ -167,7 +167,12 @@ def draw_programs_case(seed: int) -> Case:
     return _with_enough_retention(with_programs(rng, case, PERFECT_DECAY_MS))
 
 
-DRAWS: dict[str, Callable[[int], Case]] = {
+def _perhaps_patient(draw: Callable[[int], Case], seed: int) -> Case:
+    case, is_patient = draw(seed), Random(f"patience/{seed}").random() < 0.5
+    return replace(case, timing=replace(case.timing, patient_clients=is_patient))
+
+
+_DRAWS: dict[str, Callable[[int], Case]] = {
     "mixed": partial(_perhaps_standing, draw_case, STANDING_CHANCE),
     "turmoil": partial(_perhaps_standing, draw_turmoil_case, STANDING_CHANCE),
     "attrition": partial(_perhaps_standing, draw_attrition_case, STANDING_CHANCE),
@@ -180,6 +185,9 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     "programs": draw_programs_case,
     "moves": draw_moves_case,
     "hosts": draw_hosts_case,
+}
+DRAWS: dict[str, Callable[[int], Case]] = {
+    name: partial(_perhaps_patient, draw) for name, draw in _DRAWS.items()
 }
 
 
