@@ -111,7 +111,12 @@ static PyObject *receive(ChannelSet *self, PyObject *const *args, Py_ssize_t cou
     return PyObject_CallFunctionObjArgs(self->greeted, args[0], args[1], NULL);
 }
 
-/* With no list for `then`, only those that go first transmit. A channel that is silent stirs its
+static bool upset(ChannelSet *self, Member member) {
+    return succeeded(PyObject_CallMethod((PyObject *)member.channel, "on_upset", NULL)) &&
+           stir(self, member.owner);
+}
+
+/* With no list for `then`, only those that go first transmit. A channel that is silent upsets its
  * owner at each repeat, so the owner sees for how long it has been. */
 bool channels_transmit(ChannelSet *self, Ns now, PyObject *first, PyObject *then) {
     if (!is_made(self)) return false;
@@ -124,7 +129,7 @@ bool channels_transmit(ChannelSet *self, Ns now, PyObject *first, PyObject *then
         PyObject *out = member.goes_first ? first : then;
         if (out && now >= channel->wake_at) {
             bool is_overdue = channel->wake_at && channel->seal && channel_is_silent(channel, now);
-            if (!channel_transmit(channel, now, out) || (is_overdue && !stir(self, member.owner)))
+            if (!channel_transmit(channel, now, out) || (is_overdue && !upset(self, member)))
                 return false;
         }
         wake_at = least(wake_at, channel->wake_at);

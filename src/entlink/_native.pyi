@@ -148,6 +148,7 @@ class SealedStream:
     - `_greeted(datagram, now)` with a greeting, or a datagram that has another prefix;
     - `_greet(now, out)` from `transmit`, once `_greet_at` has come;
     - `_failed(error)` with whatever `_greeted`, the cipher or the decoder raises;
+    - `on_upset()` at each repeat while it is silent, if it is in a `ChannelSet`;
     - `_overflowed()` in place of a `send` that finds over `MAX_BACKLOG_BYTES` waiting.
     """
 

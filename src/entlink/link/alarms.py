@@ -10,6 +10,8 @@ Alarm = tuple[Callable[[Any, int], object], Any]
 class Alarms(dict[Alarm, int]):
     """When each alarm rings, once. A link has few, so a plain dictionary is quickest."""
 
+    __slots__ = ()
+
     def ring(self, now: int) -> None:
         """Ring the alarms that are due, in the order of their times, however late they are."""
         for alarm in sorted([a for a, at in self.items() if at <= now], key=self.__getitem__):

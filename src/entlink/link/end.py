@@ -134,6 +134,9 @@ class End(metaclass=Slotted):
         self._sessions = (0, 0, 0)
         self.hardware_trouble: Reason | None = None
         """What ailed the hardware when the role last looked. The role hears of changes."""
+        self._is_upset = True
+        for channel in self.channels:
+            channel.on_upset = self._upset
         self._is_in_round = False
         self._next_rounds: deque[LinkOrder] = deque()
         self.to_arm: list[int] = []
@@ -206,23 +209,14 @@ class End(metaclass=Slotted):
 
     def settle(self, now: int) -> int:
         """Finish this end's turn, before its channels transmit. Returns when to call again."""
-        to_peer, to_station, to_device = self.channels
         alarms = self.alarms
         if alarms and min(alarms.values()) <= now:
             alarms.ring(now)
             if self.unnoted:
                 self.note_herald()
-        if self.book.lacking:
-            self._ask_for_damaged_orders()
-        if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
-            self.follow_sessions(now)
-        if self.hardware_trouble or to_station.silent_since < now or to_device.silent_since < now:
-            self._follow_silence(now)
-        replica = self.replica
-        if replica.state is not SERVING and replica.catch_up and not replica.catch_up.done:
-            replica.catch_up.send_more()
-            if replica.catch_up.done:
-                self.role.new_condition(now)
+        is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
+        if is_upset or self.replica.state is not SERVING:
+            self._follow_channels(now)
         if self.grants.needs_the_time:
             self.grants.follow_turns(None, now)
         return min(alarms.values()) if alarms else NEVER
@@ -401,11 +395,24 @@ class End(metaclass=Slotted):
 
     # The station and the device
 
-    def _follow_silence(self, now: int) -> None:
-        """A channel that owes an answer keeps waking this end, which so sees it fall silent."""
+    def _upset(self) -> None:
+        self._is_upset = True
+
+    def _follow_channels(self, now: int) -> None:
+        """Act on a new session, on a silence that has begun or ended, and on room to catch up."""
+        (to_peer, to_station, to_device), replica = self.channels, self.replica
+        if self.book.lacking:
+            self._ask_for_damaged_orders()
+        self._is_upset = False
+        if self._sessions != (to_peer.session, to_station.agreed, to_device.agreed):
+            self.follow_sessions(now)
         if self.hardware_trouble is not (trouble := self.hardware.trouble(now)):
             self.hardware_trouble = trouble
             self.role.new_condition(now)
+        if replica.state is not SERVING and replica.catch_up and not replica.catch_up.done:
+            replica.catch_up.send_more()
+            if replica.catch_up.done:
+                self.role.new_condition(now)
 
     def _on_herald(self, herald: station.Herald, now: int) -> None:
         delay_ns = herald.limit - herald.bound_at - (self.clock.local_before(herald.limit) - now)

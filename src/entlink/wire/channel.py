@@ -12,6 +12,7 @@ from cryptography.exceptions import InvalidTag
 from entlink._native import KEEPALIVE_NS, MAX_BACKLOG_BYTES, RepeatBudget, SealedStream
 from entlink.model.config import Address
 from entlink.model.incarnations import UNMOVED, Parties
+from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.clock import RemoteClock
 from entlink.wire.datagram import Datagram, Route
@@ -77,7 +78,7 @@ def processor_channel_name(node: str) -> str:
     return f"processor/{node}"
 
 
-class Channel(SealedStream):
+class Channel(SealedStream, metaclass=Slotted):
     """One end of a channel. Exactly one of the two ends `dials`.
 
     Within a session, messages arrive in order and exactly once. A session ends only when an end
@@ -129,6 +130,8 @@ class Channel(SealedStream):
         """And its calibration, if it is hardware."""
         self.mismatch: type[Mismatch] | None = None
         """What keeps the other end from a session, if it is heard and has not been replaced."""
+        self.on_upset: Callable[[], object] = tuple
+        """This is called when the session may have changed, or the other end is silent."""
         self.tells_replaced = False
         """Whether `receive` raises `FromReplaced`, for an owner that can answer a sender."""
 
@@ -218,6 +221,7 @@ class Channel(SealedStream):
             self.probe()  # What was sent before the listener had the keys is lost.
         if self._handshake.confirmed or self._handshake.wake_at == NEVER:
             self.agreed = self.session
+        self.on_upset()
 
     def _failed(self, error: BaseException) -> None:
         if isinstance(error, msgspec.DecodeError):
@@ -266,6 +270,7 @@ class Channel(SealedStream):
         self._sealers = self._openers = None
         self.session = self.agreed = 0
         self._complaints.clear()
+        self.on_upset()
 
     def _tick_phase_ns(self) -> int:
         """The same for all of a node's channels, but not for all the nodes on a machine."""

@@ -226,7 +226,7 @@ class ClientListener(metaclass=Slotted):
                 self._drop(connection)
         elif connection.is_lent:
             return
-        elif connection.awaits_handshake and events & _HUNG_UP:
+        elif events & _HUNG_UP and connection.awaits_handshake:
             self._drop(connection)  # It has tired of waiting, here or before it was accepted.
         elif events & (EPOLLIN | _HUNG_UP) and connection not in connection.party.queue:
             if not connection.party.queue and self._has_turn(connection):
@@ -294,8 +294,8 @@ class ClientListener(metaclass=Slotted):
         party.reads += 1
         party.took_ns += took_ns
         party.allowance.charge(took_ns, now_ns())
-        is_open = connection.number in self._connections
-        if is_open and (connection.unread or (connection.tls and connection.tls.ended)):
+        has_more = connection.unread or (connection.tls and connection.tls.ended)
+        if has_more and connection.number in self._connections:
             self._enqueue(connection)
 
     def _move(self, connection: _Connection, party: _Party) -> None:
