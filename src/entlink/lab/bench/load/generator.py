@@ -127,6 +127,7 @@ class _Application:
         self.alarm_at = NEVER
         self.connection = Connection(credential, self._handle)
         session, node, app = self.connection.session, credential.node, credential.app
+        session.is_patient = True  # A player waits for no incoming order's outcome.
         self.player = Player(session, node, app, recorder.write, now_ns, tally=generator.tally)
 
     def _handle(self, event: Event) -> None:
@@ -185,9 +186,9 @@ class _Generator:
     def cancel_open(self) -> None:
         self._due.clear()
         for application in self._applications.values():
-            if application.player.open_orders:
-                application.player.cancel_open()
-                application.connection.flush()
+            application.player.cancel_open()
+            application.connection.session.hurry(now_ns())
+            application.connection.flush()
 
     def progress(self, *, last: bool = False) -> LoadProgress:
         self._not_yet_accepting = [
