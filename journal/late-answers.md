@@ -37,11 +37,23 @@ that an older one was waiting for. With hand-overs of 0.4 ms it gives 0.965 and 
 
 **The price** is slower answers on an overloaded link: their median went from 10 to 63 ms, and the slowest from 80 to 110 ms. An admitted order would have spent that time in the queue.
 
+## Later changes
+
+The table above corrects for luck with an exponent of 1.3, which flattered those photons by about 0.003. The exponent is now 1.1. These runs are on other photons.
+
+| Change | Effect |
+|---|---|
+| A flow that asks for over half of the link cannot plead luck | `overload` from 0.958 to 0.960. Its two flows had passed in and out of being modest, and blamed each other. |
+| Narrow blame removed again | With the row above it gains nothing, and it had cost a modest flow that orders in bursts a third of its second orders. |
+| The higher the load, the fewer orders wait | At three times capacity, a test's kept share from 96.7% to over 97%. Answers there take 31 ms, not 48. |
+| A link that is over 110% busy values a missed hand-over at 10 orders, not 30 | `uneven` from 0.921 to 0.925. One set in 800 is then missed. |
+| A flood is blamed for keeping out an order that only a warm memory admits | With hand-overs of 4.6 ms, a modest flow from 64% to 73% of its orders. It gets 85% alone. |
+| Orders that shut all others out get 5% of the time, not 8% | A modest flow beside them lost a tenth of its orders, which was just the audit's limit. |
+
 ## What failed
 
 | Tried | Result |
 |---|---|
-| No blame at all | No better than narrow blame, and it protects nobody. |
 | No precedence for modest flows among the waiting orders | 0.001 more. |
 | Two waiting orders for the flows over their share, not three | 0.002 less. |
 | Every flow above its share waits for a safe place, even if luck explains the excess | A flow that asked for just its share, in a crowd of every shape, fell from 87% of its orders to 78%. It has no next order to take the place. It now gets 89%. |

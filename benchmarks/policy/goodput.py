@@ -3,7 +3,7 @@
 python -m benchmarks.policy.goodput SCENARIO [--load 1] [--seconds 40] [--hand-over-ms 0.7]
 
 Each link is played by itself. A run that got 1% more pairs than its attempts yield on average makes
-about 1.3% more sets. Correcting for that lets a short run show a difference of 0.002.
+about 1.1% more sets. Correcting for that lets a short run show a difference of 0.002.
 """
 
 import argparse
@@ -32,7 +32,7 @@ def tally(scenario, hand_over_ms, link):
     last = [order for order in scenario.orders if order.link == link.name][-1]
     terms = Terms("keep", last.pairs, last.min_fidelity, last.deadline_ms, True, last.hold_ms)
     first, *_, final = [r.so_far for r in cluster.truth if getattr(r, "so_far", None)]
-    luck = ((final[1] - first[1]) / (final[0] - first[0])) ** 1.3
+    luck = ((final[1] - first[1]) / (final[0] - first[0])) ** 1.1
     sets_per_s = physical_limit(link.calibration, terms).sets_per_s
     counts["capacity"] = sets_per_s * scenario.last_order_s * luck
     return counts

@@ -74,9 +74,10 @@ def test_newcomers_may_have_the_periods_that_a_standing_order_has_really_earned(
 @pytest.mark.parametrize(("flood", "per_s"), [(LARGE, 12), (key(160, 990), 5)])
 def test_a_flood_that_can_be_neither_passed_nor_waited_for_rests(flood, per_s):
     requests = traffic(60, modest=(SENSING, 2), flood=(flood, per_s))
-    run = Run(requests, 61, link(success_prob=1e-4, decay_ms=600))
-    assert run.share_fulfilled("modest", after_s=6) > 0.9
-    refusals = [order.declined for order in run.orders("flood", after_s=6) if order.declined]
+    hardware = link(success_prob=1e-4, decay_ms=600)
+    runs = [Run(requests, 61, hardware, seed=seed) for seed in range(5)]  # Each varies by 0.03.
+    assert sum(run.share_fulfilled("modest", after_s=6) for run in runs) / len(runs) > 0.9
+    refusals = [order.declined for order in runs[0].orders("flood", after_s=6) if order.declined]
     assert max(refusal.retry_after_ms for refusal in refusals) > 1000
 
 

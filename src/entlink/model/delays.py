@@ -1,7 +1,7 @@
 """Measured delays. They are rounded to a few steps, so that what rests on them can be cached."""
 
-import math
 from array import array
+from bisect import bisect_left
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,6 +12,10 @@ MEMORY_NS = 3 * SECOND // 2
 """After this long without a sample, a delay that nothing can probe is forgotten."""
 ONE_WAY = 0.6
 """Of a round trip: one hop, and the doubt that it leaves about the other's clock."""
+_STEPS = [0, *(int(STEP**power) for power in range(192))]
+_BETWEEN_STEPS = [1, *(STEP ** (power + 0.5) for power in range(191))]
+_SMALL_NS = 3 * MS
+"""Delays below this are worked out again only now and then, unless a sample is clearly slower."""
 _SAMPLES, _LONG_RUN = 32, 96
 _FAR = 4
 _SAVES_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
@@ -27,6 +31,13 @@ class Delay(NamedTuple):
     def spread_ns(self) -> int:
         """About a standard deviation."""
         return max(self.slow_ns - self.usual_ns, 0) * 2 // 3
+
+
+def slower(one: Delay, other: Delay) -> Delay:
+    """The greater of each figure."""
+    if one < other:
+        one, other = other, one
+    return one if one[1] >= other[1] else Delay(one[0], other[1])
 
 
 class Lag(NamedTuple):
@@ -78,13 +89,13 @@ class Delays(NamedTuple):
 
 def coarse(ns: float) -> int:
     """The nearest step."""
-    return int(STEP ** round(math.log(ns, STEP))) if ns > 1 else 0
+    return _STEPS[bisect_left(_BETWEEN_STEPS, ns)]
 
 
 class Samples:
     """The latest of some delay. The worst is passed over, so one pause counts for nothing."""
 
-    __slots__ = ("_in_spells", "_recent", "_unseen", "at", "delay")
+    __slots__ = ("_high", "_in_spells", "_low", "_recent", "_unseen", "at", "delay")
 
     def __init__(self, *known: int, in_spells: bool = False) -> None:
         """If it is slow `in_spells`, two quick samples in a row end one."""
@@ -93,6 +104,7 @@ class Samples:
         self._in_spells = in_spells
         self._recent = array("q", known)
         self._unseen = 0  # how many more usual samples need no fresh look
+        self._low = self._high = 0  # what counts as a usual sample
 
     def doubt(self, now: int) -> None:
         """Orders are refused for this delay, so no new sample will show that it has shrunk."""
@@ -102,11 +114,20 @@ class Samples:
 
     def add(self, ns: int, now: int) -> bool:
         """Returns whether `delay` has changed. It ignores a wobble of one step."""
-        recent, (old_usual, old_slow) = self._recent, self.delay
-        if self._unseen and ns <= old_slow <= _FAR * ns:
-            recent.append(ns)
+        if self._unseen and self._low <= ns <= self._high:
+            self._recent.append(ns)
             self.at, self._unseen = now, self._unseen - 1
             return False
+        has_changed, count = self._look(ns, now), len(self._recent)
+        if (slow_ns := self.delay.slow_ns) < _SMALL_NS:
+            self._low, self._high, self._unseen = 0, 3 * slow_ns // 2, min(count, _SAMPLES // 4)
+        else:
+            self._low, self._high = slow_ns // _FAR, slow_ns
+            self._unseen = min(count, _SAMPLES) // 5
+        return has_changed
+
+    def _look(self, ns: int, now: int) -> bool:
+        recent, (old_usual, old_slow) = self._recent, self.delay
         if now - ns < self.at and min(ns, recent[-1]) > _FAR * old_usual > 0:
             recent[-1] = max(ns, recent[-1])  # It is the same pause, but only for so long.
             self.at = min(now, self.at + ns // 2)
@@ -114,7 +135,7 @@ class Samples:
         is_over = self._in_spells and len(recent) and _FAR * max(ns, recent[-1]) < old_slow
         recent.append(ns)
         del recent[: -2 if is_over else -_SAMPLES if self._in_spells else -_LONG_RUN]
-        self.at, self._unseen = now, min(len(recent), _SAMPLES) // 5
+        self.at = now
         slow, usual = self._slow_and_usual(recent[-_SAMPLES:])
         if len(recent) > _SAMPLES and slow < 0.6 * old_slow:  # The latest may just be lucky.
             slow, usual = max((slow, usual), self._slow_and_usual(recent))
@@ -152,6 +173,9 @@ class Saves:
             recent.clear()
             return False
         recent.append(ns)
+        is_usual = old_usual <= 2 * ns <= 3 * old_slow <= 6 * _SMALL_NS
+        if is_usual and len(recent) % 4 and len(recent) > _SAMPLES // 2:
+            return False
         is_new_spell = min(recent[-2:]) > 3 * old_usual or 3 * max(recent[-2:]) < old_usual
         del recent[: -2 if is_new_spell else -_SAMPLES // 2]
         if old_usual and len(recent) < 2:

@@ -36,14 +36,17 @@ from entlink.policy.plans import (
     plan_for,
     worth_at,
 )
-from entlink.policy.room import leaves_room, needs_room, shuts_out_ns
+from entlink.policy.room import leaves_room, nearly_fits, needs_room, shuts_out_ns
 from entlink.policy.schedule import Schedule
+from entlink.policy.shapes import Shapes
 from entlink.policy.shares import Flow, Shares, has_place
 from entlink.policy.warming import WarmingClaim
 
 PLACES = 128
 """A link has this many places for orders that still need pairs."""
 LEAST_RISK = 1 - MOST_CONFIDENT
+_MOST_ALLOWANCE = 0.03
+"""Flows with nearer deadlines may double an order's risk, but add no more than this to it."""
 SHORT_QUEUE = 3
 _IN_VAIN = 0.95
 """No job waits if the first in the queue is this sure to outlast its patience."""
@@ -61,7 +64,7 @@ class Admission(Schedule):
 
     def begin(self, clock: int, calibrated: Calibration, link: Calibration, now: int) -> None:
         super().begin(clock, calibrated, link, now)
-        self._claim = WarmingClaim()
+        self._claim, self._shapes = WarmingClaim(), Shapes(self)
         if self._shares_on != (clock, calibrated):
             self._shares, self._shares_on = (
                 Shares(partial(needs_room, self), self.reserve),
@@ -75,9 +78,9 @@ class Admission(Schedule):
             return self._judge_standing(job, now).quote
         if self.standing.is_stale:
             self.standing.review()
-        if refusal := explanations.beyond_the_hardware(self, self.reserve, job):
-            return refusal
         self._shares.refresh(self._capacity, now)
+        if refusal := self._shapes.objection(job, worth_at(self._shares.load)):
+            return refusal
         flow = self._shares.flows.get(job.flow) or Flow(job, self.plan(job, EASY), now)
         flow.fade(now)
         return self._answer(job, flow, self.judge(job, flow, now), now)
@@ -89,22 +92,22 @@ class Admission(Schedule):
             self.standing.review()
         if wait := self.lobby.waits.pop(job, None):
             flow = wait.flow
-        elif refusal := explanations.beyond_the_hardware(self, self.reserve, job):
+        elif refusal := self._shapes.objection(job, worth_at(self._shares.load)):
             return refusal
         else:
             flow = self._note(job, now)
         lobby, shares, wait = self.lobby, self._shares, self._may_wait(job, flow, wait, now)
         if wait and lobby.has_like_before(job, flow, shares) and lobby.add(job, wait, shares, now):
             return None
-        is_choosy = wait is not None and shares.has_orders_to_spare(flow)
+        is_choosy = wait is not None and not shares.is_modest(flow)
         judgement = self.judge(job, flow, now, is_choosy=is_choosy)
         if wait and judgement.cause in (Cause.QUEUE, Cause.SHARE):
             if lobby.add(job, wait, shares, now):
                 return None
             judgement = self.judge(job, flow, now) if is_choosy else judgement
         if judgement.entry and shares.level < math.inf and shares.is_modest(flow):
-            is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS)
-            shares.answered(job, flow, is_crowded, not self.bookings.active, now)
+            is_crowded = judgement.cause in (Cause.QUEUE, Cause.QUBITS) and nearly_fits(self, job)
+            shares.answered(job, is_crowded, not self.bookings.active, now)
         if judgement.cause is None:
             self._take(job, flow, judgement, now)
             self._claim.admitted(job.flow)
@@ -199,9 +202,9 @@ class Admission(Schedule):
         if judgement.cause not in (Cause.QUEUE, Cause.RESERVE):
             return judgement
         is_light = self._shares.is_light(flow)
-        for narrower in NARROW if is_light else (TIGHT if self.queue.entries else BARE,):
-            if narrower < worth and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
-                judgement = self._judge_queued(job, self.plan(job, narrower), flow, now)
+        for other in NARROW if is_light else (min(TIGHT, worth) if self.queue.entries else BARE,):
+            if other != worth and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
+                judgement = self._judge_queued(job, self.plan(job, other), flow, now)
         if judgement.cause is Cause.QUEUE and self.standing.bookings and is_light:
             return standing_admission.before_the_turns(self, job, now) or judgement
         return judgement
@@ -245,8 +248,6 @@ class Admission(Schedule):
         )
 
     def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:
-        if explanations.objection(self.link, job.terms):
-            return None
         judgement = self.judge(job, flow, now)
         return None if judgement.cause else judgement.chance
 
@@ -263,7 +264,8 @@ class Admission(Schedule):
             return Wait(flow, until, sure_at)
         if now >= until or not queued or self._shares.load < CALM_LOAD:
             return None
-        if queued > SHORT_QUEUE and not self._shares.is_modest(flow):
+        is_resting = self._shares.rest_ns(flow, now) > 0
+        if is_resting or (queued > SHORT_QUEUE and not self._shares.is_modest(flow)):
             return None
         is_in_vain = risk(*self.queue.ahead(1, now), until - now) > _IN_VAIN
         return None if is_in_vain else Wait(flow, until, until)
@@ -307,7 +309,9 @@ class Admission(Schedule):
 
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
         is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
-        wanted = max(LEAST_RISK - (1 - chance), 0) + (LEAST_RISK + entry.risk) * is_passed
+        most = _MOST_ALLOWANCE if job.terms.deadline_ns > shares.shortest_ns else 2 * LEAST_RISK
+        wanted = max(LEAST_RISK - (1 - chance), 0)
+        wanted += (LEAST_RISK + min(entry.risk, most)) * is_passed
         wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
         wanted += is_passed and shares.blame.of(flow) > 0
         entry.allowance = max(min(wanted, chance - confidence), 0)

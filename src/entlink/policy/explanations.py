@@ -19,6 +19,7 @@ from entlink.policy.plans import (
     MOST_CONFIDENT,
     NARROW,
     NEWCOMER_WAITS_NS,
+    TIGHT,
     Plan,
     plan_for,
     rationed,
@@ -33,6 +34,9 @@ _NO_DELAYS = Delays()
 _RETRY_WHEN_SLOW_MS, RETRY_WHEN_NOISY_MS = 250.0, 5000.0
 _MUCH = 0.3
 """The nodes can be the cause of a refusal if they take this part of the order's time."""
+_WORTH_REFINING = 0.01
+"""A hopeless order's chance on ideal software is stated as it is, if it is below this."""
+_LATER = 1.25
 _FAR_LATER = 16
 """A deadline that is this many times as far off is offered only as a last resort."""
 _SLOWEST_OFFERED = 0.25
@@ -76,9 +80,21 @@ def objection(link: Calibration, terms: Terms) -> Quote | None:
 def beyond_the_hardware(schedule: Schedule, reserve: float, job: Job) -> Quote | None:
     if (quote := objection(link := schedule.link, job.terms)) is None:
         return None
+    if quote.chance > _WORTH_REFINING:
+        quote = replace(quote, chance=min(_best_alone(schedule, job), quote.chance))
     if link is not schedule.calibrated:
         quote = for_good(objection(schedule.calibrated, job.terms), quote.chance)
     return replace(quote, counter_offers=_final_offers(link, reserve, job))
+
+
+def _best_alone(schedule: Schedule, job: Job) -> float:
+    """The job's chance on an idle link, with the present delays and the memory as it is."""
+    link, rate, terms, chance = schedule.link, schedule.rate, job.terms, 0.0
+    for worth in TIGHT, BARE:
+        plan = plan_for(link, rate, terms, job.delays, worth)
+        is_warm = plan.recipe is not None and schedule.warmth.cutoff_ns >= plan.recipe.life_ns
+        chance = max(chance, alone(plan, terms, is_warm=is_warm))
+    return chance
 
 
 def for_good(if_calibrated: Quote | None, chance: float) -> Quote:
@@ -185,7 +201,8 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
         return any(alone(plan, terms, is_warm=is_warm) >= terms.confidence for plan in plans)
 
     # An empty memory is to blame only where the hardware needs a warm one.
-    is_warm = not (is_idle and would_do(1.0, _NO_DELAYS, False))
+    is_first = not (is_held or is_booked or schedule.queue.position_of(job.deadline))
+    is_warm = not (is_first and would_do(1.0, _NO_DELAYS, False))
     if would_do(schedule.rate, delays, is_warm):
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):
@@ -199,11 +216,11 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
 
 
 def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
+    """Deadlines go up in steps, so that a busy link's offers can share a few plans."""
     terms = job.terms
+    longer = math.pow(_LATER, max(math.ceil(math.log(1 + clear_ns / terms.deadline_ns, _LATER)), 1))
     for factor in (1.0, 2.0, 8.0):
-        deadline_ms = _rounded(
-            (terms.deadline_ms + max(clear_ns / MS, terms.deadline_ms / 4)) * factor
-        )
+        deadline_ms = _rounded(terms.deadline_ms * longer * factor)
         if deadline_ms > MAX_DEADLINE_MS:
             break
         later = replace(terms, deadline_ms=deadline_ms)

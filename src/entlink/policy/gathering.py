@@ -153,6 +153,9 @@ def _rates_beside_dead(rates: Sequence[float], dead_ns: float) -> Iterator[float
             mean = mean / (1 + weight) + rate * fullest
         return mean
 
+    if rates[0] >= (len(rates) - 0.5) * rates[-1]:  # Every qubit has an emitter, and acts alone.
+        yield from map((1 / (1 + rates[-1] * dead_ns)).__mul__, rates)
+        return
     usable, high = 0, mean_rate(0)
     while usable < len(rates):
         # Many dead halves make each mean costly, and the curve smooth enough to interpolate.

@@ -76,7 +76,7 @@ class HeldQubits:
         if free_at > sure_at:
             self.late_until = max(self.late_until, free_at)
         habit = self._habits.get(flow)
-        if habit is None or at > habit.at + SECOND:
+        if habit is None or at > habit.at + _MEMORY_NS // 6:
             habit = self._habit(flow, at)
         habit.pairs += len(halves)
 

@@ -18,7 +18,10 @@ _PART_OF_DEADLINE = 0.7
 _MOST_NEEDED = 0.6
 """An order that needs more of its deadline may still find pairs that the one in front has left."""
 _MOST_MODEST, _MOST_IMMODEST = 6, 3
-"""So many orders may wait for flows within their share, and so many for the others."""
+"""So many orders may wait for flows within their share, and at most so many for the others."""
+_AMPLE = 4.5
+"""n orders are enough to keep a link fed if its load to the power of n is this. Fewer are
+fresher, so that fewer fail."""
 
 
 @dataclass(slots=True)
@@ -54,7 +57,9 @@ class Lobby:
             for other, its in waits.items()
             if shares.is_modest(its.flow) == is_modest and its.until > now
         ]
-        if len(rivals) > (_MOST_MODEST if is_modest else _MOST_IMMODEST):
+        others = len(rivals) - 1
+        has_enough = others >= _MOST_IMMODEST or shares.load**others >= _AMPLE
+        if others >= _MOST_MODEST if is_modest else has_enough:
             if (oldest := min(rivals, key=lambda other: other.deadline)) is job:
                 return False
             waits[oldest].until = waits[oldest].judge_at = now

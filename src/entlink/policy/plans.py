@@ -31,10 +31,10 @@ from entlink.policy.service import (
 )
 from entlink.policy.tuning import fastest
 
-BARE, TIGHT, FAIR, EASY = 4, 30, 200, 2000
+BARE, SCANT, TIGHT, FAIR, EASY = 4, 10, 30, 200, 2000
 """How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
-not get in at all, and on a full, busy or calm link."""
-NARROW = TIGHT, 8, BARE
+not get in at all, and on an overloaded, full, busy or calm link."""
+NARROW = TIGHT, SCANT, BARE
 """An order's own chance is highest at one of these. Where pairs are scarce, it falls off fast."""
 CALM_LOAD = 0.35
 MOST_CONFIDENT = 0.999
@@ -197,9 +197,10 @@ class HandOver:
     """The time from binding until both applications have a pair. Its tail is exponential."""
 
     def __init__(self, delays: Delays) -> None:
-        steps = delays.herald, delays.keeping, delays.taking
-        self.usual_ns = usual_ns = max(sum([step.usual_ns for step in steps]), 1)
-        self._scale_ns = max(math.hypot(*[step.spread_ns for step in steps]) * 1.2, usual_ns / 4)
+        herald, keeping, taking = delays.herald, delays.keeping, delays.taking
+        self.usual_ns = usual_ns = max(herald.usual_ns + keeping.usual_ns + taking.usual_ns, 1)
+        spread_ns = math.hypot(herald.spread_ns, keeping.spread_ns, taking.spread_ns)
+        self._scale_ns = max(spread_ns * 1.2, usual_ns / 4)
         self.slow_ns = usual_ns + int(1.25 * self._scale_ns)
 
     def later_than(self, ns: float) -> float:
@@ -216,7 +217,7 @@ class HandOver:
 
 
 def worth_at(load: float) -> int:
-    return EASY if load < CALM_LOAD else FAIR if load < 0.7 else TIGHT
+    return EASY if load < CALM_LOAD else FAIR if load < 0.7 else TIGHT if load < 1.1 else SCANT
 
 
 @lru_cache(maxsize=256)
@@ -289,6 +290,8 @@ def _plan(
         # times a slow disk, or lose a message. Behind other orders, it meets their syncs.
         saving, sync = delays.saving, delays.sync
         closing_ns += 3 * saving.usual_ns // 4 + max(sync.usual_ns // 6, saving.spread_ns // 3)
+        # On a disk that never pauses, each step begins just after a sync, and waits the longest.
+        closing_ns += max(saving.usual_ns - 4 * sync.usual_ns, 0) // 5
         closing_ns += delays.peer_ns // 2 * (not delays.is_sealed_at_holder)
         spread_ns = max(saving.spread_ns, 2 * sync.spread_ns)
         spreads = spread_ns, saving.usual_ns / 16, sync.usual_ns / 3, delays.peer_ns * 0.6
@@ -417,6 +420,7 @@ def _life_to_use(
     return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
 
 
+@lru_cache(maxsize=256)
 def _filling(source: Emitters, pairs: int) -> Cumulants:
     """The time from a set's first pair to its last, if none expires."""
     return stages([source.rate_beside(taken) for taken in range(1, pairs)])
@@ -427,6 +431,7 @@ def _slow_filling_ns(source: Emitters, pairs: int) -> float:
     return mean_ns + 4 * math.sqrt(variance)
 
 
+@lru_cache(maxsize=256)
 def _testable_ns(source: Emitters) -> float:
     filling_ns = source.qubits / source.rate_beside(0)
     return min(FILLINGS * filling_ns, max(FEW_FILLINGS * filling_ns, WATCHFUL_NS))

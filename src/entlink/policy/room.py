@@ -12,6 +12,8 @@ from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
 from entlink.policy.shares import Flow, Room, Shares, holds_too_many
 
+_WARMTH_GAINS = 3
+"""An order nearly fits if an empty memory gives it at most this many times its allowed risk."""
 _DRY_ODDS = 10
 _SELDOM = 0.1
 _PASSING_COSTS = 2
@@ -77,11 +79,18 @@ def needs_room(schedule: Schedule, job: Job) -> bool:
     return not (job.terms.periods or is_booking(job.terms)) and bool(_plan_alone(schedule, job))
 
 
-def _plan_alone(schedule: Schedule, job: Job) -> Plan | None:
+def nearly_fits(schedule: Schedule, job: Job) -> bool:
+    """Whether an idle link would admit the queued job, with a little help from a warm memory."""
+    return bool(_plan_alone(schedule, job, _WARMTH_GAINS))
+
+
+def _plan_alone(schedule: Schedule, job: Job, leniency: float = 1) -> Plan | None:
     """The plan with which an idle link would admit the job, if any would do."""
+    confidence = job.terms.confidence
+    least = max(confidence - (leniency - 1) * (1 - confidence), confidence / leniency)
     for worth in NARROW:
         plan = schedule.plan(job, worth)
-        if explanations.alone(plan, job.terms, is_warm=False) >= job.terms.confidence:
+        if explanations.alone(plan, job.terms, is_warm=False) >= least:
             return plan
     return None
 

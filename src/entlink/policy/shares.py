@@ -29,7 +29,7 @@ _SIGMAS = 3
 _QUICKER, _CLEARLY = 4, 0.85
 _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
-_MOST_SHUT = 0.08
+_MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
@@ -218,21 +218,12 @@ class Shares(metaclass=Slotted):
         """For how much longer the flow must leave the link idle."""
         return flow.rests_until - now if now < flow.rests_until and not self.is_modest(flow) else 0
 
-    def answered(
-        self, job: Job, own: Flow, is_crowded_out: bool, would_idle: bool, now: int
-    ) -> None:
-        """If a modest flow's order was crowded out, blame the flow that was in its way.
-
-        Nobody is to blame if modest orders of about its size were in its way too.
-        """
+    def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
+        """If a modest flow's order was crowded out, blame the flow that was in its way."""
         self._answered_at = now
         self.blame.answered(job.flow, would_idle, now)
-        if not (is_crowded_out and self._in_the_way and self._needs_room(job)):
-            return
-        in_front = [flow for other, flow in self.seated.items() if other.deadline <= job.deadline]
-        modest_ns = sum([flow.plan.alone.time[0] for flow in in_front if self.is_modest(flow)])
-        if modest_ns < own.plan.alone.time[0] / 2:
-            self._kept_out = own
+        if is_crowded_out and self._in_the_way:
+            self._kept_out = self.flows.get(job.flow)
             flow, until = self._in_the_way
             if self._blames_from <= job.submitted < until:
                 # The blame is greater if no luck could have let the order wait for that flow's.
@@ -249,13 +240,13 @@ class Shares(metaclass=Slotted):
         return excess <= 0 or excess * excess <= _SIGMAS**2 * share / 2 * flow.grain
 
     def is_modest(self, flow: Flow) -> bool:
-        """Whether the flow asks for no more than its share, or luck can explain the excess."""
-        excess = flow.asked - self.share
-        return excess <= 0 or excess * excess <= self._luck * flow.grain
+        """Whether the flow asks for no more than its share, or luck can explain the excess.
 
-    def has_orders_to_spare(self, flow: Flow) -> bool:
-        """Whether the flow is clearly over its share, or is over it and asks for half the link."""
-        return flow.asked > max(self.share, 0.5 / flow.job.weight) or not self.is_modest(flow)
+        Luck is no excuse for a flow that asks for over half of the link.
+        """
+        if (excess := flow.asked - self.share) <= 0:
+            return True
+        return excess * excess <= self._luck * flow.grain and flow.asked * flow.job.weight <= 0.5
 
     def room(self, flow: Flow) -> Room | None:
         """A flow over its share leaves room for those that would still have had less.

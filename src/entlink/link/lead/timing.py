@@ -4,7 +4,7 @@ import math
 
 from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
-from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, coarse
+from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, coarse, slower
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Cause
 from entlink.model.time import MS, NEVER, SECOND
@@ -12,7 +12,7 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import FollowerTiming, Retime
 from entlink.wire.records import Ticket
 
-_QUICK = Lag()
+_QUICK, _NONE = Lag(), Delay()
 _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _WAITS_PER_SYNC = 8
@@ -35,7 +35,9 @@ class Timings:
     def follower_says(self, timing: FollowerTiming, now: int) -> None:
         self._follower, self._heard_at = timing, now
         self._lags |= timing.lags
-        self._end.alarms.setdefault((self._retime_channels, None), now)
+        for channel in self._end.channels:
+            if channel.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
+                self._end.alarms.setdefault((self._retime_channels, None), now)
 
     def is_due_to_cpu(self, cause: Cause | None) -> bool:
         """Waits for a CPU make every delay long, but a sync only by a few of its own end's."""
@@ -57,32 +59,29 @@ class Timings:
         is_recent = now - self._heard_at < MEMORY_NS
         queueing_ns = max(end.host.line.arming_ns(now), follower.queueing_ns * is_recent)
         if now - end.herald_delays.at < MEMORY_NS:
-            heralds = end.herald_delays.delay, follower.heralds
+            herald = slower(end.herald_delays.delay, follower.heralds)
         else:
             # What the follower last said still counts, as far as its distance explains it.
             trip_ns = max(station_ns, device_ns, min(peer_ns, 2 * follower.heralds.slow_ns))
-            heralds = (
-                Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)),
-                follower.heralds if is_recent else Delay(),
-            )
+            herald = Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns))
+            herald = slower(herald, follower.heralds) if is_recent else herald
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
-        herald, taking = Delay(*map(max, *heralds)), Delay(*map(max, own.taking, far.taking))
         # The station's answers show a slow spell before its heralds do.
         if (trip_ns := max(station_ns, now - end.hardware.station.silent_since)) > _SPELL_NS:
-            herald = Delay(*map(max, herald, [coarse(trip_ns / 2)] * 2))
+            herald = slower(herald, Delay(*[coarse(trip_ns / 2)] * 2))
         strain = end.ration.strain
         if is_stalling := with_stalls and strain.waits.slow_ns:
-            herald = Delay(*map(max, herald, strain.waits))
+            herald = slower(herald, strain.waits)
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
         return Delays(
             herald,
-            taking,
-            Delay(*map(max, own.overstay, far.overstay)),
+            slower(own.taking, far.taking),
+            slower(own.overstay, far.overstay),
             coarse(peer_ns),
-            Delay(*map(max, load.syncs.delay, follower.sync)),
+            slower(load.syncs.delay, follower.sync),
             queueing_ns,
             self._grace_ns,
             bool(is_stalling or strain.gap_ns),
@@ -108,15 +107,19 @@ class Timings:
         if end.heralds.times_sets:
             link = end.calibration
             if needs_set_timer(terms, link.life_ns(terms.min_at_delivery(link.decay_ms))):
-                return Delay()
-        follower, most_ns = self._follower, coarse(shortfall_ns_of(ticket.terms, self._grace_ns))
-        far = [ns if is_recent else min(ns, follower.grace_ns) for ns in follower.keeping]
-        return Delay(*[min(ns, most_ns) for ns in map(max, self._end.heralds.keeping(now), far)])
+                return _NONE
+        own, far = end.heralds.keeping(now), self._follower.keeping
+        if not is_recent and far.slow_ns > (grace_ns := self._follower.grace_ns):
+            far = Delay(min(far.usual_ns, grace_ns), grace_ns)
+        keeping, most_ns = slower(own, far), coarse(shortfall_ns_of(terms, self._grace_ns))
+        if keeping.slow_ns <= most_ns:
+            return keeping
+        return Delay(min(keeping.usual_ns, most_ns), most_ns)
 
     def _sealing(self, ticket: Ticket) -> tuple[Delay, bool]:
         """The admission and the last commit are synced at both ends at once, the seal in turn."""
         ends = self._end.host.log.saves.delay, self._follower.saves
-        steps = *ends, *[Delay(*map(max, *ends))] * 2
+        steps = *ends, *[slower(*ends)] * 2
         usual_ns = sum([step.usual_ns for step in steps])
         more_ns = math.hypot(*[step.slow_ns - step.usual_ns for step in steps])
         is_followers = origin_of(ticket.name) != self._end.host.node
