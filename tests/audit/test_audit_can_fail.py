@@ -240,15 +240,17 @@ def bind_on_one_arm(patch):
 
 
 def hand_over_after_a_fence(patch):
+    fenced = {}
+
     def fence(original, grants, order):
         before = dict(grants.queue)
         is_fenced = original(grants, order)
         if is_fenced and order.side:
-            grants.late = before
+            fenced[grants] = before
         return is_fenced
 
     def heralded(original, grants, herald):
-        if late := getattr(grants, "late", {}).get(herald.stamp):
+        if late := fenced.get(grants, {}).get(herald.stamp):
             late.order.heralded += len(herald.halves)
             return late.order, late.grant
         return original(grants, herald)

@@ -13,7 +13,9 @@ from entlink.link.hardware.repeats import REMEMBERED
 from entlink.model.names import pair_id
 from entlink.model.orders import Terms
 from entlink.model.physics import Z
+from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
+from entlink.wire.station_messages import Dropped
 from tests.support.raw_client import RawClient
 from tests.support.virtual import audited, flood, link, occupied, recorded, run_to_end
 
@@ -95,6 +97,17 @@ def test_a_set_timer_covers_brief_pairs_with_no_word_to_the_device(node, pairs):
         cluster.run(5)
         assert len(handed_over(cluster, node)) == count * pairs
     audited(cluster)
+
+
+@EITHER_END
+def test_a_drop_of_the_warm_memory_spares_halves_that_needed_no_keep(node):
+    cluster = Cluster([link(decay_ms=1000)])
+    cluster.app(node).habits = Habits(hoard=1)
+    pairs = hold_set(cluster, 1, hold_ms=10)
+    cluster.stations["a:b"].midpoint._station.channels["ab".index(node)].send(Dropped(NEVER))
+    assert all(occupied(cluster))  # Asking wakes the station, which then sends that.
+    cluster.run(0.003)
+    assert None not in measure(cluster, node, pairs)
 
 
 @pytest.mark.parametrize("after_us", range(0, 400, 100))

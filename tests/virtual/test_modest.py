@@ -44,13 +44,13 @@ def put_off(cluster, node):
 
 @pytest.mark.parametrize("node", "ab")
 def test_an_order_whose_chance_hangs_on_the_one_in_front_is_answered_after_it(node):
-    cluster, seconds = flooded(for_s=25), []
-    for _ in range(20):
+    cluster, seconds = flooded(for_s=70), []
+    for _ in range(60):
         _, second = collide(cluster, node)
         cluster.run(0.095)
         assert second.chance or second.is_over
         seconds.append(second)
-    assert run_to_end(cluster, *seconds).count("fulfilled") >= 10
+    assert run_to_end(cluster, *seconds).count("fulfilled") >= 30
     audited(cluster)
 
 

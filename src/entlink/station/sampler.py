@@ -40,7 +40,7 @@ LAPSED_SHARE = 0.5
 LEAST_LEFT, LEFT_AT_LAST = 0.5, 0.1
 """Held qubits do not attempt, so the same pairs can be most of those that are made. This part is
 left to orders, and it shrinks as the evidence's time runs out."""
-_ACTIVITY_LOOKS = 4
+_ACTIVITY_LOOKS, _LAPSED_LOOKS = 4, 75
 _YEAR_NS = 365 * 86_400 * SECOND
 _FEWEST_EXPIRING = 24
 _SHORTEST_LOOK_NS = 10 * MS
@@ -105,6 +105,12 @@ class Sampler:
     def redate(self, tested_at: int, now: int) -> None:
         """The earlier run's tests are known to be no older than this."""
         self.meter.trusted_at = max(self.meter.trusted_at, min(tested_at, now))
+
+    def note_storing(self, now: int) -> None:
+        """Pairs are stored again, so a link that vouches for nothing can be tested at once."""
+        is_waiting = self._sample is None and self._pairs is None and self.due_at < NEVER
+        if is_waiting and self._has_lapsed(now):
+            self.due_at = now
 
     def advance(self, now: int, *, busy_at: int) -> Sample | None:
         """Returns a sample for both ends' devices, if it is time for one."""
@@ -209,8 +215,11 @@ class Sampler:
         return None if self._asked_in in (before, None) else self._sample
 
     def _next_look(self, sample: Sample, now: int) -> int:
-        """At each tick while orders wait for it."""
-        ns = 0 if self._has_lapsed(now) else (sample.until - sample.number) // LOOKS_A_SAMPLE
+        """While orders wait for it, a quick link looks more often than at each tick."""
+        if self._has_lapsed(now):
+            soon = now + max(self._look_ns // _LAPSED_LOOKS, _SHORTEST_LOOK_NS)
+            return min(soon, self._after(0, now), sample.until)
+        ns = (sample.until - sample.number) // LOOKS_A_SAMPLE
         return min(self._after(ns, now), sample.until)
 
     def _look(self, sample: Sample, now: int) -> None:

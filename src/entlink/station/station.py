@@ -152,6 +152,8 @@ class Station:
             MIN_CUTOFF_NS < before_ns < cutoff_ns and self._hold_up_a_turn(now)
         ):
             self._drop(now)
+        if cutoff_ns and not before_ns:
+            self._sampler.note_storing(now)
         if now >= self._sampler.due_at:
             self._sample(now)
         expires = self._serve_queue(now)
