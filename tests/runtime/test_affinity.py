@@ -20,14 +20,14 @@ CPUS = [2, 0, 3, 1]
 
 
 class Machine:
-    def __init__(self, wait_ns=100_000):
+    def __init__(self, wait_ns=100_000, cpus=CPUS):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.affinity = CpuAffinity(CPUS, self.idle_ns.copy, self.waits, self.confined.__setitem__)
+        self.affinity = CpuAffinity(cpus, self.idle_ns.copy, self.waits, self.confined.__setitem__)
         self.affinity.assign("a", 10)
         self.affinity.assign("b", 20)
         self.affinity.assign("c", 21)
-        self.run(2)
+        self.run(2, busy=[0] * len(cpus))
 
     def waits(self, _pid):
         return self.waited_ns, self.runs
@@ -49,6 +49,44 @@ def machine():
 
 def test_each_process_of_a_calm_machine_has_a_cpu_of_its_own(machine):
     assert machine.confined == {10: [2], 20: [0], 21: [3]}
+
+
+def large_machine(nodes=40):
+    """It has 12 CPUs, a station whose process is 1, and nodes whose processes count from 100."""
+    machine = Machine(wait_ns=5_000, cpus=list(range(12)))
+    machine.affinity.assign("station.0", 1)
+    for number in range(nodes):
+        machine.affinity.assign(f"n{number}", 100 + number)
+    return machine
+
+
+def test_a_busy_machines_nodes_leave_cpus_to_the_stations_until_it_is_calm():
+    machine = large_machine()
+    machine.run(0.25, busy=[0.7] * 12)
+    machine.affinity.assign("n0", 99)
+    assert machine.confined[1] == machine.affinity.cpus_beside_nodes == [0, 1, 2, 3]
+    assert machine.confined[99] == machine.confined[139] == list(range(4, 12))
+    machine.run(0.25, busy=[0.1] * 12)
+    assert machine.confined[1] == machine.confined[99] == list(range(12))
+    assert machine.affinity.cpus_beside_nodes == list(range(12))
+
+
+@pytest.mark.parametrize(("stations_cores", "expected"), [(0.5, 2), (3, 4), (5.8, 6)])
+def test_the_busier_side_gets_more_cpus(stations_cores, expected):
+    machine = large_machine()
+    machine.run(0.25, busy=[0.7] * 12)
+    for _ in range(8):
+        apart = len(machine.confined[1])
+        ours, theirs = min(stations_cores / apart, 1), 5.8 / (12 - apart)
+        machine.run(0.25, busy=[ours] * apart + [theirs] * (12 - apart))
+    assert len(machine.confined[1]) == expected
+    assert sorted(machine.confined[1] + machine.confined[100]) == list(range(12))
+
+
+def test_a_busy_machine_with_few_nodes_is_not_divided():
+    machine = large_machine(nodes=12)
+    machine.run(1, busy=[0.9] * 12)
+    assert machine.confined == {}
 
 
 def test_a_kernel_that_finds_idle_cpus_is_left_alone_through_stalls_and_busy_spells():

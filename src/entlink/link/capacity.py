@@ -28,8 +28,8 @@ class Aims(NamedTuple):
     """So many of an order's ends count here, and each has the cost."""
 
 
-PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 4 * MS, 1)
-CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 10 * MS, 2)
+PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1)
+CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
 _LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE = range(7)
@@ -112,6 +112,9 @@ class Capacity:
         """Book the time that an order takes at so many of its ends."""
         booked_ns = ends * self._price_ns()
         self._cells[_BOOKED_TO] = max(self._cells[_BOOKED_TO], now) + booked_ns
+
+    def is_calm(self, now: int) -> bool:
+        return self._cells[_SHARE] < self._aims.least_share / 2 and not self._is_wanted(now)
 
     def begin(self) -> None:
         self._cells[_ORDERS] += 1

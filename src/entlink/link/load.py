@@ -16,6 +16,7 @@ from entlink.wire.peer_messages import Strain
 
 CALM = Strain()
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
+_CALM_REVIEW_EVERY_NS = 500 * MS
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
 _MANY_NODES, _MOST_FLOWS = 128, 16_384
@@ -41,7 +42,7 @@ class Load(metaclass=Slotted):
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
         self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._machine: Capacity | None = None
-        self._handed_at = 0
+        self._handed_at = self._calm_until = 0
         self._capacities = {self._own: 1.0}  # with the weight of this node's timers in each
         self._spent_ns, self._asked_at = 0, -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
@@ -74,9 +75,12 @@ class Load(metaclass=Slotted):
             self._is_excused, late_ns = False, 0
         weight, self._timed_at = min((now - self._timed_at) / _SMOOTHING_NS, 0.25), now
         counted_ns = min(late_ns, _MOST_COUNTED_NS)
-        if self.review(now):
+        if now >= self._calm_until and self.review(now):
+            self._calm_until = now + _CALM_REVIEW_EVERY_NS
             for capacity, part in self._capacities.items():
                 capacity.timer_ran(late_ns, weight * part)
+                if not capacity.is_calm(now):
+                    self._calm_until = 0
         self._lately_ns += (counted_ns - self._lately_ns) * weight / _LATELY
         if (self._lately_ns > _NOTICEABLY_LATE_NS) != self.strain.was_late:
             self._restate(self.strain.gap_ns, self.strain.waits)
@@ -116,7 +120,9 @@ class Load(metaclass=Slotted):
         pause_ns, self._ordered_at[flow] = now - self._ordered_at.get(flow, -NEVER), now
         for capacity in self._capacities:
             capacity.ask(pause_ns, weight, now)
-        return self.wait_ns(is_own, 0, now)
+        if (wait_ns := self.wait_ns(is_own, 0, now)) > 0:
+            self._calm_until = 0
+        return wait_ns
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
         """An order waits for the machine only at its requester's own node, and not at the peer."""

@@ -196,6 +196,10 @@ class Supervisor:
             self.kill(node)
             disks.replace(self.layout.node_disk(node), snapshot)
 
+    def cpus_beside_nodes(self) -> list[int]:
+        """The CPUs on which busy applications keep the fewest nodes waiting."""
+        return self._call(Fleet.cpus_beside_nodes)
+
     def pids(self) -> dict[str, int]:
         return self._call(Fleet.pids)
 

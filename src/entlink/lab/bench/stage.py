@@ -131,6 +131,8 @@ class ReplayStage:
     def _is_idle(self, now_s: float, faults: list[Future[None]], say: Say) -> bool:
         """Look in on everything, and say how it is going from time to time."""
         reports = self._pool.poll()
+        if isinstance(self.supervisor, Supervisor):
+            self._pool.run_on(self.supervisor.cpus_beside_nodes())
         for done in filter(Future.done, faults):
             done.result()
         tally = sum((Counter(report.tally) for report in reports), Counter[str]())

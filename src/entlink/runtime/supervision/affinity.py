@@ -2,7 +2,8 @@
 
 Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
-do better by themselves. journal/cpu-affinity.md has the measurements.
+do better by themselves. But a busy machine's many nodes would wait behind the long turns of its
+stations, so those two get separate CPUs. journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -26,6 +27,8 @@ _CROWDED_WAIT_NS = 40 * US
 _RUNS_A_SAMPLE = 200
 _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
+LEAST_CPUS_TO_DIVIDE = 8
+_DIVIDED_FROM, _UNEVEN = 0.45, 0.15
 
 
 class Crowding:
@@ -74,15 +77,21 @@ class CpuAffinity:
         self._cpu_of: dict[str, int] = {}
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
+        self._apart = 0  # how many of the CPUs the nodes leave to the stations
         self._retry_at = dict.fromkeys(cpus, 0)
         self._last: tuple[int, Mapping[int, int]] | None = None
+
+    @property
+    def cpus_beside_nodes(self) -> list[int]:
+        """The CPUs on which stations and busy applications should run."""
+        return self._cpus[: self._apart] or self._cpus
 
     def assign(self, part: str, pid: int) -> None:
         """A part has the same CPU after a restart."""
         self._pids[part] = pid
         if part not in self._cpu_of:
             self._cpu_of[part] = next(self._next_cpu)
-        self._apply([part], self._pinned)
+        self._apply([part], set(self._cpus) if self._apart else self._pinned)
 
     def forget(self, part: str) -> None:
         """Its process is gone, and its ID may pass to a stranger."""
@@ -98,6 +107,9 @@ class CpuAffinity:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._pinned.copy()
+        if (apart := self._cpus_to_leave(machine, [*busy.values()])) != self._apart:
+            self._apart = apart
+            self._apply(self._pids, set(self._cpus))
         if not self._crowding.found:
             # The stations, which wake most often, come first.
             parts = sorted(self._pids, key=is_hardware, reverse=True)[:_WATCHED]
@@ -114,10 +126,27 @@ class CpuAffinity:
         if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
 
+    def _cpus_to_leave(self, machine: float, busy: list[float]) -> int:
+        """How many CPUs the nodes should leave to the stations. The busier side gains one."""
+        cpus, apart = len(self._cpus), self._apart
+        if cpus < LEAST_CPUS_TO_DIVIDE or len(self._pids) < 3 * cpus:
+            return 0
+        if machine < (_CALM if apart else _DIVIDED_FROM):
+            return 0
+        if not apart:
+            return cpus // 3
+        excess = fmean(busy[:apart]) - fmean(busy[apart:])
+        step = round(excess / abs(excess)) if abs(excess) > max(_UNEVEN, 2 / cpus) else 0
+        return min(max(apart + step, 2), cpus // 2)
+
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
             if (cpu := self._cpu_of[part]) in cpus:
+                if cpu in self._pinned:
+                    allowed = [cpu]
+                elif is_hardware(part):
+                    allowed = self.cpus_beside_nodes
+                else:
+                    allowed = self._cpus[self._apart :]
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
-                    self._set_affinity(
-                        self._pids[part], [cpu] if cpu in self._pinned else self._cpus
-                    )
+                    self._set_affinity(self._pids[part], allowed)

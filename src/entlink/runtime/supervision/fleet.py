@@ -31,12 +31,15 @@ from entlink.runtime.parts import control
 from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, PartStatus
 from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
-from entlink.runtime.supervision.affinity import CpuAffinity
+from entlink.runtime.supervision.affinity import LEAST_CPUS_TO_DIVIDE, CpuAffinity
 from entlink.runtime.supervision.news import News, concerned_parts
 from entlink.system.paths import exists
 
-NODE_NICENESS = 15
-"""On a full machine the nodes must be the ones to run late, as only they can refuse work."""
+NODE_NICENESS, SMALL_MACHINE_NICENESS = 15, 7
+"""On a full machine the nodes must be the ones to run late, as only they can refuse work.
+
+A small machine's nodes have no CPUs of their own, and would then wait for too long.
+"""
 SIMULATED_PROCESSORS_NICENESS = 3
 """It is added to that of the nodes, so that a heavy program takes no CPU from an order."""
 STABLE_NS = 5 * SECOND
@@ -255,6 +258,9 @@ class Fleet:
             raise NetworkError(f"{target} is not placed on {self._host}")
         return part
 
+    def cpus_beside_nodes(self) -> list[int]:
+        return self._affinity.cpus_beside_nodes
+
     def pids(self) -> dict[str, int]:
         return {part: child.pid for part, child in self._children.items()}
 
@@ -310,10 +316,11 @@ class Fleet:
         linux.close_files_except(reports.fileno())
         nodes = sum(not is_hardware(each) for each in self.parts)
         machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
+        niceness = NODE_NICENESS if self._cpus >= LEAST_CPUS_TO_DIVIDE else SMALL_MACHINE_NICENESS
         if part == self._network.simulated_processors:
-            os.nice(NODE_NICENESS * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
+            os.nice(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
         elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
-            os.nice(NODE_NICENESS)
+            os.nice(niceness)
         run_part(self._layout, part, replace(self._options, machine=machine), reports)
 
     def _is_hub(self, node: str) -> bool:

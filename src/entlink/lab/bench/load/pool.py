@@ -109,6 +109,12 @@ class Pool:
             worker.process.join()
             worker.pipe.close()
 
+    def run_on(self, cpus: Collection[int]) -> None:
+        for worker in self._workers:
+            with suppress(OSError):  # It has just been killed.
+                if worker.process.pid:
+                    os.sched_setaffinity(worker.process.pid, cpus)
+
     def cpu_s(self) -> float:
         return sum(progress.cpu_s for progress in self.poll()) + self._dead_cpu_s
 
