@@ -46,6 +46,8 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The baseline](baseline.md)
 - [The event loop, and what a wake-up costs](event-loop.md)
 - [Why the channel is in C](native.md)
+- [A lean turn](lean-turn.md)
+- [A compact heap in huge pages](compact-heap.md)
 - [Starting and supervising 400 processes](processes.md)
 - [Which CPU runs which process](cpu-affinity.md)
 - [Waking the simulator only to send](lazy-simulator.md)
