@@ -37,15 +37,6 @@ def test_parts_join_in_order_whether_packed_or_not_and_without_a_torn_line(tmp_p
     assert (tmp_path / "all.jsonl").stat().st_mode & 0o077 == 0
 
 
-def test_records_outlive_a_kill_however_often_their_file_has_grown(tmp_path, monkeypatch):
-    monkeypatch.setattr("entlink.lab.bench.recording.ROOM_BYTES", 100)
-    written = [records.Started(t, "a", "x" * t) for t in range(300)]
-    with Recorder(path := next_part(tmp_path), "one") as recorder:
-        for line in written:
-            recorder.write(line)
-        assert list(read_part(path))[1:] == written
-
-
 def test_a_part_that_was_not_copied_whole_is_named(tmp_path):
     pack(record(tmp_path, "one"), tmp_path)
     (packed,) = parts_in(tmp_path)

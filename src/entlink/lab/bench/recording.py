@@ -1,9 +1,7 @@
 """Files of audit records: written as things happen, packed for copying, and joined."""
 
 import gzip
-import mmap
 import os
-import signal
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -17,53 +15,25 @@ from entlink.runtime.config import files
 from entlink.runtime.config.files import PRIVATE
 
 CHUNK_BYTES = 1 << 22
-ROOM_BYTES = 1 << 20
 HEADER_START = b'{"type":"header"'
 
 
 class Recorder:
-    """A new part of a record file. A record is in it, and so outlives a kill, once written.
-
-    The file is mapped, so that a record takes no system call. A kill leaves zeros at its end.
-    """
+    """One part of a record file. A record is in it, and so outlives a kill, once written."""
 
     def __init__(self, path: Path, clock: str) -> None:
-        self._fd = _private(str(path), os.O_RDWR | os.O_CREAT | os.O_TRUNC)
-        self._map = self._mapped(0, ROOM_BYTES)
+        self._file = open(path, "ab", buffering=0, opener=_private)  # noqa: SIM115
         self._encode = msgspec.json.Encoder().encode
         self.write(Header(VERSION, clock))
 
     def write(self, record: HistoryRecord | TruthRecord) -> None:
-        """A signal's handler may call this too."""
-        line = self._encode(record) + b"\n"
-        try:
-            self._map.write(line)
-        except ValueError:  # The map is full.
-            self._write_further_on(line)
+        self._file.write(self._encode(record) + b"\n")
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        os.ftruncate(self._fd, self._offset + self._map.tell())
-        self._map.close()
-        os.close(self._fd)
-
-    def _write_further_on(self, line: bytes) -> None:
-        blocked = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
-        try:
-            self._map = self._mapped(self._offset + self._map.tell(), ROOM_BYTES + len(line))
-            self._map.write(line)
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
-
-    def _mapped(self, start: int, room: int) -> mmap.mmap:
-        os.posix_fallocate(self._fd, start, room)  # Otherwise a full disk would kill the process.
-        skipped = start % mmap.ALLOCATIONGRANULARITY
-        mapped = mmap.mmap(self._fd, skipped + room, offset=start - skipped)
-        mapped.seek(skipped)
-        self._offset = start - skipped
-        return mapped
+        self._file.close()
 
 
 def parts_in(folder: Path) -> list[Path]:
@@ -128,10 +98,7 @@ def _whole_lines(path: Path) -> Iterator[bytes]:
     with file:
         try:
             while chunk := file.read(CHUNK_BYTES) + file.readline():
-                written, zero, _ = chunk.partition(b"\0")
-                yield written[: written.rfind(b"\n") + 1]
-                if zero:
-                    return
+                yield chunk[: chunk.rfind(b"\n") + 1]
         except (EOFError, zlib.error, gzip.BadGzipFile) as error:
             raise BenchError(f"{path} is damaged or was not copied whole: {error}") from None
 
