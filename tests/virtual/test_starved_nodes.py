@@ -162,3 +162,16 @@ def test_a_peer_that_is_too_late_for_one_hasty_order_is_not_down(peer):
     cluster.run(1)
     assert cluster.app(node).ask(wire.LookUp, order=order.name).reason in ("overloaded", None)
     audited(cluster)
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("for_s", [3, 3.7, 4.4])
+def test_an_idle_node_forgets_a_short_spell_within_a_second(node, for_s):
+    cluster = Cluster([link()], seed=1)
+    cluster.nodes[node].cpus = Cpus(1, 30 * MS)
+    cluster.run(for_s)
+    load = cluster.nodes[node].node.load
+    assert load.strain.waits.slow_ns
+    cluster.nodes[node].cpus = None
+    cluster.run(1)
+    assert not load.strain.waits.slow_ns

@@ -42,7 +42,7 @@ class Load(metaclass=Slotted):
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
         self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._machine: Capacity | None = None
-        self._handed_at = self._calm_until = 0
+        self._handed_at = self._calm_until = self._probing_since = 0
         self._capacities = {self._own: 1.0}  # with the weight of this node's timers in each
         self._spent_ns, self._asked_at = 0, -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
@@ -146,12 +146,16 @@ class Load(metaclass=Slotted):
             capacity.begin()
 
     def _probe(self, late_ns: int, now: int) -> None:
+        if not self._probes:
+            self._probing_since = now
         self._probes.append(late_ns)
         if max(self._probes) < _LONG_WAIT_NS:
             self._probes.clear()
         is_known = late_ns > MS and len(self._probes) == _PROBES
         is_idle = is_known and now - self._asked_at > _IDLE_AFTER_NS
-        pause_ns = _IDLE_PROBE_EVERY_NS if is_idle else _PROBE_EVERY_NS
+        # The pause grows with the spell, so that the end of a short one is soon noticed.
+        idle_ns = min((now - self._probing_since) // 10, _IDLE_PROBE_EVERY_NS) if is_idle else 0
+        pause_ns = max(idle_ns, _PROBE_EVERY_NS)
         self.probe_at = now + pause_ns if self._probes else NEVER
         if (waits := self._waits()) != self.strain.waits:
             self._restate(self.strain.gap_ns, waits)
