@@ -28,6 +28,43 @@ Unless they say otherwise, the figures are single runs of 3 to 8 s on real proce
 - **A gap must not be wider than all flows need.** With 12 flows it overshot to 16 s, and a virtual hub stood idle for half of the time.
 - **An order counts when its turn comes.** Counting it when it booked made orders seem cheap in the first 0.1 s.
 
+## Following CPU time, and not lateness
+
+At first the cost followed the timers' lateness directly. Lateness is flat and then steep, so the nodes' share of the machine swung between 33 and 63% once a second.
+CPU time is linear in the rate. So the cost now holds the CPU time at an allowed share, and lateness moves only that share, slowly.
+
+Timers were also blind to part of the machine. On 32 cores, with nodes at full priority, the load generator once ran 3 s late while the nodes kept admitting, and half of the
+orders failed. So late heralds and late applications count too. Each counts only beyond its path's least delay, so a distant station does not look like a lack of CPU.
+
+| `tidewater --scale 0.16 --load 20`, nodes at `nice` 4 | Orders a second | Kept |
+|---|---|---|
+| The cost follows the hand-overs' lateness | 278 | 98.8% |
+| It follows the CPU time | 328 | 99.3% |
+
+| On 2 cores, side by side | A limit of 0.7 ms | 1.1 ms |
+|---|---|---|
+| `overload` | 149 a second, 99.3% kept | 188, 97.4% |
+| `tidewater --scale 0.07 --load 20` | 69, hand-over p99 14 ms | 67, 23 ms |
+
+The lower limit ships. It leaves a quarter to a third of a full machine idle.
+
+## How it levels off
+
+| Offered | Fulfilled a second | Kept |
+|---|---|---|
+| `tidewater --scale 0.16` at loads 4, 20 and 40 | 241, 256, 208 | 99.0, 99.7, 99.5% |
+| One process of a hub with 32 links, on its own core: 750, 2,000, 6,000 and 25,000 a second | 768, 683, 606, 393 | 99.9% or more |
+
+In the last of those the load generator took a third of the machine, and the machine's gap was the limit. On 32 cores, `tidewater --load 20` fulfilled 1,350 to 1,680 a second in runs of 4 s, with 99.1 to 99.2% kept and a
+hand-over p99 of 12 to 14 ms. After its first 1.5 s it fulfilled 1,700 to 2,100. `exchange --load 3` with eight workers fulfilled 2,390, with 99.65% kept.
+
+## What is left
+
+- **The limit is an order's own cost.** In a profile on 5 cores, nodes spent only 1.12 times as much for each fulfilled order at load 20 as at load 2. On 32 full cores they spent 8 ms.
+  5,000 orders a second would need 3.5 ms.
+- The first guesses are constants. They matter for about the first second of a flood, which serves a fifth to a third fewer than later ones. On 32 cores, 2 to 7% of the orders of the first 0.1 s still fail.
+- Every order books the same cost, whatever its kind.
+
 ## How a flood broke `share_denied`
 
 The audit reported it once, in a run whose records are lost, and eight further runs of that code did not. So this cause is read from the audit's rule, and not from a record.

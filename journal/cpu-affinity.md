@@ -51,6 +51,27 @@ four. Waits rank above cores, so the supervisor now watches first. The two kerne
 100 µs a wake-up, and the line is at 40. On the slower machine the gain stays: against a2db86f, `overload` went from
 0.910 to 0.918 of capacity to 0.929 to 0.939. The 8-core machines were not run again.
 
+## A busy machine
+
+A full metro ran late with a quarter of its CPUs idle. Its nodes take short turns, and its stations and load generators take long ones, behind which a node that wakes on the same CPU waits.
+These are single runs of `tidewater` for 4 s on 32 cores, whose host withheld up to a tenth of the CPU time.
+
+| Stored orders a second | Undivided | The CPUs divided |
+|---|---|---|
+| Load 20, nodes at `nice` 15 | 862 | 1,347 |
+| Load 20, at `nice` 7, two seeds | 1,162 and 1,473 | 1,390 and 1,683 |
+| Load 10, at `nice` 7 | 1,133 | 1,301 |
+
+| Also tried | Result |
+|---|---|
+| Dividing 5 CPUs | It gave 209 a second against 256, as whole CPUs are too coarse. So it needs 8, and sizes between 5 and 32 were not measured. |
+| That, with the generators free to run anywhere | It gave 188. |
+| A fixed 9 of 32 CPUs | It gave 1,004, so the border moves. |
+| `nice` 7 against 15 on 2 cores, side by side | It gave 85 against 71. On 32 cores the generators then ran up to 131 ms late, so only small machines use 7. |
+| 32 generator processes against 10, with an earlier rule | They gave 248 against 959. So there is at most one for three CPUs. |
+| 2 station processes against 8 on 2 cores, and 5 against 8 on 32 | We saw no difference, so the default stays. |
+| `SCHED_BATCH`, or slices of 0.2 ms at equal priority | Both were worse. The second starved the generators. |
+
 ## What is left
 
 The thresholds (30%, 40% and 60% busy) are reasoned from queueing, and were not tuned. Applications are not

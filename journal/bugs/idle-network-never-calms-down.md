@@ -20,7 +20,7 @@ Late timers tell the two cases apart.
 | Every channel with a round trip over 4 ms was probed four times a second, and every absent end was greeted as often. | These wait 4 s once timers are 1 ms late. |
 | A sync that had waited for a CPU looked like a slow disk, which was then timed eight times a second. | This waits 4 s too. |
 | The supervisor asked every unready part for a report each 10 ms. | It backs off to 1 s. |
-| A late node set 20 timers a second to measure its lateness. | An idle one sets one every 2 s. |
+| A late node set 20 timers a second to measure its lateness. | An idle one slows to one every 2 s, by a tenth of the spell so far. The figures below are from slowing at once. |
 
 With all five it was ready in 39 s and calm 15 s later, under a profiler. Without the last one and the disk's it stayed at full CPU.
 
