@@ -121,6 +121,7 @@ class End(metaclass=Slotted):
         self.herald_delays = Samples(in_spells=True)
         """The times from a binding until this end read its herald, plus the clocks' uncertainty."""
         self._herald_path = Excess()
+        self._unnoted_delays: list[int] = []  # These wait until the turn's pairs have left.
         self.unnoted: Hold | None = None
         """If `receive` leaves a hold here, the node must next call `note_herald`."""
         self.deaf_until = 0
@@ -204,6 +205,8 @@ class End(metaclass=Slotted):
         assert self.unnoted is not None
         hold, self.unnoted = self.unnoted, None
         order, now = hold.order, hold.since
+        self.qubits.after_herald(hold)
+        self.grants.after_herald(order, hold.herald)
         self.watch.heralded(order, now)
         self.role.heralded(order, hold, now)
 
@@ -401,6 +404,9 @@ class End(metaclass=Slotted):
     def _follow_channels(self, now: int) -> None:
         """Act on a new session, on a silence that has begun or ended, and on room to catch up."""
         (to_peer, to_station, to_device), replica = self.channels, self.replica
+        while self._unnoted_delays:
+            self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
+            self.host.load.handed_over(self._herald_path, delay_ns, now)
         if self.book.lacking:
             self._ask_for_damaged_orders()
         self._is_upset = False
@@ -417,8 +423,7 @@ class End(metaclass=Slotted):
     def _on_herald(self, herald: station.Herald, now: int) -> None:
         delay_ns = herald.limit - herald.bound_at - (self.clock.local_before(herald.limit) - now)
         if delay_ns < HANDOVER_LIMIT_NS:  # Any more is an outage, or shows in the round trips.
-            self.herald_delays.add(delay_ns, now)
-            self.host.load.handed_over(self._herald_path, delay_ns, now)
+            self._unnoted_delays.append(delay_ns)
         if queued := self.grants.queue.get(herald.stamp):
             self.heralds.keep(herald, queued.order.record.ticket.terms, queued.slot.recipe, now)
         else:

@@ -39,7 +39,7 @@ _encode_lines = msgspec.json.Encoder().encode_lines
 
 class Output(msgspec.Struct):
     commands: list[Datagram]
-    """These go to devices first, since a qubit must be kept before its pair is handed over."""
+    """These are for devices. They go after the lines, and ahead of the other datagrams."""
     writes: list[tuple[int, bytes]]
     datagrams: list[Datagram]
     closes: list[int]
@@ -256,9 +256,8 @@ class Node(metaclass=Slotted):
         return bool(self._line.flows)
 
     def _hand_over(self, now: int) -> Output:
-        """Pairs decay, so their lines wait only for the devices' commands."""
+        """Pairs decay, so their lines wait for nothing else."""
         output = Output([], [], [], [], more=True)
-        self.channels.transmit(now, output.commands, None)
         self._take_lines(output, now)
         return output
 

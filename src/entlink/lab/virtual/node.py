@@ -232,12 +232,11 @@ class NodeProcess(Process):
             out = self.node.advance(self.now())
             if out.commands or out.writes or out.datagrams:
                 yield Step.DECIDED
-                yield from self._send(self._network, self.name, out.commands)
                 for number, data in out.writes:
                     if stream := streams.get(number):
                         stream.write(self, data)
                         yield Step.SENDING
-                yield from self._send(self._network, self.name, out.datagrams)
+                yield from self._send(self._network, self.name, out.commands + out.datagrams)
             for number in out.closes:
                 self._close_stream(number)
             if not out.more:

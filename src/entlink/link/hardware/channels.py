@@ -73,7 +73,7 @@ class Hardware:
     @property
     def grace_ns(self) -> int:
         """How long a command usually takes to reach the device, at most."""
-        return _LOCAL_GRACE_NS if self._is_local else MS + self.device.usual_rtt_ns
+        return _LOCAL_GRACE_NS if self.is_local else MS + self.device.usual_rtt_ns
 
     def configure(self, end: LinkEnd) -> None:
         self.station.readdress(end.station_address, end.station_secrets, end.parties.with_station)
@@ -85,10 +85,10 @@ class Hardware:
 
     def _note_device(self, end: LinkEnd) -> None:
         """A machine loses its own datagrams only when a socket is full, and then both copies."""
-        self._is_local, link = end.device_is_local, end.calibration
-        self.command_pace = Pace.ONCE if self._is_local else Pace.TWICE
-        is_slow = link.emitters * link.emitter_rate <= _SLOW_PAIRS_PER_S and not link.best_fidelity
-        self.is_slow = self._is_local and is_slow
+        self.is_local, link = end.device_is_local, end.calibration
+        self.command_pace = Pace.ONCE if self.is_local else Pace.TWICE
+        pairs_per_s = link.emitters * link.emitter_rate
+        self.is_slow = pairs_per_s <= _SLOW_PAIRS_PER_S and not link.best_fidelity
         """Whether a rule that comes a few milliseconds late costs only a small part of one pair."""
 
     def shares_calibration(self, channel: Channel) -> bool:

@@ -9,6 +9,8 @@ the herald alone. It serves only the grants that it has seen made, in the sessio
 from bisect import bisect_left
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from entlink.hardware.device import MIN_CUTOFF_NS, Begin, Discard, Release, Rule, SetTimer, Streams
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.channels import Hardware
@@ -128,7 +130,10 @@ class Grants(metaclass=Slotted):
         return queued.slot
 
     def heralded(self, herald: Herald) -> tuple[LinkOrder, Grant] | None:
-        """The herald's order and grant, or None if this end has fenced that grant."""
+        """The herald's order and grant, or None if this end has fenced that grant.
+
+        `after_herald` must follow, once the pairs have left.
+        """
         queued = self.queue.get(herald.stamp)
         if queued is None:
             return None
@@ -136,14 +141,17 @@ class Grants(metaclass=Slotted):
         order.heralded += len(herald.halves)
         if herald.turn:
             order.period = queued.period = herald.turn.period + 1
-            if self._takes_turns:
-                self._retune()
         if order.heralded == grant.end:
             order.note_fenced(grant.stamp, order.heralded, is_final=True)
             del self.queue[grant.stamp]
+        return order, grant
+
+    def after_herald(self, order: LinkOrder, herald: Herald) -> None:
+        if herald.stamp not in self.queue:
             is_brief = order.record.ticket.terms.hold_ms <= _BRIEF_HOLD_MS
             self._retune(can_wait=is_brief and not self.queue)
-        return order, grant
+        elif herald.turn and self._takes_turns:
+            self._retune()
 
     def fence(self, order: LinkOrder) -> bool:
         """Hand over no more of the order's pairs. Returns whether it was in the queue."""
@@ -217,8 +225,16 @@ class Grants(metaclass=Slotted):
         return Rule(warmth.cutoff_ns, len(table.ranks), shared, 0, warmth.ramp, self._set_timer)
 
     def _run(self, rule: Rule, *, can_wait: bool = False) -> None:
-        """A rule that `can_wait` goes with the next arm or release, if the link is slow."""
+        """A rule that `can_wait` goes with the next arm or release, if that costs hardly a pair.
+
+        That is so on a slow link, and if only the set timer changes. The ends arm at nearly the
+        same time, whereas the follower may hear of an order a whole sync after the lead.
+        """
         if rule != self._rule and self.generation:
-            self._rule, hardware = rule, self._hardware
-            self._is_rule_unsent = can_wait and hardware.is_slow
+            before, self._rule, hardware = self._rule, rule, self._hardware
+            self._is_rule_unsent = (
+                can_wait
+                and hardware.is_local
+                and (hardware.is_slow or replace(rule, set_timer=before.set_timer) == before)
+            )
             hardware.device.send(rule, _LATER if self._is_rule_unsent else hardware.command_pace)

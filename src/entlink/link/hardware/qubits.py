@@ -129,11 +129,16 @@ class Qubits:
             order, grant, herald, position, end, prefix, halves, now, limit, hold_ns, is_kept
         )
         self.by_pair |= dict.fromkeys(halves, hold)
-        self._alarms[self.reclaim, hold] = now + hold_ns + _OVERDUE_NS
-        spare_ns = limit - now + herald.lasts_until - herald.limit - hold_ns
-        if not _LEAST_UNKEPT_NS <= spare_ns <= HANDOVER_LIMIT_NS:
-            self._keep(hold)
         return hold
+
+    def after_herald(self, hold: Hold) -> None:
+        """Time a new hold. This can wait until its pairs have left."""
+        if hold.halves:
+            herald, used_until = hold.herald, hold.since + hold.hold_ns
+            self._alarms.setdefault((self.reclaim, hold), used_until + _OVERDUE_NS)
+            spare_ns = self._clock.local_before(herald.lasts_until) - used_until
+            if not _LEAST_UNKEPT_NS <= spare_ns <= HANDOVER_LIMIT_NS:
+                self._keep(hold)
 
     def keep_all(self) -> None:
         """Call before a `Discard`, which resets the halves that were never kept."""

@@ -83,12 +83,10 @@ class NodeHost:
                 listener.tidy(now)
                 now = now_ns()
             out = node.advance(now)
-            if out.commands:
-                udp.send(out.commands, now)
             for connection, data in out.writes:
                 listener.write(connection, data)
-            if out.datagrams:
-                udp.send(out.datagrams, now)
+            if datagrams := out.commands + out.datagrams:
+                udp.send(datagrams, now)
             for connection in out.closes:
                 listener.close(connection)
             if out.checkpoint:
