@@ -26,13 +26,12 @@ def test_the_newest_handshake_is_begun_and_finished_before_the_others(secure_rig
     def allow_one_read():
         turns = iter([True])
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(rig.listener, "_has_turn", lambda _: next(turns, False))
+            patch.setattr(type(rig.listener), "_has_turn", lambda *_: next(turns, False))
             rig.listener.tidy(0)
 
     allow_one_read()
     assert number not in [connection.number for connection in strangers.queue]
-    client.setblocking(True)
-    client.do_handshake()
+    rig.retry(client.do_handshake)
     client.sendall(b"hello\n")
     rig.until(lambda: len(strangers.queue) == 10)
     allow_one_read()

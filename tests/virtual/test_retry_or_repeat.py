@@ -152,7 +152,14 @@ def test_requests_that_wait_cost_other_links_nothing(cluster, monkeypatch):
         eve.send("resume", order=f"a/other/{number}", peer="b", through=0)
     cluster.run(0.5)
     (parked,) = cluster.nodes["a"].node._links.parking.orders
-    monkeypatch.setattr(parked, "must_wait", pytest.fail)
+    must_wait = type(parked).must_wait
+
+    def ask_only_other_links(end, *args):
+        if end is parked:
+            pytest.fail("the requests that wait were looked at again")
+        return must_wait(end, *args)
+
+    monkeypatch.setattr(type(parked), "must_wait", ask_only_other_links)
     cluster.inject("kill_station", "a:b", for_s=0.1)
     assert run_to_end(cluster, cluster.app("a").order("c", ONE_PAIR)) == ["fulfilled"]
 
