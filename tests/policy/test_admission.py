@@ -228,3 +228,22 @@ def test_a_node_that_is_short_of_cpu_blames_neither_its_disk_nor_a_brief_queue(s
     while not (quote := policy.quote(job(terms, now=NOW - 15 * MS, delays=delays), NOW)).reason:
         assert policy.admit(job(replace(terms, deadline_ms=45)), NOW).reason is None
     assert quote.cause is Cause.CPU
+
+
+def test_a_link_that_only_spends_time_on_test_pairs_is_not_called_dim():
+    policy = policy_for()
+    policy.set_rate(1, toll=0.6)
+    quote = policy.quote(job(SENSING), NOW)
+    assert (quote.cause, quote.retry_after_ms) == (Cause.QUEUE, 250)
+
+
+def test_a_booking_that_the_gaps_keep_just_on_its_line_is_seldom_reviewed():
+    policy, now = policy_for(), NOW
+    for flow, weight in ("a/slight", 1e-6), ("a/heavy", 1):
+        booking = replace(job(key(40_000, 600_000), flow), weight=weight)
+        assert policy.admit(booking, NOW).reason is None
+    for booking in list(policy.bookings.lines):
+        policy.pace(booking, True, NOW)
+    for _ in range(50):
+        policy.review(now := min(policy.review_at, NOW + SECOND))
+    assert now == NOW + SECOND

@@ -1,8 +1,12 @@
 """Floors for the goodput of busy links, in virtual time. A change may raise them, never lower."""
 
+from random import Random
+
 import pytest
 
 from benchmarks.policy.goodput import figures, tally
+from benchmarks.policy.replay import hardware, poisson
+from entlink.lab.scenario import Scenario
 from entlink.lab.scenario.builtin import build
 
 HAND_OVER_MS = 0.6
@@ -22,3 +26,10 @@ def test_a_busy_link_stays_near_its_capacity(name, load, links, seconds, floors)
     scenario = build(name, 1, seconds, load)
     found = figures(tally(scenario, HAND_OVER_MS, link) for link in scenario.links[links])
     assert {figure: found[figure] for figure in floors if found[figure] < floors[figure]} == {}
+
+
+def test_sets_of_pairs_that_last_for_five_hand_overs_are_nearly_all_served():
+    orders = poisson(Random(1), "brief", ("keep", 2, 0.9, 30, True, 1), 60, 10)
+    scenario = Scenario([hardware(8, 8, 3, 2e-3)], list(orders))
+    found = figures([tally(scenario, HAND_OVER_MS, scenario.links[0])])
+    assert found["brief"] > 0.9 and found["kept"] > 0.985

@@ -163,3 +163,23 @@ def test_bookings_leave_a_light_flow_the_time_that_it_is_using():
 @pytest.mark.parametrize("seed", [50552, 50734])
 def test_patient_orders_leave_enough_for_those_that_must_pass_them(seed):
     assert violations_of(seed, unruly=True) == []
+
+
+@pytest.mark.parametrize("together", [False, True])
+@pytest.mark.parametrize("hoard_at_s", [0, 3])
+def test_a_patient_order_that_renews_its_holds_leaves_the_qubits_that_others_need(
+    together, hoard_at_s
+):
+    hoard = Request(hoard_at_s, "hoard", Terms("keep", 100_000, 0.8, 86_400_000, hold_ms=700))
+    modest = [Request(2 + n / 4, "modest", replace(SENSING, together=together)) for n in range(60)]
+    run = Run([hoard, *modest], 18)
+    assert run.share_fulfilled("modest", after_s=3) > 0.9
+    assert run.pairs(*run.orders("hoard")) > (30 if together else 100)
+
+
+def test_it_still_gets_those_that_it_was_promised_but_is_not_promised_those_in_use():
+    urgent = Terms("keep", 150, 0.8, 16_000, hold_ms=700)
+    requests = [Request(1 + n / 4, "modest", SENSING) for n in range(70)]
+    run = Run([Request(0, "hoard", urgent), Request(17.5, "hoard", urgent), *requests], 18)
+    first, second = run.orders("hoard")
+    assert (str(first.outcome), second.declined.cause) == ("fulfilled", "share")

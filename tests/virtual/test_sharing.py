@@ -162,3 +162,26 @@ def test_an_order_that_is_called_hopeless_is_never_admitted(decay_ms):
     cluster.run(3.3)
     reasons = {order.declined and order.declined.reason for order in orders}
     assert reasons == {Reason.HOPELESS} or Reason.HOPELESS not in reasons
+
+
+@pytest.mark.parametrize(
+    ("weight", "deadline_s", "orders", "ratio"),
+    [(10, 3600, 1, 5.6), (1, 36_000, 1, 0.88), (1, 600, 1, 2.1), (1, 36_000, 5, 0.93)],
+)
+def test_key_orders_get_what_they_booked_and_share_the_rest_by_weight(
+    weight, deadline_s, orders, ratio
+):
+    """Bronze books 7% of the link. Gold books that times 3,600 s over its deadline, an order."""
+    cluster = Cluster([link(success_prob=1e-4)], ("gold", "bronze"))
+    lead = cluster.nodes["a"]
+    apps = lead.config.applications
+    apps = apps | {"gold": replace(apps["gold"], weight=weight)}
+    lead.reload(replace(lead.config, applications=apps))
+    cluster.run(0.1)
+    bronze = cluster.app("a", "bronze").order("b", key(50_000, 3_600_000))
+    gold = [
+        cluster.app("a", "gold").order("b", key(50_000, 1000 * deadline_s)) for _ in range(orders)
+    ]
+    cluster.run(60)
+    pairs = sum(len(delivered(cluster, "a", order)) for order in gold)
+    assert pairs / len(delivered(cluster, "a", bronze)) == pytest.approx(ratio, rel=0.2)

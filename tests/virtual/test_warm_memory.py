@@ -62,3 +62,13 @@ def test_an_application_that_does_not_retry_keeps_the_memory_from_another_only_b
         order = cluster.app("a", "other").order("b", Terms("keep", 8, 0.86, 25, True, 5))
     assert gone.declined
     assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_a_memory_that_is_warm_for_one_fidelity_serves_another_if_it_has_enough_young_pairs():
+    cluster = Cluster([link(qubits=32, success_prob=1e-4, decay_ms=1500)], ("app", "other"))
+    orders = []
+    for app, min_fidelity in [("app", 0.9), ("other", 0.87)] * 20:
+        orders.append(cluster.app("a", app).order("b", Terms("keep", 8, min_fidelity, 25, True, 5)))
+        cluster.run(0.7)
+    assert run_to_end(cluster, *orders).count("fulfilled") >= 37
+    audited(cluster)

@@ -9,7 +9,7 @@ from typing import Protocol
 
 from entlink.link.capacity import Excess
 from entlink.link.load import Load
-from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
+from entlink.model.delays import Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 
@@ -155,7 +155,8 @@ class Lags:
         """A ping of one of the application's connections has taken so long."""
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _LagSamples())
-            taking_ns, overstay = int(ONE_WAY * round_trip_ns), state.overstay.delay
+            # Pairs go one way, and their time limit loses the other to doubt about the clock.
+            taking_ns, overstay = round_trip_ns, state.overstay.delay
             if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))

@@ -34,9 +34,10 @@ from entlink.policy.plans import (
     TIGHT,
     Plan,
     plan_for,
+    under_cutoff,
     worth_at,
 )
-from entlink.policy.room import leaves_room, nearly_fits, needs_room, shuts_out_ns
+from entlink.policy.room import leaves_room, nearly_fits, needs_room, shuts_out_ns, spare_qubits
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
 from entlink.policy.shares import Flow, Shares, has_place
@@ -218,6 +219,10 @@ class Admission(Schedule):
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 
+    def _spare_qubits(self, job: Job, now: int) -> int:
+        self._shares.refresh(self._capacity, now)
+        return spare_qubits(self, self._shares, job)
+
     def _has_no_place(self, job: Job) -> bool:
         is_crowded = len(self._shares.seated) + 1 > PLACES * (1 - self.reserve)
         return is_crowded and not has_place(PLACES, job.flow, self._shares.seated, self.reserve)
@@ -273,12 +278,21 @@ class Admission(Schedule):
     # Orders that are queued
 
     def _judge_queued(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
-        """An idle tunable link spends its spare time on better pairs, at no charge to the flow."""
+        """An idle tunable link spends its spare time on better pairs, at no charge to the flow.
+
+        A job that needs a warm memory makes do with the cut-off that it is warm under.
+        """
         if plan.setting > 1 and plan.recipe and not self.queue.entries:
             slower = self._slower(job, plan)
             if slower and not (judgement := self._judge_plan(job, slower, flow, now)).cause:
                 return judgement
-        return self._judge_plan(job, plan, flow, now)
+        judgement = self._judge_plan(job, plan, flow, now)
+        if judgement.cause is not Cause.QUEUE or self.queue.entries or not plan.recipe:
+            return judgement
+        warm = self.warmth != plan.recipe.warmth and under_cutoff(plan, self.warmth.cutoff_ns)
+        if warm and not (if_warm := self._judge_plan(job, warm, flow, now)).cause:
+            return if_warm
+        return judgement
 
     def _slower(self, job: Job, fastest: Plan) -> Plan | None:
         """The plan at the lowest of 1, 2, 4... that keeps the link calm and the job early."""
@@ -322,6 +336,9 @@ class Admission(Schedule):
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
+        if plan.is_rationed:  # Beside flows that need them, it is promised half of its qubits.
+            needs = plan.grant * entry.time[0] / max(entry.expires - now - entry.kept_ns, 1)
+            is_behind |= needs > max(spare_qubits(self, shares, job), plan.grant / 2)
         if is_behind or (room and not leaves_room(self, shares, room, entry, now)):
             return Judgement(chance, Cause.SHARE, entry)
         if (costs := costs_of_holds(self, entry, shares.is_modest(flow), now)) is None:

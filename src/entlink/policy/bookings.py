@@ -19,16 +19,19 @@ ROUND_NS = SECOND
 MAX_BATCH_NS = 3 * SECOND
 _QUIET_NS, _SOON_NS = MAX_BATCH_NS + 200 * MS, 500 * MS
 """However slow its line, a booking that has had no pair for so long is owed one so soon."""
+_NEARLY_DUE_NS = 20 * MS
+"""Without this, a booking that the gaps keep just on its line would be reviewed all the time."""
 _TRICKLE = 1 / 6
 """At most this part of the link goes to those single pairs."""
 _GAP_WASTES = 4
 """The queue's turn between two instalments is this many times what an interruption costs it."""
-_WEIGHT_PER_RATE = 1 << 50
+_UNIT_WEIGHT, _MOST_WEIGHT = 1 << 24, 1 << 52
+_LEAST_UNBOOKED = 0.05
 
 
 def batch_ns(job: Job, now: int) -> int:
     """A restart loses the open batch, so a batch lasts only a small part of the time left."""
-    return min(max((job.deadline - now) // 4, 0), MAX_BATCH_NS)
+    return min(max((job.deadline - now) // 5, 0), MAX_BATCH_NS)
 
 
 @dataclass(slots=True)
@@ -51,6 +54,7 @@ class BookingLine:
     pace: float = 0.0
     """The pairs a nanosecond that the booking is owed."""
     weighed: float = 0.0
+    """The booking's pairs in the link's gaps are in proportion to this."""
     attended: bool = True
     is_owed: bool = True
     """If False, the booking gets only the link's gaps."""
@@ -122,11 +126,24 @@ class Bookings:
         line.need = job.remaining / max(line.ends - line.counted, MS)
         if line.need * 1.01 < line.booked * self.rate_of(job):
             line.booked = line.need / self.rate_of(job)
-        if not 0.75 < line.need / (line.weighed or math.inf) < 1.1:
-            line.weighed = line.need
+        if not 0.75 < (weight := self._weight(job)) / (line.weighed or math.inf) < 1.1:
+            line.weighed = weight
         if job.made >= job.owed_until or not (attended and job.remaining):
             job.rank = job.owed_until = 0
-            job.stream_weight = int(min(line.weighed, 1) * _WEIGHT_PER_RATE) + 1
+            job.stream_weight = int(min(line.weighed * _UNIT_WEIGHT, _MOST_WEIGHT)) + 1
+
+    def _weight(self, job: Job) -> float:
+        """Each booking gets its booked part of the gaps. Flows divide the rest by their weights.
+
+        The scale is that of those weights, so a booking that comes or goes changes it little.
+        """
+        weights, own, booked = {}, 0, 0.0
+        for other, line in self.lines.items():
+            if other is job or line.attended:
+                weights[other.flow], booked = other.weight, booked + line.booked
+                own += other.flow == job.flow
+        scale = sum(weights.values()) / max(1 - booked, _LEAST_UNBOOKED)
+        return (job.weight / own + self.lines[job].booked * scale) * job.setting
 
     def share_out(self, most: float) -> None:
         """Each booking is owed what it booked. The rest of `most` goes to the smallest needs."""
@@ -194,7 +211,7 @@ class Bookings:
         """Give instalments to the jobs returned. They come together, to interrupt less often."""
         round_ns = self._ahead_ns = self._round_ns(waste_ns)
         starts = self._starts(round_ns)
-        if all(at > now for at, _, _ in starts):
+        if all(at > now + _NEARLY_DUE_NS for at, _, _ in starts):
             return []
         due = [(job, line) for at, job, line in starts if at <= now + ROUND_NS / 2]
         for job, line in due:

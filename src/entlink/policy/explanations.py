@@ -134,7 +134,7 @@ def refusal(
     elif cause is Cause.RESERVE and schedule.rate < 1 and not is_too_large:
         link, reserve = schedule.link, schedule.reserve
         if not fits_an_idle_link(link, reserve, terms, job.delays, schedule.rate):
-            cause = Cause.DIM
+            cause = schedule.slowed_by
     if cause in (Cause.COLD, Cause.QUEUE, Cause.QUBITS):
         cause = _what_took_its_time(job, cause, clear_ns, now)
     is_crowded_out = cause is Cause.QUEUE and (clear_ns < MS or is_booking(terms))
@@ -144,7 +144,8 @@ def refusal(
     if cause in (Cause.PLACES, Cause.RESERVE) or (is_crowded_out and not queue.entries):
         clear_ns = max(clear_ns, schedule.soonest_end_ns(now))
     retry_ms: float | None = max(math.ceil(max(clear_ns, rest_ns) / MS), 1.0)
-    if cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
+    is_tested = cause is Cause.QUEUE and schedule.rate < 1 and clear_ns < MS
+    if is_tested or cause in (Cause.DIM, Cause.DISK, Cause.CPU, Cause.DELAY):
         retry_ms = _RETRY_WHEN_SLOW_MS
     elif cause is Cause.NOISY:
         retry_ms = RETRY_WHEN_NOISY_MS
@@ -206,7 +207,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     if would_do(schedule.rate, delays, is_warm):
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):
-        return Cause.DIM
+        return schedule.slowed_by
     if schedule.link is not schedule.calibrated and would_do(
         1.0, delays, is_warm, schedule.calibrated
     ):

@@ -11,7 +11,8 @@ from entlink.model.time import NEVER
 
 
 class Job(Struct, eq=False):
-    # The lead sets these.
+    """The lead makes a job and reads it. Only the policy changes it."""
+
     flow: str
     """Who is asking, for fairness: `node/application`."""
     weight: float
@@ -23,20 +24,20 @@ class Job(Struct, eq=False):
     delays: Delays
     late_ns: int = 0
     """How long the order took on its way to the policy."""
-    made: int = 0
-    """The pairs that a measured order has had, the lost ones included."""
     stands_for: int = 1
     """How many of its flow's orders it counts as, if a full machine has refused others unseen."""
+    not_before: int = -NEVER
+    """A standing order's periods cannot start before this time, when the order came."""
+    made: int = 0
+    """The pairs that a measured order has had, the lost ones included."""
     returns_by: int = -NEVER
     """After an epoch starts, a stored job's place is kept for its readers until this time."""
     is_suspended: bool = False
     """Whether the job only keeps its place, until the link is less noisy."""
-    not_before: int = -NEVER
-    """A standing order's periods cannot start before this time, when the order came."""
     period: int = 0
     """A standing order's first period that may yet be served."""
 
-    # The policy sets these when it admits the job. The lead sets them if it restores the job.
+    # The policy sets these when it admits the job. A restored job is made with them.
     reservation: Reservation | None = None
     starts: int | None = None
     """When a standing order's first period starts."""

@@ -259,6 +259,27 @@ def rationed(plan: Plan, most: int, held: int) -> Plan:
     return plan
 
 
+@lru_cache(maxsize=256)
+def under_cutoff(plan: Plan, cutoff_ns: int) -> Plan | None:
+    """The plan for a memory that keeps this cut-off, if any. Changing it would cost the warmth."""
+    if not ((recipe := plan.recipe) and recipe.keeps_warm) or recipe.ramp:
+        return None
+    life_ns = min(recipe.life_ns, cutoff_ns - recipe.grace_ns)
+    if life_ns < 2 * recipe.margin_ns or not 0.5 < cutoff_ns / recipe.cutoff_ns < 2:
+        return None
+    plan, shorter_ns = copy(plan), recipe.life_ns - life_ns
+    plan.miss *= recipe.life_ns / life_ns
+    plan.recipe = replace(
+        recipe,
+        life_ns=life_ns,
+        grace_ns=cutoff_ns - life_ns,
+        patience_ns=max(recipe.patience_ns - shorter_ns, 0),
+        fresh_ns=max(recipe.fresh_ns - shorter_ns, 0),
+    )
+    plan.__post_init__()
+    return plan
+
+
 def _fastest(
     link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int
 ) -> tuple[float, float]:

@@ -23,6 +23,7 @@ _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.k
 _PLAN = attrgetter("plan")
 BEFORE_THE_TURNS = -NEVER
 """The rank of a job that goes before the standing orders too."""
+_SURE_SPREADS, _SURE_ROUNDS = 6, 4
 _BURST_NS = 4 * SECOND
 """Newcomers can use so much of a long job's reserve ahead of its time."""
 
@@ -372,6 +373,17 @@ class Queue:
             if entry.plan.kept_ns > longer_ns:
                 counts.append((entry.job.flow, entry.most_held))
         return own_and_others(flow, counts)
+
+    def urgency(self, entry: Entry, now: int) -> float:
+        """The part of its speed at which the entry, and all behind it, surely end in time."""
+        position, claims, urgency = self.entries.index(entry), self.claims(now), 0.0
+        end = self.ahead(position, now)
+        for each, claim in zip(self.entries[position:], claims[position:], strict=True):
+            end = plus(end, each.work.time)
+            spare_ns = _SURE_SPREADS * math.sqrt(end[1]) + _SURE_ROUNDS * entry.plan.kept_ns
+            limit = (each.expires - now - each.reserve_ns(now)) * self._standing.free - claim[0]
+            urgency = max(urgency, (end[0] + spare_ns) / max(limit, 1))
+        return urgency
 
     def rationed_held(self, now: int) -> int:
         return sum(

@@ -1,7 +1,10 @@
 """Whether the order of a flow that is over its share leaves room for the other flows' orders."""
 
 import math
+from bisect import bisect
+from functools import lru_cache
 
+from entlink.model.orders import Terms
 from entlink.policy import explanations
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.duration import risk
@@ -14,6 +17,8 @@ from entlink.policy.shares import Flow, Room, Shares, holds_too_many
 
 _WARMTH_GAINS = 3
 """An order nearly fits if an empty memory gives it at most this many times its allowed risk."""
+_LEFT_TO_HOLDS = 0.1
+"""Others' holds may use this part of an order's allowed risk. The rest is for the queue."""
 _DRY_ODDS = 10
 _SELDOM = 0.1
 _PASSING_COSTS = 2
@@ -66,6 +71,28 @@ def shuts_out_ns(schedule: Schedule, shares: Shares, entry: Entry, flow: Flow, n
     return max(spans, default=0.0)
 
 
+def spare_qubits(schedule: Schedule, shares: Shares, job: Job) -> int:
+    """How many qubits the job can keep taken without keeping out flows whose holds are brief."""
+    spare = schedule.link.qubits
+    for other in shares.hardest_to_fit():
+        is_brief = other.job.flow != job.flow and other.plan.kept_ns <= BRIEF_HOLD_NS
+        if is_brief and shares.is_modest(other) and (plan := _plan_alone(schedule, other.job)):
+            spare = min(spare, _bearable(plan, other.job.terms))
+    return spare
+
+
+@lru_cache(maxsize=256)
+def _bearable(plan: Plan, terms: Terms) -> int:
+    """How many qubits can be held for good, and add little to the risk of such an order."""
+    limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
+    most = risk(*plan.alone.time, limit) + (1 - terms.confidence) * _LEFT_TO_HOLDS
+
+    def is_too_many(held: int) -> bool:
+        return risk(*plan.work(plan.pairs, [(2 * limit, held)]).time, limit) > most
+
+    return bisect(range(1, plan.source.qubits), False, key=is_too_many)
+
+
 def _hoards(schedule: Schedule, entry: Entry, now: int) -> bool:
     """Whether the entry and the slow holds before it together take the reserve of qubits."""
     if entry.plan.kept_ns <= BRIEF_HOLD_NS:
@@ -109,7 +136,7 @@ def _fits(schedule: Schedule, shares: Shares, flow: Flow, holds: Holds, now: int
     deadline = example.deadline
     limit = deadline - now - plan.closing_ns
     work = plan.work(plan.pairs, holds) if holds and holds[-1][0] > limit / 4 else None
-    allowed_risk = (1 - last.terms.confidence) / 10  # The rest is for a wait behind another.
+    allowed_risk = (1 - last.terms.confidence) * _LEFT_TO_HOLDS
     if work and risk(*work.time, limit) > risk(*plan.alone.time, limit) + allowed_risk:
         return False
     example.deadline -= int(min(bunch_ns, last.terms.deadline_ns / 4))

@@ -11,7 +11,8 @@ from itertools import product
 
 from msgspec.structs import replace
 
-from entlink.model.orders import Quote
+from entlink.model.delays import Delays
+from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
 from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.slot import Slot, Warmth
@@ -110,8 +111,11 @@ class Schedule(ABC):
         if all(job.is_suspended for job in jobs) and now - queue.since >= idle_ns:
             queue.warm_for(Warmth(), now)
 
-    def set_rate(self, rate: float) -> None:
-        self.rate = rate
+    def set_rate(self, seen: float, toll: float = 0.0) -> None:
+        """The link makes the part `seen` of its pairs, and tests take the part `toll` of those."""
+        self.rate = rate = seen * (1 - toll)
+        self.slowed_by = Cause.DIM if seen < 1 else Cause.QUEUE
+        """The cause of a refusal that the full rate would have avoided."""
         self.bookings.set_rate(self.link.emitters * self.link.emitter_rate * rate / SECOND)
 
     def link_for(self, job: Job) -> Calibration:
@@ -275,6 +279,25 @@ class Schedule(ABC):
         at = held.due_at + int(late_ns - max(held.kept_ns - booking.rhythm.plan.kept_ns, 0))
         return at if at < held.free_at else NEVER
 
+    def recount(self, job: Job, remaining: int, made: int) -> None:
+        """A measured job has had more pairs, or has lost some. Call `pace` next."""
+        job.remaining, job.made = remaining, made
+
+    def retime(self, job: Job, delays: Delays) -> None:
+        """The job's next grants allow for these delays."""
+        job.delays = delays
+
+    def move_deadline(self, job: Job, deadline: int) -> None:
+        """The link's clock has changed. The job keeps its place."""
+        job.deadline = deadline
+
+    def await_readers(self, job: Job, until: int) -> None:
+        job.returns_by = min(until, job.deadline)
+
+    def skip_to(self, job: Job, period: int, starts: int | None) -> None:
+        """A standing job goes on with this period of the timetable that `starts` then."""
+        job.period, job.starts = period, starts
+
     def pace(self, job: Job, attended: bool, now: int) -> None:
         if job in self.bookings.lines:
             self.count_gap(now)
@@ -310,9 +333,16 @@ class Schedule(ABC):
         """Rationed orders take turns, and each waits until half of its qubits are free."""
         queue, job, plan = self.queue, entry.job, entry.plan
         first = next(e for e in queue.entries if e.plan.is_rationed and not e.job.is_suspended)
-        free = plan.grant - queue.rationed_held(now) if first is entry else 0
+        most = min(self._spare_qubits(job, now), plan.grant)
+        if most < plan.grant:  # It still gets what it needs to end in time.
+            most = min(max(most, math.ceil(plan.grant * queue.urgency(entry, now)), 1), plan.grant)
+        count, free = min(count, most), most - queue.rationed_held(now) if first is entry else 0
         job.grant_at = now + int(plan.kept_ns / 8)
         return min(count, free) if 2 * free >= count else 0
+
+    def _spare_qubits(self, job: Job, now: int) -> int:
+        """How many qubits the job can keep taken without keeping out other flows' orders."""
+        return self.link.qubits
 
     def _rhythm(self, job: Job) -> Rhythm:
         """The first rhythm that gathers the job's promised share of sets, or else the likeliest.

@@ -259,7 +259,7 @@ class Shares(metaclass=Slotted):
         had, kept_ns = flow.had + flow.grain, flow.plan.kept_ns / 2
         examples = [
             other
-            for other in self._hardest_to_fit()
+            for other in self.hardest_to_fit()
             if other.had < had
             and (other.plan.kept_ns < kept_ns or (is_over and other.had + other.grain < had))
         ]
@@ -301,7 +301,8 @@ class Shares(metaclass=Slotted):
         flows = self.flows.values() if len(self.flows) > 1 else ()
         return sorted([flow for flow in flows if flow.had < self.level], key=lambda f: f.had)
 
-    def _hardest_to_fit(self) -> list[Flow]:
+    def hardest_to_fit(self) -> list[Flow]:
+        """Of the flows that have had less than the level, those whose orders need most room."""
         if self._examples is None:
             under, examples = self._under_the_level(), list[Flow]()
             tightest = sorted(

@@ -159,7 +159,7 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
     if would_do(schedule.rate):
         return Cause.RESERVE
     if schedule.rate < 1 and would_do(1.0):
-        return Cause.DIM
+        return schedule.slowed_by
     if would_do(1.0, schedule.calibrated):
         return Cause.NOISY
     return Cause.CPU if job.delays.is_cpu_short else Cause.DELAY

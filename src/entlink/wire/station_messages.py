@@ -100,10 +100,6 @@ class LinkHealth(Struct, frozen=True, array_like=True, tag=8):
     times_sets: bool = False
     """Whether the devices run set timers."""
 
-    @property
-    def rate_left(self) -> float:
-        return self.rate * (1 - self.toll)
-
 
 class Remind(Struct, frozen=True, array_like=True, tag=12):
     """From the lead: what an earlier run of the station had found."""

@@ -127,10 +127,7 @@ class Admissions:
         if quote := self._objection(request, now):
             self._answer(ticket, quote, now)
         else:
-            job = job or self._job(ticket, request.deadline, now)
-            job.stands_for = request.stands_for
-            if ticket.terms.periods and job.not_before == -NEVER:
-                job.not_before = self._end.clock.at_most(now)
+            job = job or self._job(ticket, request.deadline, now, request.stands_for)
             self._judge(request, job, now)
 
     def failed(self, order: LinkOrder, now: int) -> None:
@@ -302,10 +299,11 @@ class Admissions:
             end.peer.send(Answer(ticket.name, quote), Pace.TWICE)
         end.applications.answered(ticket.name, quote, now)
 
-    def _job(self, ticket: Ticket, deadline: int, now: int) -> Job:
+    def _job(self, ticket: Ticket, deadline: int, now: int, stands_for: int = 1) -> Job:
         delays = self.timings.delays(ticket, now)
         terms = limits.to_judge(ticket.terms)
         placed = deadline + terms.verdict_margin_ns - terms.deadline_ns
         late_ns = self._end.clock.at_least(now) - placed
         flow = flow_of(ticket.name)
-        return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, late_ns)
+        came = late_ns, stands_for, self._end.clock.at_most(now) if terms.periods else -NEVER
+        return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, *came)

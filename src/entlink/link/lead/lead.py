@@ -310,7 +310,7 @@ class Lead(metaclass=Slotted):
                 self._decide(records.Rebased(name, self._epochs.stamp(), deadline, end.clock.name))
                 deadlines.note(order, end.clock, now)
                 if job := self._jobs.get(name):
-                    job.deadline = order.due
+                    self._policy.move_deadline(job, order.due)
                 end.alarms[self._expire, order] = end.clock.local_after(order.due)
 
     # The follower, or its own end
@@ -383,7 +383,7 @@ class Lead(metaclass=Slotted):
             return  # The station's findings are against another calibration.
         self.station_run = health.run
         self._findings.station_says(health, now)
-        self._policy.set_rate(self._findings.health.rate_left)
+        self._policy.set_rate(self._findings.health.rate, self._findings.health.toll)
         self._standing.set_rate(self._findings.health.rate, now)
         if self.measurements.fidelity_loss and self._epochs.is_equipped():
             self._admissions.make_room_for_tests(self.measurements.fidelity_loss, now)

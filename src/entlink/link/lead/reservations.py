@@ -59,10 +59,10 @@ class Reservations:
         self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
 
     def begin_epoch(self, now: int) -> None:
-        end, rate = self._end, self._epochs.findings.health.rate_left
+        end, health = self._end, self._epochs.findings.health
         links = end.config.calibration, end.calibration
         self.policy.begin(end.clock.name, *links, end.clock.at_least(now))
-        self.policy.set_rate(rate)
+        self.policy.set_rate(health.rate, health.toll)
         self.jobs.clear()
         self._is_restored, self._awaited, self._vacated = False, set(), set()
         if end.clock.known:
@@ -122,7 +122,7 @@ class Reservations:
     def pace(self, order: LinkOrder, job: Job, attended: bool, now: int) -> None:
         """Tell the policy how far a measured order has got, and whether its readers keep up."""
         record = order.record
-        job.remaining, job.made = max(rules.missing(record), 0), record.committed
+        self.policy.recount(job, max(rules.missing(record), 0), record.committed)
         if attended:
             self._awaited.discard(order)
         attended |= order in self._awaited
@@ -144,7 +144,8 @@ class Reservations:
         if not rules.can_list_a_loss(order.record):
             return None  # A standing order misses periods until its voids are saved.
         if order.standing or _opened(order) >> STAMP_BITS != end.book.epoch:
-            job.delays = self.timings.delays(order.record.ticket, now, with_stalls=order.standing)
+            delays = self.timings.delays(order.record.ticket, now, with_stalls=order.standing)
+            self.policy.retime(job, delays)
         planned = self._guarded(order, now, self.policy.grant, job, end.clock.at_least(now))
         if planned and planned[0]:
             self._let_go_soon(now)
@@ -193,7 +194,7 @@ class Reservations:
             self._awaited.add(order)
             end.alarms[self._give_up_places, None] = now + _RETURN_WITHIN_NS
             if order.stored:
-                job.returns_by = min(end.clock.at_least(now) + _RETURN_WITHIN_NS, job.deadline)
+                self.policy.await_readers(job, end.clock.at_least(now) + _RETURN_WITHIN_NS)
             else:
                 self.pace(order, job, False, now)
 
@@ -205,9 +206,9 @@ class Reservations:
         asked = order.flow, ticket.weight, terms, order.due, terms.pairs, reservation.delays
         job = Job(*asked, is_suspended=is_suspended, reservation=reservation)
         if order.standing:
-            job.starts, job.share = record.starts, record.chance
+            job = replace(job, starts=record.starts, share=record.chance)
         else:
-            job.remaining, job.made = max(rules.missing(record), 0), record.committed
+            job = replace(job, remaining=max(rules.missing(record), 0), made=record.committed)
         if has_lapsed and not self.are_restored(now):
             self._pacing.defer(order, now)
             return None

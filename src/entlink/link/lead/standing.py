@@ -69,14 +69,14 @@ class StandingOrders:
     def regranting(self, order: LinkOrder, job: Job) -> None:
         """No period that has had a set, or that an application has given up, is served again."""
         record = order.record
-        job.period = max(order.period, record.cursors[0].period, record.cursors[1].period)
-        job.period += job.period == order.rests_in
-        job.starts = record.starts
+        period = max(order.period, record.cursors[0].period, record.cursors[1].period)
+        self._reservations.policy.skip_to(job, period + (period == order.rests_in), record.starts)
 
     def heralded(self, order: LinkOrder, job: Job, now: int) -> None:
-        job.period = order.period
+        policy = self._reservations.policy
+        policy.skip_to(job, order.period, job.starts)
         if not order.period % _RETIME_EVERY:
-            job.delays = self._reservations.timings.delays(order.record.ticket, now)
+            policy.retime(job, self._reservations.timings.delays(order.record.ticket, now))
 
     def overstays(self, late_set: tuple[LinkOrder, int], now: int) -> None:
         """A set, known by its first half, that takes the reserve costs its own order a period.
