@@ -8,15 +8,10 @@
 
 #include "module.h"
 
-#include <fcntl.h>
-#include <stdlib.h>
 #include <sys/mman.h>
 
 #define HUGE_BYTES ((size_t)2 << 20)
 #define HEAP_BYTES (8 * HUGE_BYTES)
-#define POOL_BYTES (16 << 10)
-#define PAGE_PRESENT (UINT64_C(1) << 63)
-#define PAGE_OF_FILE (UINT64_C(1) << 61)
 #define UNIT 16
 #define MAX_UNITS 512
 #define WORD sizeof(size_t)
@@ -131,59 +126,8 @@ static PyObject *use_huge_pages(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED
     return PyLong_FromSize_t(heap.used);
 }
 
-/* Pools of Python's allocator that have been moved to a file, and that file's contents. */
-static struct {
-    char **pools;
-    const char *originals;
-    size_t count;
-} shared;
-
-/* Each pool keeps its address and contents. The caller must keep an object alive in each, so that
- * Python never unmaps it. */
-static PyObject *share_pools(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *addresses;
-    int file;
-    if (!PyArg_ParseTuple(args, "O!i", &PyList_Type, &addresses, &file)) return NULL;
-    size_t total = (size_t)PyList_Size(addresses), count = 0;
-    if (shared.pools || !total || POOL_BYTES % getpagesize()) return none();
-    char **pools = shared.pools = calloc(total, sizeof *pools);
-    for (size_t i = 0; pools && i < total; i++) {
-        char *pool = PyLong_AsVoidPtr(PyList_GetItem(addresses, (Py_ssize_t)i));
-        if (PyErr_Occurred()) return NULL;
-        if (is_ours(pool)) continue;
-        if (write(file, pool, POOL_BYTES) != POOL_BYTES) break;
-        pools[count++] = pool;
-    }
-    shared.originals = mmap(NULL, count * POOL_BYTES, PROT_READ, MAP_SHARED, file, 0);
-    for (; shared.originals != MAP_FAILED && shared.count < count; shared.count++)
-        if (mmap(pools[shared.count], POOL_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED,
-                 file, (off_t)(shared.count * POOL_BYTES)) == MAP_FAILED)
-            break;
-    return none();
-}
-
-/* Dropping a private copy of a file's page brings back the file's own, which is equal here. */
-static PyObject *share_pools_again(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    size_t page = (size_t)getpagesize();
-    int map = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
-    for (size_t i = 0; map >= 0 && i < shared.count; i++) {
-        uint64_t flags[POOL_BYTES / 4096] = {0};
-        char *pool = shared.pools[i];
-        if (pread(map, flags, sizeof flags, (off_t)((uintptr_t)pool / page * 8)) < 0) break;
-        for (size_t at = 0; at < POOL_BYTES; at += page) {
-            bool is_copy = (flags[at / page] & (PAGE_PRESENT | PAGE_OF_FILE)) == PAGE_PRESENT;
-            if (is_copy && !memcmp(pool + at, shared.originals + i * POOL_BYTES + at, page))
-                madvise(pool + at, page, MADV_DONTNEED);
-        }
-    }
-    if (map >= 0) close(map);
-    return none();
-}
-
 PyMethodDef heap_functions[] = {
     METHOD("use_compact_heap", use_compact_heap, METH_O),
     METHOD("use_huge_pages", use_huge_pages, METH_NOARGS),
-    METHOD("share_pools", share_pools, METH_VARARGS),
-    METHOD("share_pools_again", share_pools_again, METH_NOARGS),
     {0},
 };

@@ -80,12 +80,6 @@ class Successes:
     def expected(self, now: int, /) -> float:
         """How many successes the attempts that were played give on average."""
 
-def share_pools(addresses: list[int], file: int, /) -> None:
-    """Move these pools of Python's allocator to an empty file. Only the first call does so."""
-
-def share_pools_again() -> None:
-    """Drop this process's copies of their pages, where those are equal to the file's."""
-
 class ClockBounds:
     """Bounds that rest on causality alone: a datagram arrives after it was sent.
 
