@@ -36,5 +36,5 @@ attributes, which Python keeps in a dictionary. `Slotted` derives the slots from
 They are about 1,400 pages that a node shared with its parent until it started. Traps on page faults showed no main cause: logging takes 190 pages, reading the files 240,
 and opening the disk 170. Nearly all were copied only because a reference count changed. Five seconds later, 570 were the same as the parent's again, and 450 differed in one or two words.
 
-A node could share the equal pages again, if its parent first moved its heap to a file in memory. That would save about 2 MB, and still miss the target. We did not build it, as it
-changes the mappings under two allocators that do not expect that.
+The commit "Try sharing pages again that a node's start has left unchanged" moves the parent's pools to a file in memory, and has each node drop its equal copies.
+We expected 2 MB a node and got 0.9, presumably as later work copies many of them again. That is too little for changing the mappings under Python's allocator, so the next commit removes it.

@@ -9,6 +9,8 @@
 #define HARMLESS_LATENESS_NS (10 * MS)
 #define CROWDED_LATENESS_NS MS
 #define CROWDED_FOR_TIMERS 8
+/* An ordinary start is crowded for about so long, and its delays must not outlive it. */
+#define PASSING_CROWD_NS (3 * SECOND)
 #define PAUSE_PER_LATENESS 32
 #define FIRST_PAUSE_NS (100 * MS)
 #define LONGEST_PAUSE_NS (4 * SECOND)
@@ -21,10 +23,14 @@ static void note_timer(Budget *budget, Ns late_ns, Ns now) {
     Ns wanted_ns = least(PAUSE_PER_LATENESS * excess_ns, 2 * pause_ns + FIRST_PAUSE_NS);
     Ns eased_ns = most(pause_ns / 3 - HARMLESS_LATENESS_NS, 0);
     budget->pause_ns = most(least(wanted_ns, LONGEST_PAUSE_NS), eased_ns);
-    if (least(late_ns, budget->last_late_ns) > CROWDED_LATENESS_NS)
+    if (!budget->crowded_for) budget->crowded_since = now;
+    if (least(late_ns, budget->last_late_ns) > CROWDED_LATENESS_NS) {
+        Ns lasted_ns = minus(minus(now, budget->crowded_since), PASSING_CROWD_NS);
+        budget->idle_pause_ns = least(most(lasted_ns, 0) / 2, LONGEST_PAUSE_NS);
         budget->crowded_for = CROWDED_FOR_TIMERS;
-    else if (budget->crowded_for) budget->crowded_for--;
-    budget->idle_pause_ns = budget->crowded_for ? LONGEST_PAUSE_NS : 0;
+    } else if (budget->crowded_for && !--budget->crowded_for) {
+        budget->idle_pause_ns = 0;
+    }
     budget->last_late_ns = late_ns;
     budget->last_at = now;
 }

@@ -24,4 +24,7 @@ Late timers tell the two cases apart.
 
 With all five it was ready in 39 s and calm 15 s later, under a profiler. Without the last one and the disk's it stayed at full CPU.
 
+At first those pauses began at once. An ordinary start is crowded too, so its slow round trips then stayed in the plans for 4 s, and an idle machine refused a
+fifth of its first orders. The pauses now begin after 3 s of lateness, and grow with it.
+
 **Test.** tests/wire/test_budget.py.

@@ -31,11 +31,18 @@ def test_only_lateness_that_lasts_slows_the_repeats():
     assert budget_after(*[10_000] * 9, *[0] * 6).pause_ns == 0
 
 
+def test_a_crowded_start_leaves_no_pause():
+    budget = RepeatBudget()
+    for now in range(100 * SECOND, 103 * SECOND, 100 * MS):
+        budget.timer_ran(5 * MS, now)
+    assert budget.idle_pause_ns == 0
+
+
 def test_greetings_to_an_absent_end_give_way_to_a_little_lateness():
     counts = []
     for late_ms in (0, 2):
         network = Network()
-        network.dialer.channel.budget, network.listener.cut = budget_after(late_ms, late_ms), True
+        network.dialer.channel.budget, network.listener.cut = budget_after(*[late_ms] * 3), True
         network.run(10 * SECOND)
         counts.append(len(network.dialer.sent))
     assert counts[0] >= 40 and counts[1] <= 8
