@@ -388,7 +388,7 @@ class Station:
             first.period, limit = turn.period + 1, min(limit, turn.due)
         self._bound_at = now
         wait_ns = first.arm.hold_ns + self.channels[LEAD].patience_ns
-        is_urgent = wait_ns > min(_MOST_UNACKNOWLEDGED_NS, (limit - now) // 3)
+        is_urgent = wait_ns > min(_MOST_UNACKNOWLEDGED_NS, (limit - now) // 2)
         if not is_urgent:
             self._acknowledged_by = min(self._acknowledged_by, now + wait_ns)
         herald = Herald(
