@@ -48,6 +48,8 @@ orders failed. So late heralds and late applications count too. Each counts only
 
 The lower limit ships. It leaves a quarter to a third of a full machine idle.
 
+We also tried leaving the share alone while the nodes exceed it, so that a flood's first orders would not cut it. That gave 278 and 312 a second, against 339 and 296 without.
+
 ## How it levels off
 
 | Offered | Fulfilled a second | Kept |
