@@ -7,6 +7,7 @@ import msgspec
 
 from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
 from entlink.model.names import flow_of
+from entlink.model.slotted import Slotted
 from entlink.model.time import SECOND
 from entlink.upgrade import first_release
 from entlink.wire.client_clock import ClientClock
@@ -31,7 +32,7 @@ MAX_AWAITED_LINKS = 256
 _log = logging.getLogger("entlink.clients")
 
 
-class ClientConnection:
+class ClientConnection(metaclass=Slotted):
     def __init__(
         self, number: int, outbox: "dict[ClientConnection, list[Event]]", now: int
     ) -> None:

@@ -16,6 +16,7 @@ from entlink.link.steps import Steps
 from entlink.model.config import LinkEnd
 from entlink.model.names import is_quote
 from entlink.model.orders import Quote
+from entlink.model.slotted import Slotted
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.service.claims import Claims
@@ -34,7 +35,7 @@ from entlink.wire.client_clock import ClientClock
 from entlink.wire.records import REQUESTER
 
 
-class ServedLink:
+class ServedLink(metaclass=Slotted):
     """This class implements `Applications` for its end."""
 
     def __init__(self, host: Host, config: LinkEnd, clients: Clients, parking: Parking) -> None:
