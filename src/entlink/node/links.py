@@ -31,7 +31,7 @@ class NodeLinks(metaclass=Slotted):
         self.wake_at: dict[ServedLink, int] = {}
         """When each link's next alarm rings."""
         self.by_channel: dict[bytes, tuple[ServedLink, Channel]] = {}
-        self.budget = RepeatBudget()
+        self.budget = host.log.budget = RepeatBudget()
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
         self.by_peer: dict[str, ServedLink] = {}

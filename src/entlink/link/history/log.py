@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import msgpack
 
+from entlink._native import RepeatBudget
 from entlink.link.history.entries import Entry
 from entlink.link.load import Load
 from entlink.model.delays import Saves, coarse
@@ -29,8 +30,6 @@ _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
 _RETIME_WITHIN_NS = SECOND // 2
 """Even a very slow disk is timed this often, since the orders that it stops bring no sync."""
-_RETIME_IF_LATE_NS = 4 * SECOND
-"""Waits for a CPU make syncs look slow, and more syncs would lengthen those waits."""
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
@@ -52,6 +51,8 @@ class SharedLog(metaclass=Slotted):
         """Why the disk cannot be trusted with new work."""
         self.disk = SOUND_DISK
         """The disk's state, as the node tells it to its peers."""
+        self.budget = RepeatBudget()
+        """The node gives the log the same budget as its channels."""
         self.is_quick = True
         self.retry_at = 0
         self.syncs = 0
@@ -184,8 +185,8 @@ class SharedLog(metaclass=Slotted):
         self._is_suspect = max(took_ns, self._times.delay.slow_ns) > _SLOW_SYNC_NS
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
-            if self._load.strain.was_late and took_ns < _DELAYS_ORDERS_NS:
-                idle_ns = _RETIME_IF_LATE_NS
+            if took_ns < _DELAYS_ORDERS_NS:  # The sync may only have waited for a CPU.
+                idle_ns += self.budget.idle_pause_ns
             self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
