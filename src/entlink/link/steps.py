@@ -16,7 +16,7 @@ from entlink.link import recovery
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.history.entries import Removed
-from entlink.link.history.replica import SERVING
+from entlink.link.history.replica import LATER, SERVING
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
 from entlink.model.limits import LAZY_SYNC_NS
@@ -25,6 +25,7 @@ from entlink.model.time import MS
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import ArchiveBacklog, Hurry, Merged, Summary, Synced
 from entlink.wire.records import (
+    RECEIVER,
     Accepted,
     Acked,
     Decided,
@@ -56,9 +57,19 @@ class Steps:
         }
 
     def synced(self, now: int) -> None:
-        """This end's disk has what it had when the replica began the sync."""
-        self._replica.end_sync()
+        """This end's disk has what it had when the replica began the sync.
+
+        A lead that receives an order arms it now, which saves a trip. The station also needs the
+        follower's arm, which comes only once the order is safe and can no longer be refused.
+        """
+        replica, queue = self._replica, self._end.grants.queue
+        replica.end_sync()
         self._take_safe_facts(now)
+        if queue and self._end.leads and replica.with_sync() is LATER:
+            for stamp in replica.on_own_disk():
+                queued = queue.get(stamp)
+                if queued and queued.order.is_ordinary and queued.order.side == RECEIVER:
+                    self._arm(stamp, now)
 
     def acknowledged(self, order: LinkOrder, now: int) -> None:
         """The record has a new acknowledgement, of either application."""
@@ -151,9 +162,14 @@ class Steps:
                     end.applications.fulfilled(order)
                     end.role.advance(order, now)
             if stamp in end.grants.queue:
-                end.to_arm.append(stamp)
-                end.host.line.unarmed.setdefault(end, now)
+                self._arm(stamp, now)
         if replica.awaits_peer:
             end.watch.expect_sync(2 * end.host.load.syncs.delay.slow_ns, now)
         if end.epoch_is_due:
             end.role.new_condition(now)
+
+    def _arm(self, stamp: int, now: int) -> None:
+        end = self._end
+        if not (end.grants.queue[stamp].armed or stamp in end.to_arm):
+            end.to_arm.append(stamp)
+            end.host.line.unarmed.setdefault(end, now)

@@ -260,6 +260,10 @@ class Replica:
         own.there, received.there = synced.received, synced.own
         self.awaits_peer = own.there < own.awaited or received.there < received.awaited
 
+    def on_own_disk(self) -> list[int]:
+        """The stamps of this end's decisions that only the peer's disk may lack."""
+        return [stamp for count, stamp, _ in self._own.unsafe if count <= self._own.here]
+
     def next_safe(self) -> tuple[int, _Watched] | None:
         """The next fact that has just become safe, with its stamp or 0."""
         for facts in (self._own, self._received):

@@ -177,7 +177,9 @@ class Readers(metaclass=Slotted):
             self._lags.taken(order.app, at - hold.since, at, in_time=in_time)
 
     def announce(self, order: LinkOrder, now: int) -> None:
-        if not (reader := self._readers[order.name]).announced:
+        if (reader := self._readers[order.name]).unsent:  # A herald has overtaken the peer's word.
+            self._end.changed(order, now)
+        elif not reader.announced:
             self._announce(order, reader, now)
 
     def sealed(self, order: LinkOrder) -> None:
