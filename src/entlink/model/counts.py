@@ -5,6 +5,5 @@ from collections import Counter
 
 def count_down(counts: Counter[str], name: str, by: int = 1) -> None:
     """A name at zero is dropped, or every name that was ever counted would stay."""
-    counts[name] -= by
-    if not counts[name]:
-        del counts[name]
+    if left := counts.pop(name, 0) - by:
+        counts[name] = left

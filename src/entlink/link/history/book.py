@@ -5,8 +5,8 @@ expired, and the two ends drop that at different times, so namesakes meet. They 
 """
 
 from collections import Counter
-from collections.abc import Iterator
-from typing import get_args
+from collections.abc import Callable, Iterator
+from typing import Any, get_args
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from entlink.link.history.entries import (
 )
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
+from entlink.model.counts import count_down
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
 from entlink.storage import interface as storage
@@ -41,7 +42,6 @@ from entlink.wire.records import (
 
 _MAX_ANCESTRY = 32
 _NOTHING = Lacks()
-_CHANGES = frozenset(get_args(Change))
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Record).decode
@@ -159,12 +159,9 @@ class Book(metaclass=Slotted):
 
         A record replaces any namesake, so the caller must know that it is the later order.
         """
-        if type(entry) in _CHANGES:
-            return self._change(entry)  # type: ignore[arg-type]
-        if type(entry) is OrderOpened:
-            return self._learn(entry.record)
-        if type(entry) is OrderArchived:
-            return self._file(entry.position, entry.record)
+        return APPLIERS[type(entry)](self, entry)
+
+    def _apply_rare(self, entry: Entry) -> LinkOrder | None:
         match entry:
             case SavedOutcomes(name):
                 if order := self.open.get(name):
@@ -242,6 +239,9 @@ class Book(metaclass=Slotted):
             return order
         return None
 
+    def _take_opened(self, opened: OrderOpened) -> LinkOrder | None:
+        return self._learn(opened.record)
+
     def _learn(self, record: Record) -> LinkOrder | None:
         """Anything new about a filed order opens it again, and the lead files it again."""
         name = record.ticket.name
@@ -261,18 +261,19 @@ class Book(metaclass=Slotted):
     def _open(self, record: Record) -> LinkOrder:
         name = record.ticket.name
         order = self.open[name] = LinkOrder.at(self._node, replace(record))
-        self.open_by_flow[order.flow] += 1
+        self.open_by_flow[order.flow] = self.open_by_flow.get(order.flow, 0) + 1
         self._link_of_order[name] = self.link
         return order
 
-    def _file(self, position: int, record: Record) -> LinkOrder | None:
+    def _file(self, archived: OrderArchived) -> LinkOrder | None:
+        position, record = archived.position, archived.record
         name = record.ticket.name
-        mine = self.find(name)
+        mine = self.open.get(name) or self.find(name)
         self._ledger.file(
             storage.ArchivedOrder(name, self.link, position, record.opened, _encode(record))
         )
         self._filed_through = max(self._filed_through, position)
-        self.untold.add(replace(record))
+        self.untold.add(record)
         if mine is None or mine.record.opened != record.opened:
             return self._close(name)
         if mine.record != record:
@@ -287,7 +288,14 @@ class Book(metaclass=Slotted):
             order.outcomes.clear()
             if self._link_of_order.get(name) == self.link:
                 del self._link_of_order[name]
-            self.open_by_flow[order.flow] -= 1
-            if not self.open_by_flow[order.flow]:
-                del self.open_by_flow[order.flow]
+            count_down(self.open_by_flow, order.flow)
         return order
+
+
+APPLIERS: dict[type, Callable[[Book, Any], LinkOrder | None]] = {
+    **dict.fromkeys(get_args(Entry), Book._apply_rare),
+    **dict.fromkeys(get_args(Change), Book._change),
+    OrderOpened: Book._take_opened,
+    OrderArchived: Book._file,
+}
+"""The method that applies each kind of entry."""

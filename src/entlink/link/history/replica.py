@@ -16,7 +16,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from entlink.link.history.book import Book
+from entlink.link.history.book import APPLIERS, Book
 from entlink.link.history.catch_up import CatchUp
 from entlink.link.history.entries import Entry, Removed
 from entlink.link.history.log import SharedLog
@@ -310,18 +310,27 @@ class Replica:
 
     def _take(self, fact: Fact, facts: _Facts) -> LinkOrder | None:
         facts.count += 1
-        kind, stamp = type(fact), 0
+        kind, book = type(fact), self.book
         if kind in _UNWATCHED or (type(fact) is Acked and fact.settled is None):
-            return self.save(fact, urgent=kind is Noted)
+            is_urgent = kind is Noted
+        else:
+            is_urgent = self._watch(fact, facts)  # type: ignore[arg-type]
+        order = APPLIERS[kind](book, fact)
+        self._log.append(book.link, fact, is_urgent)
+        return order
+
+    def _watch(self, fact: _Watched, facts: _Facts) -> bool:
+        """Have `next_safe` return the fact in time. Returns whether anyone waits for that."""
+        stamp = 0
         if type(fact) is Decided:
             self._keep_safe_verdict(fact.name)
             self._syncing_verdicts[fact.name] = self._syncing_verdicts.get(fact.name, 0) + 1
-        elif kind is not Acked:
-            stamp = _STAMP_OF.get(kind, _OWN_STAMP)(fact)
-        facts.unsafe.append((facts.count, stamp, fact))  # type: ignore[arg-type]
+        elif type(fact) is not Acked:
+            stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
+        facts.unsafe.append((facts.count, stamp, fact))
         if type(fact) is Decided and fact.may_rest:
             self.resting.add(fact.name)
             self._is_unhurried = True
-            return self.save(fact)
+            return False
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
-        return self.save(fact, urgent=True)
+        return True

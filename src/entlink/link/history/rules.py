@@ -262,8 +262,8 @@ def _lost_before(record: Record, position: int) -> int:
 def commit_of(grant: Grant, ceiling: int, *, in_doubt: bool = False) -> Commit:
     count = ceiling - grant.position
     seqs = list(range(grant.seq, grant.seq + count))
-    place = grant.stamp, grant.position, grant.epoch, grant.nonce
-    return Commit(*place, seqs, grant.bells[:count], [], in_doubt=in_doubt)
+    bells = grant.bells[:count]
+    return Commit(grant.stamp, grant.position, grant.epoch, grant.nonce, seqs, bells, [], in_doubt)
 
 
 def _close(record: Record, grant: Grant, ceiling: int, *, in_doubt: bool = False) -> None:
@@ -280,7 +280,9 @@ def _trim(record: Record) -> None:
     A grant that an application has acknowledged in full needs no word from the lead to close it.
     """
     requester, receiver = record.cursors
-    done, furthest = sorted((requester.through, receiver.through))
+    done, furthest = requester.through, receiver.through
+    if done > furthest:
+        done, furthest = furthest, done
     if (grant := record.grant) and furthest >= grant.end:
         _close(record, grant, grant.end)
     if record.notes.abandoned:  # Its grant stays open until the ends meet.
@@ -293,7 +295,8 @@ def _trim(record: Record) -> None:
         if not record.ended:
             last = [commit for commit in record.commits if commit.end <= done][-1]
             record.landmark = last.end - 1, last.epoch, last.nonce, last.seqs[-1]
-        record.commits = tuple(commit for commit in record.commits if commit.end > done)
+        left = record.commits[1:]
+        record.commits = left and tuple(commit for commit in left if commit.end > done)
 
 
 def _trimmed(cursor: AckCursor, record: Record) -> AckCursor:

@@ -42,10 +42,13 @@ class UntoldOrders:
             return
         if not client[1] or (record.verdict and record.verdict.refused):
             return
-        self.drop(client, (record.opened,))
-        self._make_room(self._group(client), 1)
+        if record.opened in self.by_client.get(client, ()):
+            self.drop(client, (record.opened,))
+        if self._sizes.get(group := self._group(client), 0) >= MAX_UNTOLD:
+            self._make_room(group, 1)
+            group = self._group(client)
         self.by_client.setdefault(client, {})[record.opened] = _slim(record)
-        self._sizes[self._group(client)] += 1
+        self._sizes[group] = self._sizes.get(group, 0) + 1
 
     def size(self, client: Client) -> int:
         """How many orders count towards the same limit as this client's."""
@@ -90,9 +93,9 @@ def _has_losses(record: Record) -> bool:
 
 
 def _slim(record: Record) -> Record:
-    """Keep only those of the record's pairs whose IDs name the ends of a voided run."""
+    """A copy with only those of the record's pairs whose IDs name the ends of a voided run."""
     if not record.commits:
-        return record
+        return replace(record)
     ends = {each.through for each in record.cursors} | {
         end - 1 for end in record.notes.voided_through
     }
