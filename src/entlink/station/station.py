@@ -242,7 +242,9 @@ class Station:
         if (grant := self._open.get(stamp)) is None:
             if stamp not in self._finished:
                 self._open[stamp] = _Open(arm, 1 - end)
-                self._nudge_at = min(self._nudge_at, now + self.channels[1 - end].patience_ns)
+                waits = 1 if end else 2  # The lead may arm before the follower has begun its sync.
+                nudge_at = now + waits * self.channels[1 - end].patience_ns
+                self._nudge_at = min(self._nudge_at, nudge_at)
         elif grant.awaited == end and grant.arm == arm:
             grant.awaited = None
             insort(self._queue, (arm.slot.rank, stamp))

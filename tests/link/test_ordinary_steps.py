@@ -1,0 +1,66 @@
+"""An ordinary order takes few steps, and its clients hear what the general review would say."""
+
+from collections import defaultdict
+
+import pytest
+
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.link.end import End
+from entlink.link.order import LinkOrder
+from entlink.model.orders import Terms
+from entlink.node.connection import ClientConnection
+from entlink.wire import client_messages as wire
+from tests.support.virtual import ONE_PAIR, SENSING, audited, flood, link, recorded, run_to_end
+
+ONE_BY_ONE = Terms("keep", 8, 0.9, 500, hold_ms=5)
+EACH_KIND = pytest.mark.parametrize("terms", [SENSING, ONE_PAIR, ONE_BY_ONE])
+
+
+def play(terms):
+    cluster = Cluster([link()], seed=1)
+    assert flood(cluster, terms, per_s=5, seconds=2) == ["fulfilled"] * 10
+    audited(cluster)
+    assert not any(end.end.book.open for node in cluster.nodes.values() for end in node.node.links)
+
+
+@EACH_KIND
+def test_an_order_with_no_hitch_gets_no_general_review(terms, monkeypatch):
+    monkeypatch.setattr(End, "changed", lambda *_: pytest.fail("an order was reviewed"))
+    play(terms)
+
+
+@EACH_KIND
+def test_the_general_review_tells_the_clients_the_same(terms, monkeypatch):
+    send, told = ClientConnection.send, []
+
+    def noting_send(connection, event):
+        if hasattr(event, "order") and not isinstance(event, wire.StoredPairs):
+            told[-1][connection.flow, event.order].append(type(event))
+        send(connection, event)
+
+    monkeypatch.setattr(ClientConnection, "send", noting_send)
+    for begin in (LinkOrder.begin, LinkOrder.deviate):
+        monkeypatch.setattr(LinkOrder, "begin", begin)
+        told.append(defaultdict(list))
+        play(terms)
+    assert told[0] == told[1] and len(told[0]) == 20
+
+
+@pytest.mark.parametrize(("lost_for_s", "outcome"), [(0.003, "fulfilled"), (0.5, "failed")])
+def test_a_herald_that_overtakes_the_follower_s_word_waits_for_it(lost_for_s, outcome):
+    cluster = Cluster([link(success_prob=0.01)], seed=1)
+    cluster.run(1)
+    order = cluster.app("b").order("a", ONE_PAIR)
+    lead = cluster.nodes["a"].node.links.get("a:b").end
+    cluster.run_until(lambda: lead.book.open)
+    send, until_s = cluster.network.send, cluster.now_s + lost_for_s
+    to_lead = cluster.nodes["b"].node.links.get("a:b").end.peer.route
+    cluster.network.send = lambda node, datagrams: send(
+        node, [each for each in datagrams if each[0] != to_lead or cluster.now_s > until_s]
+    )
+    cluster.run_until(lambda: lead.book.open[order.name].heralded)
+    assert cluster.now_s < until_s and not recorded(cluster, records.Incoming)
+    run_to_end(cluster, order)
+    assert order.outcome.state == outcome
+    audited(cluster)
