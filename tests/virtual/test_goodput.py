@@ -14,7 +14,7 @@ FLOORS = [  # a scenario, its load, which of its links are played, for how many 
     ("overload", 1, slice(6), 30, {"goodput": 0.945, "kept": 0.98}),
     ("overload", 2, slice(3), 20, {"goodput": 0.972, "kept": 0.968}),
     ("rough", 1, slice(4), 25, {"goodput": 0.942, "kept": 0.98}),
-    ("uneven", 1, slice(6), 25, {"goodput": 0.92, "kept": 0.983}),
+    ("uneven", 1, slice(12), 25, {"goodput": 0.92, "kept": 0.983}),
     ("fleeting", 1, slice(5), 12, {"sense": 0.85, "kept": 0.98}),
     ("crowded", 1, slice(3), 25, {"goodput": 0.79, "kept": 0.985, "modest": 0.92, "key": 1}),
     ("tunable", 1, slice(5, 12), 25, {"sense": 0.63, "weak": 0.85, "kept": 0.985}),
