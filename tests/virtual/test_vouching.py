@@ -260,6 +260,16 @@ def test_an_untested_link_loses_no_time_over_its_tests(seed):
     assert run_seed(seed, "mixed").failures == []
 
 
+def test_a_slow_link_whose_first_sample_falls_short_is_still_tested_within_25_s():
+    cluster = Cluster([link(qubits=1, success_prob=2e-4, decay_ms=20_000)], seed=1)
+    cluster.inject("power_cut", "*", for_s=0.1)
+    cluster.inject("power_cut_station", "a:b", for_s=0.1)
+    cluster.inject("dark", "a:b", for_s=15)
+    cluster.run(25)
+    order = cluster.app("a").order("b", Terms("keep", 1, 0.9, 5000))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_an_untested_link_keeps_no_memory_warm(seed):
     cluster = Cluster(

@@ -199,6 +199,9 @@ class Sampler:
             left = LEAST_LEFT * min(max(time_left, 0) / (1 - OVERDUE), 1) ** 2
             share = min(share / self._activity, 1 - max(left, LEFT_AT_LAST))
         self.toll = math.ceil(16 * share) / 16 if share > HOPEFUL_SHARE / 2 else 0.0
+        if share and time_left <= 0:  # A sample with a share runs to its end, and orders wait.
+            needed_ns = worth / max(self._fresh_worth, LEAST_WORTH) / (share * self._rate)
+            length_ns = int(min(length_ns, self._slack_ns + needed_ns / self._activity))
         if share:
             self._made_before = self._optics.attempts(now)[1]
         self._sample = Sample(
