@@ -60,6 +60,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Hardware drivers as plug-ins](hardware-drivers.md)
 - [Placing nodes on hosts](placement.md)
 - [Moving a node without serving a link twice](moves.md)
+- [Taking over from a lost host](take-over.md)
 - [The scenarios' figures for 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)
 
 ## Programs on stored pairs

@@ -23,9 +23,8 @@ states in a few seconds. It then leaves out each rule in turn.
 | A host that boots does not trust an old placement on its disk. | It boots with a file from before a move, and pairs with the former process. |
 | A move back revives a disk only if its successor never served. | The revived disk lacks what the successor had. |
 
-The model covers more than is built. It has a coordinator that a booting host asks, an archive that is copied after the link serves, and
-moves back that need no operator. The product copies the whole archive first, and revives no disk, which only removes steps from the model.
-It has no coordinator, so the seventh and eighth rules are [limits](../docs/guarantees.md#when-nodes-move) that the operator keeps. Stations,
+The model also copies the archive after the link serves. The product copies it first, which only removes steps from the model. A booting host's questions and moves back that
+need no operator came with [take-over](take-over.md). Without etcd, the seventh and eighth rules are [limits](../docs/guarantees.md#when-nodes-move) that the operator keeps. Stations,
 clients and the operator's word are not modelled. The draw `moves` of the seed search runs them in the product.
 
 ## Noticing a host that was edited by hand
@@ -72,6 +71,5 @@ One wrong guess was found by reading. A node's credential shows its former host 
 
 ## What is left out
 
-- A planned move drains stored orders, but does not pause measured ones. Their unsaved outcomes are lost and made up, as with any lost disk.
-- A link whose ends both moved, and both moved back, still waits for `vouch`. That loses nothing, as founding keeps what both disks have.
+- A link whose ends an operator has both moved, and both moved back, still waits for `vouch`. That loses nothing, as founding keeps what both disks have.
 - The former host keeps the node's secrets until they are rotated.

@@ -510,6 +510,7 @@ Setting up, editing, reloading, draining and moving.
 - [An interrupted removal could not be finished](interrupted-edit-is-not-finished.md)
 - [A node whose address was edited was lost to its clients](moved-node-unreachable.md)
 - [Links stayed down after a move back to a paused host](moving-back-leaves-links-down.md)
+- [Knocking for many nodes made outcomes late](knocks-make-outcomes-late.md)
 - [A network could get a second `id`, which its disks refuse](network-gets-second-id.md)
 - [One host had both ends of a link](one-host-takes-both-ends.md)
 - [`reload` hung while an `apply` waited for its answer](open-question-blocks-reload.md)

@@ -1,0 +1,72 @@
+# Taking over from a lost host
+
+**Problem.** One host of eight takes 24% of the metro's links with it. [Moving its nodes](moves.md) was safe, but needed an operator, and every edit needed a copy and a
+reload on each machine. The aim was to serve again within 5 s, unattended. [take-over.md](../docs/take-over.md) describes the result.
+
+Safety was already settled by incarnations, provided that the network file's versions form one sequence. So etcd has one duty, a compare-and-swap on that file. Leases and
+probes only decide when to use it, and a wrong guess of theirs costs no right answer.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a host hear of a version? | It polls four times a second, which costs its warden 1.3% of a core in all. | In an earlier trial, the library's watch died silently when a member restarted. |
+| Who adds the version? | Any standby concerned, for all parts at once, from what every host reports in etcd. | If each standby added its own share, seven would compete, and every node would reload seven times. |
+| Where do parts read the file? | In memory that they share with the warden. | `rsync` of an old export could put an earlier file on the disk. |
+| What if the first folder is out of date? | Its file is a draft. A three-way merge carries the operator's edits over to the latest version. | A refusal would follow every take-over. |
+| What if a version comes before its secrets? | Each link and application has the version that made its secret, and each exported keyring has its own. A part leaves out what is later. | A part that refused such a version could follow no take-over. One that skipped only missing secrets would accept a revoked token again, once its name returned. |
+| Which port has a part on its standby? | The same, so all of a network's ports differ. | A second port would double every address in credentials and files. |
+| How does the warden ask its nodes? | As their operator, with `inspect` and `drain`. | New questions on the local socket would each need passing on to a node's workers. |
+
+## Starting without etcd
+
+A host that boots from its own disk is like one that was paused, as a version is on the disk before any part sees it. The danger is a folder that was restored from a backup.
+The plan was to ask the standbys of the host's own parts. [The model](moves_model.py) shows that this is not enough. Let `a` be taken over, and serve with `b`. Then `b`'s host boots from an
+old copy. Its own standby has never heard of that move, and `b` pairs with the former `a`. So the standbys of the neighbours must agree too. With one spare host these are the same machine.
+
+## Sending a node back
+
+A returned disk may count again only if its successor never served the link, and that must still be true when the version is added. My first draft had the node write down its unserved links and stop,
+before the warden asked etcd. It would then have stayed down if etcd failed just there. But a link that waits can begin to serve only through a new version, and that makes the compare-and-swap fail.
+So the node runs on until the version arrives. The price is that it returns only while it reaches all its neighbours, as a link without a session could start at any moment.
+
+## Following a node
+
+The plan was for a client to ping after a silent second. The metro's 3,000 idle clients would then wake their nodes 3,000 times a second, beside 500 orders. A ping also
+misses a host that is cut off from the others and still answers its clients. So a client knocks at the node's other host instead, where only a kernel answers.
+
+My first version let each event loop knock twice a second for each node. Those knocks stayed in step, and 200 of them held a loop up for 12 ms. At full size the audit then reported outcomes
+up to 23 ms late in 12 runs of 13, with or without a fault. That machine was also short of CPU, so the knocks may not have been the only cause. Nodes of one host move together, so a loop now knocks four times a second for each
+pair of hosts, and hurries once a knock is answered or a connection breaks. The longest hold-up fell to 1 ms.
+
+## Reloading
+
+A reload costs a node of the metro 5.6 ms, and a station about 30 ms. At first every part reloaded at once, which is 2 s of CPU in one burst, and the untouched links lost 30 to 40% of their
+orders at full size. That machine was short of CPU, so how much of the loss was the burst's is not known. Now only the parts that talk to a moved one reload, in turn, within the half second that the moved ones need to start.
+
+## Wrong guesses
+
+- `entlink move` to a new host took effect before that host had any secrets or a lease, so the standby would have taken the part 2 s later. A part now moves only to its standby.
+- A returning node was drained and inspected in one breath. Each `drain` makes it ask its peers anew, so it never looked idle, and waited out the whole 20 s.
+- A host's fingerprint first covered all its secrets, so a mere removal asked for an export.
+
+## Results
+
+`python -m benchmarks.lost_hosts --seconds 12 --seed 601` ran the whole metro as eight hosts and a standby on 32 cores, at 4f992e74. There was time for only seven faults of the thirty.
+None had a violation, a failed key order or a move by mistake. Times are from the fault.
+
+| Fault | Runs | Parts moved after | All links served after | Untouched links, against no fault |
+|---|---|---|---|---|
+| `lose_host` | 3 | 2.2 to 2.7 s | 2.7 to 3.3 s | 0.995 to 0.996 |
+| `pause_host` | 2 | 2.1 to 2.8 s | 2.9 to 3.4 s | 0.995 to 1.003 |
+| `cut_host` | 2 | 2.5 to 2.6 s | 3.0 to 3.2 s | 0.997 to 1.000 |
+
+Eight earlier faults, before the knocks were paced and on a machine that was short of CPU, served after 3.0 to 4.4 s, and once after 5.9 s. All these networks were seconds old, and so had almost no archive to copy.
+
+| Other trial | Result |
+|---|---|
+| Half an hour of 60 nodes on three cores, offered over three times what they fulfilled | No lease lapsed, and the audit found no broken promise in 809,690 orders. |
+| `checks/namespaces.py`, once, with three nodes | No order was fulfilled for 2.4 to 2.6 s after a host died, paused or was cut off. That was 0.4 to 0.8 s for a move back, and 2.8 s for `entlink upgrade`. Freezing etcd for 6 s did nothing. |
+| `entlink search --draw hosts` | None of 9,600 seeds failed. In the first 600, nodes returned 48 times, and a link needed the operator 3 times. |
+
+It has not run on separate machines, or under systemd. The upgrade has switched only between two installations of the same code.
