@@ -57,14 +57,25 @@ We also tried leaving the share alone while the nodes exceed it, so that a flood
 | `tidewater --scale 0.16` at loads 4, 20 and 40 | 241, 256, 208 | 99.0, 99.7, 99.5% |
 | One process of a hub with 32 links, on its own core: 750, 2,000, 6,000 and 25,000 a second | 768, 683, 606, 393 | 99.9% or more |
 
-In the last of those the load generator took a third of the machine, and the machine's gap was the limit. On 32 cores, `tidewater --load 20` fulfilled 1,350 to 1,680 a second in runs of 4 s, with 99.1 to 99.2% kept and a
-hand-over p99 of 12 to 14 ms. After its first 1.5 s it fulfilled 1,700 to 2,100. `exchange --load 3` with eight workers fulfilled 2,390, with 99.65% kept.
+In the last of those the load generator took a third of the machine, and the machine's gap was the limit.
+
+These are single runs of 6 to 8 s on 32 cores, with a new seed. Every audit was clean.
+
+| Scenario | Stored orders a second | Kept | Hand-over p99 | Idle cores |
+|---|---|---|---|---|
+| `tidewater` | 438, and none refused for `cpu` | 99.6% | 2.2 ms | 28 |
+| At load 10, while the host withheld CPU time | 1,561 | 98.8% | 14 ms | 7.6 |
+| At load 20 | 1,833 | 98.7% | 17 ms | 6.9 |
+| At load 40 | 1,542 | 99.2% | 16 ms | 7.2 |
+| `exchange`, with eight workers | 2,004 | 99.9% | 7.4 ms | 19 |
+| At load 3 | 2,894 | 99.6% | 24 ms | 10.5 |
 
 ## What is left
 
 - **The limit is an order's own cost.** In a profile on 5 cores, nodes spent only 1.12 times as much for each fulfilled order at load 20 as at load 2. On 32 full cores they spent 8 ms.
   5,000 orders a second would need 3.5 ms.
 - The first guesses are constants. They matter for about the first second of a flood, which serves a fifth to a third fewer than later ones. On 32 cores, 2 to 7% of the orders of the first 0.1 s still fail.
+- At `exchange --load 3` the rate still swings by a fifth, about once a second. We suspect that the peers' gaps lapse together.
 - Every order books the same cost, whatever its kind.
 
 ## How a flood broke `share_denied`

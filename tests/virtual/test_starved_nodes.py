@@ -144,7 +144,7 @@ def test_slow_messages_do_not_stay_in_a_restored_orders_plan():
 
 @pytest.mark.parametrize("node", "ab")
 def test_waits_too_short_to_thin_its_orders_are_still_named(node):
-    cluster = Cluster([link(decay_ms=230, success_prob=3e-4)], seed=1)
+    cluster = Cluster([link(decay_ms=120, success_prob=3e-4)], seed=1)
     cluster.nodes[node].cpus = Cpus(1, 3 * MS)
     offer(cluster, SENSING, per_s=8, for_s=3)
     causes = {cause for _, cause in refusals(offer(cluster, SENSING, per_s=8, for_s=8))}
