@@ -54,6 +54,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Which CPU runs which process](cpu-affinity.md)
 - [Waking the simulator only to send](lazy-simulator.md)
 - [Keeping the station's waking out of the physics](station-timing.md)
+- [What a station spends on an order](station-cost.md)
 - [Keeping nature across a kill](nature-file.md)
 - [What the fixes of 0.3.0 cost together](cost-of-the-fixes.md)
 - [Watching 400 nodes without slowing them](monitoring.md)

@@ -1,0 +1,59 @@
+# What a station spends on an order
+
+## The problem
+
+Stations and their simulators took 2.4 ms of CPU for each order of `tidewater`, and the aim was a third of that. We did not reach it.
+A station woke about twelve times for an order, and each wake-up found its caches cold.
+
+## What we changed
+
+| Change | Gain |
+|---|---|
+| The successes, the unclaimed pairs and the forecast are in C, and there are [fewer messages](set-timer.md#fewer-messages) for each herald. | A station's CPU for an order was 0.76 of 0.3.0's, side by side. |
+| The host reads four clocks only for a datagram that has waited 1 ms, and `Waiting` is gone. | It was then 0.66. A set takes 3,600 of the simulator's bytecodes, where its budget was 8,000. |
+| One random byte decides most measured pairs, through a table. | The draw was 15% of a station that served fast streams. A pair now takes 0.2 µs in all. |
+| Batches of 2 s or more close on ticks of 100 ms. | It was not measured alone. |
+
+Those ratios flatter us, because 0.3.0 refused a fifth of the orders in the same runs, and its fixed costs fell on fewer.
+
+A set timer makes each half's timer depend on later successes, which the old lists of foreseen times could not express. The C code
+has one small state that moves only at events, and forecasts by running a copy of it. It keeps what is left of a gap across a change of rate, so the
+memory need no longer remember when its qubits were freed. Streams of several settings now succeed at their mean rate. That gives each the
+right count and fidelity, and slightly too even a spacing.
+
+## Where the rest goes
+
+These are a station's turns on `tidewater --scale 0.15`, on a busy machine. They leave out about 45 µs of kernel time for each wake-up.
+
+| Turn | For each order | µs each | µs an order |
+|---|---|---|---|
+| A herald: bind, record the truth, save, seal, and wake two nodes | 1.2 | 320 to 420 | 440 |
+| Releases, and their acknowledgements | 3.6 | 30 to 110 | 250 |
+| An arm that binds nothing | 1.2 | 130 | 150 |
+| Test pairs | 0.5 | 80 to 550 | 140 |
+| Timers with nothing to send, such as the rate meter's | 1.0 | 120 | 130 |
+| Keep-alives, probes and prompt acknowledgements | 1.8 | 50 to 100 | 115 |
+| Rules and tables of streams | 0.9 | 120 | 115 |
+
+The Python is spread thinly: no function has over 6% of it. A third of the old cost would leave about 0.4 ms for all of it, beside the kernel's 0.4.
+That needs the station's turn in C, which would put the protocol's binding there.
+
+## What did not pay
+
+Each ran beside a control on the same three cores.
+
+| Trial | Result |
+|---|---|
+| No wake-up for releases or their acknowledgements. This is the bound for a second socket that the loop does not watch. | The stations took 0.94, and the nodes beside them 1.06. The work is the same whenever it is done. |
+| Two station processes, not eight | 0.91. A machine at ten times the load needs the eight. |
+| The stations' code in the nodes' huge pages | 0.93, beside nodes at 0.975. Every node would carry it. |
+| Slots for the simulator's objects | 0.99 |
+| A commit of measured pairs that has only its first number | 0.97 of the nodes, at 22,000 pairs a second on each link. |
+| Test samples twice as long on such links, which take 21 a second | 0.89 of the service. But the slowest of 60 falls of fidelity took 0.88 s to notice, not 0.64, where 1.5 s is promised. |
+| Grants of 1,024 pairs, to spare a large order its pauses | 3,539 pairs a second on a link of `bright`, against 3,558. The memory fills during a pause, so the pause costs nothing. |
+
+## Tests that passed by luck
+
+A seed now gives other photons, and about a dozen tests then failed. We ran each on 12 to 16 other streams of photons, before and after the change.
+Three failed far more often afterwards. Two of those were [faults of the first set timer](set-timer.md#what-we-got-wrong), and one depended on how many epochs a start takes.
+Most of the others had always failed on a tenth to a half of the streams, and now pool several seeds.
