@@ -47,6 +47,7 @@ static PyMethodDef budget_methods[] = {METHOD("timer_ran", timer_ran, METH_FASTC
 
 static PyMemberDef budget_members[] = {
     {"pause_ns", T_LONGLONG, offsetof(Budget, pause_ns), READONLY, NULL},
+    {"crowded_for", T_INT, offsetof(Budget, crowded_for), READONLY, NULL},
     {"idle_pause_ns", T_LONGLONG, offsetof(Budget, idle_pause_ns), READONLY, NULL},
     {0},
 };

@@ -25,6 +25,9 @@ Late timers tell the two cases apart.
 With all five it was ready in 39 s and calm 15 s later, under a profiler. Without the last one and the disk's it stayed at full CPU.
 
 At first those pauses began at once. An ordinary start is crowded too, so its slow round trips then stayed in the plans for 4 s, and an idle machine refused a
-fifth of its first orders. The pauses now begin after 3 s of lateness, and grow with it.
+fifth of its first orders. The pauses now begin after 3 s of lateness, and grow with it. Greetings leave nothing stale, and still give way at once.
+
+The start failed again when a small machine's nodes got a niceness of 7 in place of 15. Each station then had about 1% of a core, and spent it on reading: it emptied its socket
+before answering each link. It now reads at most 16 times in a turn. That alone did not help within 60 s, so a machine with 100 nodes a CPU keeps the niceness of 15.
 
 **Test.** tests/wire/test_budget.py.

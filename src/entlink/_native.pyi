@@ -138,7 +138,11 @@ class RepeatBudget:
 
     @property
     def idle_pause_ns(self) -> int:
-        """The pause for repeats that no order awaits. They give way as soon as a CPU is short."""
+        """The pause for repeats that no order awaits. It grows while the CPUs stay crowded."""
+
+    @property
+    def crowded_for(self) -> int:
+        """So many more timers must be punctual before the CPUs no longer count as crowded."""
 
     def timer_ran(self, late_ns: int, now: int, /) -> None: ...
 

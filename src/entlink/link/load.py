@@ -23,6 +23,7 @@ _MANY_NODES, _MOST_FLOWS = 128, 16_384
 _LONG_WAIT_NS, _PROBES, _LATE_PROBES, _PROBE_EVERY_NS = 10 * MS, 12, 3, 50 * MS
 _IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
 """The probes of many idle nodes would by themselves keep their machine late."""
+_SHORT_SPELL_NS = 3 * SECOND
 _WAITS_PER_SYNC, _BUSY_SYNC_NS = 4, 250 * MS
 _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
 """After one step or wait so long, others are likely, and a sync may have to outlast them."""
@@ -154,7 +155,8 @@ class Load(metaclass=Slotted):
         is_known = late_ns > MS and len(self._probes) == _PROBES
         is_idle = is_known and now - self._asked_at > _IDLE_AFTER_NS
         # The pause grows with the spell, so that the end of a short one is soon noticed.
-        idle_ns = min((now - self._probing_since) // 10, _IDLE_PROBE_EVERY_NS) if is_idle else 0
+        spell_ns = now - self._probing_since if is_idle else 0
+        idle_ns = min(max(spell_ns // 10, (spell_ns - _SHORT_SPELL_NS) // 2), _IDLE_PROBE_EVERY_NS)
         pause_ns = max(idle_ns, _PROBE_EVERY_NS)
         self.probe_at = now + pause_ns if self._probes else NEVER
         if (waits := self._waits()) != self.strain.waits:

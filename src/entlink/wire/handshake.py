@@ -48,6 +48,7 @@ from entlink.wire.header import (
 
 FIRST_RETRY_NS = 20 * MS
 
+_CROWDED_RETRY_NS = 2000 * MS
 _CHALLENGE_BYTES = 16
 _PROOF_BYTES = 8
 _MAC_BYTES = 16
@@ -162,7 +163,9 @@ class Handshake:
 
     def _back_off(self, now: int, budget: RepeatBudget) -> None:
         """An end that has long been absent will greet this one when it starts."""
-        pause_ns = budget.idle_pause_ns if self._retry_ns == MAX_RETRY_NS else budget.pause_ns
+        pause_ns = budget.pause_ns
+        if self._retry_ns == MAX_RETRY_NS and budget.crowded_for:
+            pause_ns = max(budget.idle_pause_ns, _CROWDED_RETRY_NS)
         self.wake_at = now + max(self._retry_ns, pause_ns)
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 

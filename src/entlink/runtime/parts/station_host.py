@@ -32,6 +32,7 @@ from entlink.wire.datagram import Datagram
 
 MAX_ALARMS_PER_LINK = 8
 """An alarm that was moved stays in the heap until it is due, or until there are this many."""
+_READS_PER_TURN = 16
 RETRY_NS = (50 * MS, 2 * SECOND)
 """The pause before a link is opened again doubles, within these bounds."""
 
@@ -100,8 +101,11 @@ class StationHost(metaclass=Slotted):
             link, *others = stirred
             del stirred[link]
             self._send(link, link.rig.advance(now), now)
-            for link in others:
-                now = self._hear()
+            # In a flood, reading before every link would leave no time to answer anything.
+            links_a_read = 1 + len(others) // _READS_PER_TURN
+            for count, link in enumerate(others, 1):
+                if count % links_a_read == 0:
+                    now = self._hear()
                 del stirred[link]
                 self._send(link, link.rig.advance(now), now)
         wake_at = NEVER

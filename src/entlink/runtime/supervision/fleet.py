@@ -40,6 +40,8 @@ NODE_NICENESS, SMALL_MACHINE_NICENESS = 15, 7
 
 A small machine's nodes have no CPUs of their own, and would then wait for too long.
 """
+_THRONG_PER_CPU = 100
+"""So many nodes would together starve their stations, even on a small machine."""
 SIMULATED_PROCESSORS_NICENESS = 3
 """It is added to that of the nodes, so that a heavy program takes no CPU from an order."""
 STABLE_NS = 5 * SECOND
@@ -316,7 +318,8 @@ class Fleet:
         linux.close_files_except(reports.fileno())
         nodes = sum(not is_hardware(each) for each in self.parts)
         machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
-        niceness = NODE_NICENESS if self._cpus >= LEAST_CPUS_TO_DIVIDE else SMALL_MACHINE_NICENESS
+        is_small = self._cpus < LEAST_CPUS_TO_DIVIDE and nodes < _THRONG_PER_CPU * self._cpus
+        niceness = SMALL_MACHINE_NICENESS if is_small else NODE_NICENESS
         if part == self._network.simulated_processors:
             os.nice(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
         elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
