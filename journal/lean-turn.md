@@ -60,4 +60,4 @@ The rest of the profile is flat: a function of a few lines costs 2 to 5 µs when
 ## A mistake
 
 Once housekeeping had left the turn's time to wake, an idle turn named no time at all. The main loop took that for a sleep beyond the next full collection, and
-so collected at every idle turn. No test noticed. A profile of real processes showed it within a minute.
+so collected at every idle turn. A profile of real processes showed it within a minute, and tests/runtime/test_main_loop.py now would.
