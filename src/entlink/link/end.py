@@ -217,6 +217,9 @@ class End(metaclass=Slotted):
             alarms.ring(now)
             if self.unnoted:
                 self.note_herald()
+        while self._unnoted_delays:
+            self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
+            self.host.load.handed_over(self._herald_path, delay_ns, now)
         is_upset = self._is_upset or self.hardware_trouble or self.book.lacking
         if is_upset or self.replica.state is not SERVING:
             self._follow_channels(now)
@@ -404,9 +407,6 @@ class End(metaclass=Slotted):
     def _follow_channels(self, now: int) -> None:
         """Act on a new session, on a silence that has begun or ended, and on room to catch up."""
         (to_peer, to_station, to_device), replica = self.channels, self.replica
-        while self._unnoted_delays:
-            self.herald_delays.add(delay_ns := self._unnoted_delays.pop(0), now)
-            self.host.load.handed_over(self._herald_path, delay_ns, now)
         if self.book.lacking:
             self._ask_for_damaged_orders()
         self._is_upset = False
