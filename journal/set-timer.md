@@ -32,6 +32,8 @@ ignores set timers, the herald shows a shortfall, and the node waits as before.
   their halves blocked the memory. A test of first bursts failed 19 orders where the chances allowed 1.7. With the station's own window it fails 3.4, and 4.1 before the change.
 - **We gave standing orders a set timer.** Their sets wait for a turn. Beside long holds, one served 140.8 of 150 periods on average where it had served 144.5.
   That was with the first rule; we took the timer away from them and did not try the later one.
+- **We used it on every link.** A memory that refills in 2 ms was then full of stale halves for up to 20 ms, and orders with deadlines of 17 ms failed
+  twice as often as stated. Such a link's sets are young, so it now has no set timer.
 - **An order with no use for a set timer kept the last one,** to save a change of rule. Each end then had a state that could differ from the
   other's, and ends whose rules differ make no pairs. The rule now follows from the order in front alone.
 

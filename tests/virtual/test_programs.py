@@ -396,8 +396,8 @@ def test_a_processor_hears_nothing_before_its_first_program_or_long_after_its_la
     assert not heard
 
 
-@pytest.mark.parametrize("first", range(0, 32, 8))
+@pytest.mark.parametrize("first", range(0, 32, 16))
 def test_seeds_with_programs(first):
-    results = [run_seed(seed, "programs") for seed in range(first, first + 8)]
+    results = [run_seed(seed, "programs") for seed in range(first, first + 16)]
     assert [(each.seed, each.failures) for each in results if each.failures] == []
     assert sum(each.tally.get("swaps", 0) for each in results)

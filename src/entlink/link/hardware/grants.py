@@ -102,7 +102,8 @@ class Grants(metaclass=Slotted):
         assert grant is not None
         order.heralded, order.margin_ns = grant.position, slot.recipe.margin_ns
         order.note_made(grant.position)
-        self._set_timer = set_timer_for(order.record.ticket.terms, slot.recipe)
+        terms = order.record.ticket.terms
+        self._set_timer = set_timer_for(terms, slot.recipe, self._hardware.emitter_rate)
         self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
         self._has_turns |= order.standing
         self._warmth = slot.recipe.warmth

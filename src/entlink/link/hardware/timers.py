@@ -3,10 +3,11 @@
 from entlink.hardware.device import SetTimer
 from entlink.model.orders import Terms
 from entlink.model.slot import Recipe
-from entlink.model.time import MAX_DRIFT, MS
+from entlink.model.time import MAX_DRIFT, MS, SECOND
 
 _LONGEST_TIMED_HOLD_NS = 20 * MS
 _AMPLE_LIFE_IN_HOLDS = 4
+_MOST_SUCCESSES_FORGONE = 0.25
 _STEPS_OF_LIFE = 32
 _MOST_SHORTENING_NS = 2 * MS
 """A lone half keeps the rest of its cut-off, since the next order may have a narrower margin."""
@@ -18,23 +19,26 @@ def shortfall_ns_of(terms: Terms, grace_ns: int) -> int:
     return max(int(terms.hold_ns * _DRIFTED) - grace_ns, 0)
 
 
-def needs_set_timer(terms: Terms, life_ns: int) -> bool:
+def needs_set_timer(terms: Terms, life_ns: int, emitter_rate: float) -> bool:
     """Lone pairs are mostly bound while they are young, so they need one only if they are brief.
 
-    A standing order's sets wait for their turns, in which stale halves would cost it periods.
+    A standing order's sets wait for their turns, in which stale halves would cost it periods. They
+    would also hold up a memory that refills within a few holds, and whose sets are young anyway.
     """
     if terms.periods or not 0 < (hold_ns := terms.hold_ns) <= min(_LONGEST_TIMED_HOLD_NS, life_ns):
+        return False
+    if emitter_rate * hold_ns > _MOST_SUCCESSES_FORGONE * SECOND:
         return False
     return (terms.together and terms.pairs > 1) or life_ns <= _AMPLE_LIFE_IN_HOLDS * hold_ns
 
 
-def set_timer_for(terms: Terms, recipe: Recipe) -> SetTimer | None:
+def set_timer_for(terms: Terms, recipe: Recipe, emitter_rate: float) -> SetTimer | None:
     """It fires about when the station can bind, and frees the qubits of halves too old for a set.
 
     The margin is rounded, so that the rule seldom changes.
     """
     life_ns, margin_ns = recipe.life_ns, recipe.margin_ns
-    if not needs_set_timer(terms, life_ns):
+    if not needs_set_timer(terms, life_ns, emitter_rate):
         return None
     within_ns = life_ns - margin_ns + margin_ns % (life_ns // _STEPS_OF_LIFE + 1)
     return SetTimer(

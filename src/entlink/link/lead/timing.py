@@ -106,7 +106,8 @@ class Timings:
         end, terms = self._end, ticket.terms
         if end.heralds.times_sets:
             link = end.calibration
-            if needs_set_timer(terms, link.life_ns(terms.min_at_delivery(link.decay_ms))):
+            life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
+            if needs_set_timer(terms, life_ns, link.emitter_rate):
                 return _NONE
         own, far = end.heralds.keeping(now), self._follower.keeping
         if not is_recent and far.slow_ns > (grace_ns := self._follower.grace_ns):
