@@ -48,6 +48,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The baseline](baseline.md)
 - [The event loop, and what a wake-up costs](event-loop.md)
 - [Why the channel is in C](native.md)
+- [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
 - [A lean turn](lean-turn.md)
 - [A compact heap in huge pages](compact-heap.md)
 - [Starting and supervising 400 processes](processes.md)
