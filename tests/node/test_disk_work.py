@@ -4,10 +4,11 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history.book import Book
 from entlink.link.history.log import SharedLog
 from entlink.link.load import Load
-from entlink.model.limits import LAZY_SYNC_NS
-from entlink.model.time import SECOND
+from entlink.model.limits import CHECKPOINT_NS, LAZY_SYNC_NS
+from entlink.model.time import NEVER, SECOND
 from entlink.storage.archive import Archive
 from entlink.storage.ledger import DiskLedger
+from entlink.storage.memory import MemoryDisk
 from entlink.wire import client_messages as wire
 from entlink.wire import records
 from tests.support.virtual import ONE_PAIR, link, run_to_end
@@ -34,6 +35,19 @@ def test_a_quiet_node_still_syncs_in_time():
         if name == book.link:
             book.apply(entry)
     assert book.find(order.name).record.verdict.state == "fulfilled"
+
+
+def test_an_archiving_asks_for_no_sync_but_is_followed_by_a_checkpoint():
+    log = SharedLog(DiskLedger(MemoryDisk(), retention_s=3600), Load(), 0)
+    log.begin_sync(0)()
+    log.end_sync(None, 0)
+    log.checkpoint([], 0)
+    ticket = records.Ticket("a/app/1", "app", ONE_PAIR, (), 1.0)
+    record = records.Record(ticket, 0.99, 1, 1, 0, records.Seat())
+    log.append("a:b", records.OrderArchived(2, record), urgent=False)
+    assert log.due_at(SECOND) == NEVER
+    log.keep_house(CHECKPOINT_NS)
+    assert log.due_at(CHECKPOINT_NS) == CHECKPOINT_NS and log.is_checkpoint_next(CHECKPOINT_NS)
 
 
 def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch):

@@ -94,6 +94,7 @@ class SharedLog(metaclass=Slotted):
         if type(entry) is not OrderArchived:
             self._wants_sync = True
         else:
+            self._changed_since_checkpoint = True
             self._unarchived += 1
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
@@ -145,7 +146,7 @@ class SharedLog(metaclass=Slotted):
         return now < self._checkpoint_at
 
     def begin_sync(self, now: int) -> Callable[[], None]:
-        if self.links:
+        if self._wants_sync:
             self._changed_since_checkpoint = True
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
