@@ -149,7 +149,11 @@ class PeriodChecker:
         story, period_ns, clocks = self._story, self._period_ns, self._clocks
         if story.acknowledged_at is None or story.chance is None:
             return
-        over = map(clocks.earliest, filter(None, (story.open_until, story.cancelled_at)))
+        endings = [story.open_until, story.cancelled_at]
+        if story.verdict is None and self._disruptions.history_lost(story):  # No holder came back.
+            answers = (each.answer for each in story.lookups)
+            endings += (each.at for each in answers if each.state in ("failed", "unconfirmed"))
+        over = map(clocks.earliest, filter(None, endings))
         until = min(
             self._disruptions.ended, self._disruptions.removed_at(story), self._upset_at, *over
         )
