@@ -3,7 +3,7 @@
 ## The problem
 
 At 8817f4e a set took 40 datagrams, 29 turns and 4 syncs. By reasoning, the promises need about 11, 14 and 2. This entry is about the
-messages between the two nodes. Those were 15 of the datagrams, and woke a node 8 times.
+messages between the two nodes. Those were about 15 of the datagrams.
 
 We expected the general review, `End.changed`, to be a fifth of a node's CPU. A profile of real nodes on `tidewater` said otherwise.
 
@@ -48,6 +48,7 @@ We feared for busy links, and tried sending at once whenever a link had just emp
 0.9592 with it, and 0.9596 with that exception. So there is no exception.
 
 A follower's `Request` used to be acknowledged at once, which woke the follower for nothing. Its answer now acknowledges it, and the follower probes if that is late.
+An answer that the lead puts off so costs a needless probe, which 15% of the orders did at eight times the metro's load.
 
 **What failed.** Needless probes cost three wake-ups, so we let a word that holds up no pair be 25 ms late. tests/link/test_lost_messages.py holds the cost of any loss to
 8 ms, and rightly failed. Only the wait for a request's answer, and the allowance for a sync, are longer than before.
@@ -67,7 +68,7 @@ So a client says in its `hello` that it is patient, and a verdict rests only if 
 outcome, which a `for` loop over the order does. It is never patient with an `on_event`. The load generator waits for no incoming outcome, so it is patient, and `tidewater` gets this gain.
 Applications whose receivers wait for each outcome do not.
 
-On real `tidewater`, 22% of the orders reached the end of the rest.
+On real `tidewater`, 22% of the orders reached the end of the rest, and an order took about 2.2 syncs. At eight times the load, 1% did, and an order took 2.06.
 
 **A wrong guess** was that one timer, at the requester's end, is enough. Any datagram carries a waiting `Synced` along. So that end could learn that the verdict was safe and stop its timer, while
 its own `Synced` still waited. The seed search found that as `receiver_not_told`. Each end now has a timer.
