@@ -26,7 +26,8 @@ attributes, which Python keeps in a dictionary. `Slotted` derives the slots from
 
 ## What it costs
 
-- **The metro takes about 5 GB, and misses its target of 4.** It took 4.2 without the heap. We chose the CPU, which also shortens every hand-over.
+- **The metro takes about 5 GB, and misses its target of 4.** It would take about 4.2 without the heap. Both are scaled up from 40 nodes. We chose the CPU, which also shortens every hand-over.
+- A node still grows slowly. Twelve nodes under load gained 6 kB a minute each in minutes 10 to 20, about as [before](soak.md). We ran no longer soak.
 - Freed blocks are never joined or given back. The heap ends at 16 MB, and Python's allocator takes whatever does not fit.
 - A node's first huge pages need Linux 6.1. On an older kernel it still has the compact heap.
 - `sys.getallocatedblocks` does not count what is in it.
