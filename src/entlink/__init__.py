@@ -7,9 +7,9 @@ import sys
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from entlink._aliases import LabAliases
+from entlink._aliases import ShortNames
 
-sys.meta_path.insert(0, LabAliases())
+sys.meta_path.insert(0, ShortNames())
 
 if TYPE_CHECKING:
     from entlink.client.public import *  # noqa: F403

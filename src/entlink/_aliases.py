@@ -1,19 +1,20 @@
-"""Short names for the tools in `entlink.lab` that programs import, such as `entlink.virtual`."""
+"""Short names for the modules that programs and drivers import, such as `entlink.virtual`."""
 
 import sys
 from importlib import import_module
 from importlib.machinery import ModuleSpec
 from types import ModuleType
 
-_TOOLS = ("audit", "scenario", "virtual")
+_HOMES = {"audit": "lab", "scenario": "lab", "virtual": "lab", "clock": "system"}
+"""The package of `entlink` that has each module."""
 
 
-class LabAliases:
+class ShortNames:
     """An import hook that gives one module both names, so that its classes exist once."""
 
     def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
         package, _, rest = name.partition(".")
-        if package != "entlink" or rest.partition(".")[0] not in _TOOLS:
+        if package != "entlink" or rest.partition(".")[0] not in _HOMES:
             return None
         return ModuleSpec(name, self)  # type: ignore[arg-type]  # `importlib.abc` loads slowly
 
@@ -22,4 +23,5 @@ class LabAliases:
 
     def exec_module(self, module: ModuleType) -> None:
         name = module.__name__
-        sys.modules[name] = import_module(name.replace("entlink.", "entlink.lab.", 1))
+        home = _HOMES[name.split(".")[1]]
+        sys.modules[name] = import_module(name.replace("entlink.", f"entlink.{home}.", 1))
