@@ -4,12 +4,14 @@ import asyncio
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from entlink import AsyncClient, Client, Credential, StoredPair, Terms, now_ns
-from entlink.client.line import MAX_UNSENT_BYTES
+from entlink.client import delivery
+from entlink.client.line import MAX_UNSENT_BYTES, Line
 from entlink.model.physics import Bell
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
@@ -94,6 +96,48 @@ def test_a_client_hangs_up_on_a_node_that_reads_nothing(connected):
         client.release(pair("x" * line_bytes))
     eventually(lambda: not client.session.connected)
     assert sum(1 for _ in lines) < count // 2
+
+
+@pytest.mark.xfail(reason="the lines have left the outbox", raises=AssertionError, strict=True)
+def test_a_line_outlasts_an_interrupt_of_the_call_that_writes_it(connected):
+    client, lines = connected
+    with (
+        patch.object(Line, "write", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        client.release(pair("one"))
+    client.release(pair("two"))
+    assert decode(next(lines)).pairs == ["one"]
+
+
+def test_a_loop_that_ends_without_a_close_first_sends_the_lines_that_were_waiting(monkeypatch):
+    def serve():
+        with server.accept()[0] as node, node.makefile("rb") as lines:
+            node.settimeout(10)
+            for request in map(decode, lines):
+                heard.append(type(request))
+                pairs = stored(OWN, 0, 2, now_ns(), within_ns=60_000 * MS)
+                answers = {
+                    wire.Hello: [wire.Welcome("a", wire.VERSION)],
+                    wire.Order: [wire.Acknowledged(OWN, 0.99), pairs, wire.Complete(OWN, 2)],
+                }
+                for answer in answers.get(type(request), ()):
+                    node.sendall(msgspec.json.encode(answer) + b"\n")
+
+    async def main():
+        credential = Credential("alice", "a", *server.getsockname(), "secret")
+        client = await AsyncClient(credential).connect()
+        order = await client.create("b", "bob", Terms("keep", 2, 0.9, 60_000, hold_ms=10), id="1")
+        assert [len(block) async for block in order] == [2]
+        return await order.outcome()
+
+    heard = []
+    monkeypatch.setattr(delivery, "RELEASE_SLACK_NS", 60_000 * MS)
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as thread:
+        serving = thread.submit(serve)
+        assert asyncio.run(main()).fulfilled
+        serving.result()
+    assert heard[-2:] == [wire.Ack, wire.Verdict]
 
 
 class Node(asyncio.Protocol):

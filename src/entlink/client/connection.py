@@ -248,6 +248,11 @@ class Connection:
             refused = isinstance(error, ConnectionRefusedError)
             self._trouble = "nothing listens there" if refused else str(error) or "no answer"
             return False
+        except asyncio.CancelledError:  # The loop may be ending, and a verdict may be waiting.
+            with self._lock:
+                self.session.outbox.hurry()
+                self.write_from_thread()
+            raise
         finally:
             if line:
                 line.close()
