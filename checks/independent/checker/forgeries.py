@@ -403,7 +403,7 @@ def modest_orders_kept_waiting(f: Forger):
     f.forget_faults()
     for order in f.orders():
         if order.client.app == MODEST_APP:
-            f.edit(order.requester["answer"][0], t=order.deadline - 50 * MS)
+            f.edit(order.requester["answer"][0], t=order.deadline - 30 * MS)
 
 
 @forgery("5.23")

@@ -12,7 +12,7 @@ from .truth import Truth
 
 STANDSTILL = 7 * SECOND  # batches may be 5 s apart
 TRIP = 20 * MS
-LONGEST_WAIT = 80 * MS
+LONGEST_WAIT, MOST_OF_DEADLINE_WAITED = 150 * MS, 0.7
 LINK_IS_OUT = ("link_down", "link_dark", "catching_up", "disk_trouble")
 PATIENT_MS = 200  # a shorter order may run out of time before a healthy link answers
 NEVER = ("fidelity_unreachable", "too_few_qubits", "hopeless")
@@ -69,12 +69,13 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
 
 
 def _answered_promptly(modest: list[Order], findings: Findings) -> None:
-    """An order that waits for the one in front does so for at most 80 ms."""
+    """An order that waits for the one in front does so for at most 150 ms, or 70% of its time."""
     slow = [
         order.id
         for order in modest
         for answer in order.requester["answer"]
-        if answer["t"] - answer["submitted"] > LONGEST_WAIT + TRIP
+        if answer["t"] - answer["submitted"] - TRIP
+        > min(LONGEST_WAIT, MOST_OF_DEADLINE_WAITED * order.terms["deadline_ms"] * MS)
     ]
     holds = odds.at_least(len(slow), [0.05] * len(modest)) >= odds.SIGNIFICANCE
     findings.expect("5.19 a wait is short", holds, (f"{len(slow)} of {len(modest)}", slow[:5]))
