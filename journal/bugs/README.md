@@ -346,6 +346,7 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 
 - [An `accept` on a broken connection never brought back a detached order](accept-while-offline-strands-order.md)
 - [Cancelling all tasks cut an `AsyncClient` off for good](async-close-at-shutdown-cancels-nothing.md)
+- [An asyncio program's last verdict was lost at its end](async-exit-loses-verdict.md)
 - [A client was dropped for a backlog that it was reading](backlog-drops-prompt-client.md)
 - [A refusal that could not be decoded kept a client reconnecting](bad-offer-loops-client.md)
 - [Bits were measured in X and reported as Z](bits-in-other-bases.md)
@@ -612,6 +613,7 @@ The driver interface and its conformance checks.
 - [`driver check` passed ten faulty drivers](driver-check-passes-faulty-drivers.md)
 - [`driver check` passed drivers that give wrong bits](driver-check-passes-wrong-bits.md)
 - [A driver's missing fields went unnoticed on Python 3.14](driver-fields-unchecked-on-3.14.md)
+- [Drivers that followed the example of 0.3.0 did not load](driver-of-0.3.0-lacks-clock.md)
 - [A driver's worker kept its station from restarting](driver-worker-blocks-restart.md)
 
 ## Scenarios, reports and the audit
