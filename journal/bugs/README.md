@@ -208,6 +208,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [A connected holder forgot its verdict](old-disks-lose-verdict.md)
 - [Two old disks revived a cancelled order, which was fulfilled](old-disks-revive-failed-order.md)
 - [An order that old disks had lost came back, and ran with no reader](revived-order-has-no-reader.md)
+- [A refused order came back with an old disk, and ended `unconfirmed`](refused-order-comes-back-unconfirmed.md)
 - [A restore long before made a plain restart fail key orders](old-restore-fails-later-orders.md)
 - [Of two backups at once, one was torn](overlapping-backups-tear.md)
 - [A cancelled order was fulfilled after `restore`](restore-after-empty-run-revives-order.md)

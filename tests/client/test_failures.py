@@ -1,9 +1,10 @@
-"""A receiver recalls the failures that two old disks could undo."""
+"""A client recalls the failures that two old disks could undo."""
 
 from msgspec.structs import replace
 
 from entlink.client.failures import MAX_FAILURES, HeardFailures
 from entlink.model.orders import Reason
+from entlink.model.refusals import refusal
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import INCOMING, MEASURE, OWN, Script
@@ -39,3 +40,12 @@ def test_a_flood_of_failures_pushes_out_those_that_could_be_undone_for_least_lon
         failures.add(str(number), "b", MEASURE, None, number)
     names = [verdict.order for verdict in failures.verdicts(SECOND // 2)]
     assert (len(names), names[:2]) == (MAX_FAILURES, ["key", "11"])
+
+
+def test_a_holder_repeats_its_verdict_on_a_refused_order_that_an_old_disk_brings_back():
+    script = Script()
+    script.place(MEASURE)
+    script.say(wire.Refused(OWN, refusal(Reason.LINK_DOWN)))
+    (first,) = [line for line in script.sent() if isinstance(line, wire.Verdict)]
+    script.say(wire.Recorded(OWN), wire.Status(OWN, "running", holding=True, peer="b"))
+    assert script.sent() == [first]

@@ -5,7 +5,6 @@ import pytest
 from entlink.lab.virtual.search.sweep import run_seed
 
 SEEDS = {
-    ("moves", 31881): "a refused order comes back with a disk that was left, and is unconfirmed",
     ("mixed", 9100080): "after a restart of all its parts, a link's first tests take over a second",
     ("standing", 9135787): "after a restart of all its parts, a link needs a second sample",
     ("standing", 9161083): "after a restart of all its parts, a link needs a second sample",

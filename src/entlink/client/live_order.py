@@ -233,6 +233,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             if now > self._deadline or self.stream.waiting:
                 self._catch_up(now)
             self.news[type(message)](self, message, now)
+        elif type(message) is wire.Status and type(self.declined) is Quote and message.holding:
+            self.send_verdict(now)  # An old disk has brought the refused order back.
 
     def _receive_acknowledged(self, message: wire.Acknowledged, now: int) -> None:
         if self.is_unanswered:
