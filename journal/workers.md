@@ -21,6 +21,47 @@ Only the chosen ones were built, unless a row has figures.
 | Who answers commands | A foreman with no links. | The first worker could not wait for a paused one without stopping its own links. |
 | A worker dies | The node restarts. | Restarting it alone would be a fault that no other node has. Clients could not tell which of their requests to repeat. |
 
+## Against one process
+
+Each figure is one run of 8 s, on a virtual machine of 32 cores, with a fresh seed. Orders grew cheaper between the three commits. At 85ae38a a bug kept heralds' delays from being measured,
+so chances and the load signal ignored them. Its column was not measured again after the fix.
+
+| Share of orders, and share kept | Workers | 47aafbd | 7982552 | 85ae38a |
+|---|---|---|---|---|
+| `exchange` | 1 | | | 23.2%, 99.8% |
+| | 8 | 99.4%, 99.8% | 43.8%, 97.6% † | 99.9%, 99.9% |
+| | 12 | | | 99.9%, 99.9% |
+| | 16 | 78.0%, 99.3% † | | |
+| `pulse` | 1 | | 74.3%, 97.9% | |
+| | 4 | 91.5%, 97.3% | | |
+| | 8 | 97.4%, 98.0% | 97.6%, 98.9%; 97.3%, 98.6% | 96.8%, 99.1% |
+| | 12 | | | 96.4%, 98.2% ‡; 98.0%, 99.0% |
+| | 16 | | 97.8%, 99.3%; 97.5%, 99.3% | 96.9%, 99.4% |
+
+† The machine's cores waited 38 and 94 s in all for their host's. ‡ The audit reported `chances_overstated`. The bug above is the likely cause, but that was not shown. Every other run passed.
+
+`pulse` misses its 98%. Most of its refusals come in the first three or four seconds, and later seconds reach 97 to 100%. We did not trace them. More than eight workers
+help it little, and make a restart dearer, so eight is the default.
+
+| With the default workers | Result |
+|---|---|
+| `exchange --load 3` (7982552) | 2,375 orders a second, and 99.4% kept. |
+| The load jumps from 1,000 to 2,000 orders a second (7982552) | No order was refused, and 5 failed. |
+| Key orders on 48 fast links (47aafbd) | The links heralded 1.18 million pairs a second, and all 247 short orders a second met their 300 ms. |
+
+`exchange` also ran for 20 s with three outages of 0.5 s, and with syncs 10 ms slower for 2 s. The audit passed each time.
+
+| Eight workers | 47aafbd | 7982552, on a contended host | 85ae38a | Aim |
+|---|---|---|---|---|
+| It fulfils 95% again after a kill, in s | 2.3 | 3.9 | 1.3 | 1 |
+| after a wipe | 2.4 | 1.9 | 1.6 | 2 |
+| after a pause | 1.6 | 0.1 | 0.1 | |
+| Orders while the disk is slow | 95% | 98 to 99% | 98% | |
+| Orders outside the outages, counting the recoveries | 81.3% | 80.1% | 88.7% | 95% |
+
+The peers' archives held only those few seconds. An emptied hub still copies a link's whole archive before it serves that link.
+Sharing out 720,000 archived orders among eight workers took 14.6 s.
+
 ## What the workers cost
 
 These are single runs of `exchange --scale 0.13` on four cores, at 253 orders a second.
@@ -45,6 +86,9 @@ Every worker sees every client, so that cost grows with their number. Here 784 i
 | Eight workers, each of which pings each client until it is quick | 7.3 to 8.1 |
 | Only the home pings, and tells the others. Lines that came together are relayed together. | 3.7 to 5.1 |
 | The same with sixteen workers | 9.6 |
+
+That CPU was also charged to orders, so they seemed dear for a second longer. Leaving greetings out of the charge cut the refusals for `cpu` after two restarts of a small hub from 319 and 291
+to 165 and 194. One process had 139. The next thing to try is to open only those lanes at once that a client has used before, and the others later.
 
 ## What went wrong
 
