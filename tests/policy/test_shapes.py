@@ -6,8 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.model.delays import Delay
-from entlink.model.orders import Reason, Terms
+from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS, US
+from entlink.policy import explanations
 from entlink.policy.plans import plan_for
 from tests.policy.test_admission import NOW, QUICK, SERIAL, job, policy_for
 from tests.support.virtual import ONE_PAIR, SENSING, link
@@ -57,3 +58,13 @@ def test_a_long_shot_on_a_slow_link_loses_only_the_reserve_of_its_chance():
     policy = policy_for(link(qubits=4, emitters=1, success_prob=1.2e-7))
     quote = policy.quote(job(Terms("keep", 1, 0.9, 120_000, confidence=0.1)), NOW)
     assert 0.65 < quote.chance < 0.67  # 0.012 pairs a second, for three quarters of the time
+
+
+def test_repeated_refusals_for_slow_hand_overs_share_their_counter_offers(monkeypatch):
+    policy, searches, later = policy_for(link(decay_ms=25)), [], explanations._later
+    monkeypatch.setattr(explanations, "_later", lambda *given: searches.append(1) or later(*given))
+    for ms in range(0, 500, 10):
+        delays = QUICK._replace(taking=Delay(2 * MS, 3 * MS + ms))
+        quote = policy.admit(job(ONE_PAIR, now=NOW + ms * MS, delays=delays), NOW + ms * MS)
+        assert quote.cause is Cause.DELAY and quote.counter_offers
+    assert len(searches) == 3

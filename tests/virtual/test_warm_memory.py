@@ -21,7 +21,7 @@ def births(cluster):
 
 def warmed():
     """Its warm memory all but surely has a set, for which an empty one needs about 12 ms."""
-    cluster = Cluster([link(success_prob=4e-4)])
+    cluster = Cluster([link(qubits=32, success_prob=2.5e-4)])
     wait_ms(cluster)
     cluster.run(1)
     return cluster

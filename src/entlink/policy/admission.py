@@ -245,12 +245,17 @@ class Admission(Schedule):
     def _answer(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         if judgement.cause is None:
             return Quote(judgement.chance)
-        has_offers = self._shares.may_have_offers(flow, now)
-        trial = partial(self._chance_of, flow, now) if has_offers else None
-        rest_ns = self._shares.rest_ns(flow, now)
-        return explanations.refusal(
-            self, job, judgement.chance, judgement.cause, now, trial, rest_ns
-        )
+        shares, chance, cause = self._shares, judgement.chance, judgement.cause
+        refusal = partial(explanations.refusal, self, job, chance, cause, now)
+        rest_ns, last = shares.rest_ns(flow, now), flow.last_offers
+        is_repeated = last and last.terms == job.terms and now < last.until
+        if last and is_repeated and (quote := refusal(None, rest_ns)).cause is last.cause:
+            return replace(quote, counter_offers=last.offers)
+        if not shares.may_have_offers(flow, now):
+            return refusal(None, rest_ns)
+        quote = refusal(partial(self._chance_of, flow, now), rest_ns)
+        shares.offered(flow, job.terms, quote, now)
+        return quote
 
     def _chance_of(self, flow: Flow, now: int, job: Job) -> float | None:
         judgement = self.judge(job, flow, now)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
+from entlink.model.orders import Cause, CounterOffer, Quote, Terms
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
@@ -77,6 +78,15 @@ def holds_too_many(qubits: int, own: int, others: int, reserve: float) -> bool:
     return is_last or own >= allowed(qubits, others, reserve) + 1
 
 
+class Offers(NamedTuple):
+    """The counter-offers to these terms, which hold for a while if the cause stays the same."""
+
+    terms: Terms
+    cause: Cause
+    offers: tuple[CounterOffer, ...]
+    until: int
+
+
 @dataclass(slots=True, eq=False)
 class Flow:
     """`asked` and `had` are parts of the link's time, for each unit of weight."""
@@ -97,6 +107,7 @@ class Flow:
     rests_until: int = 0
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
+    last_offers: Offers | None = None
 
     def interval_ns(self, now: int) -> int:
         """About how long it may be until the flow's next order."""
@@ -213,6 +224,11 @@ class Shares(metaclass=Slotted):
         if is_due := now >= max(flow.rests_until, flow.offers_at):
             flow.offers_at = now + _OFFERS_EVERY_NS
         return is_due
+
+    def offered(self, flow: Flow, terms: Terms, quote: Quote, now: int) -> None:
+        """Offers are dearest just when the nodes are slow, and then hardly depend on the queue."""
+        if (cause := quote.cause) and cause in (Cause.DELAY, Cause.CPU, Cause.DISK):
+            flow.last_offers = Offers(terms, cause, quote.counter_offers, now + _OFFERS_EVERY_NS)
 
     def rest_ns(self, flow: Flow, now: int) -> int:
         """For how much longer the flow must leave the link idle."""
