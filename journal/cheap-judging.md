@@ -19,9 +19,12 @@ The figures are microseconds for each fulfilled order, from one run of 20 s befo
 Three more changes were not measured by themselves. Later deadlines are offered in steps of a quarter, so that a busy link's offers share plans.
 The lead no longer sets a timer for each report of delays. A memory with an emitter for each qubit has a closed form for its stale halves.
 
+A refusal for slow hand-overs tries later deadlines, and then other terms. A flow now gets the same offers again for 200 ms. With an order every 20 ms, in a loop, that took such a refusal from 816 to 336 µs.
+
 ## What we did not build
 
 | Option | Why not |
 |---|---|
 | Rounding every delay up to a few standard values | A sensing order's margin would about double, and its risk with it. |
 | Remembering the whole judgement of an empty queue | The forecast takes 90 µs, which is 1% of a node. It would be a second copy of the rule. |
+| A least time between a follower's reports of its delays | They already ride on other messages, and take about 50 µs. The last report of a burst would need a timer of its own. |

@@ -50,6 +50,19 @@ The table above corrects for luck with an exponent of 1.3, which flattered those
 | A flood is blamed for keeping out an order that only a warm memory admits | With hand-overs of 4.6 ms, a modest flow from 64% to 73% of its orders. It gets 85% alone. |
 | Orders that shut all others out get 5% of the time, not 8% | A modest flow beside them lost a tenth of its orders, which was just the audit's limit. |
 
+## On real processes
+
+Three new seeds on an idle machine of 32 cores, with hand-overs of 0.7 ms at the median and 1.9 to 3.0 ms at the 99th percentile. Every audit was clean.
+The two columns ran in turn, and differ only in what an overloaded link takes a missed hand-over to cost.
+
+| Of capacity, and kept | 30 orders | 10 orders, as shipped | Target |
+|---|---|---|---|
+| `overload`, 18 s | 0.947 to 0.953; 98.5 to 98.8% | 0.947 to 0.957; 98.6 to 98.7% | 0.96; 98.5% |
+| `uneven`, 10 s | 0.867 to 0.883; 98.5 to 98.7% | 0.886 to 0.898; 98.4 to 98.7% | 0.93; 98.5% |
+
+Both targets are missed. The report counts the last 0.1 s, in which the queues empty, and that takes about 0.006 from a run of 18 s and 0.01 from one of 10 s.
+Little of the rest is the policy's. In virtual time, admitting everything gives only 0.01 more than it does, and hand-overs of 0.4 ms give 0.005 more on `overload` and 0.027 on `uneven`.
+
 ## What failed
 
 | Tried | Result |
