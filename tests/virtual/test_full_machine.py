@@ -118,7 +118,7 @@ def test_a_flood_on_a_crowded_machine_leaves_room_whether_or_not_it_is_thinned(
 
 
 def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out():
-    causes = [order.declined and order.declined.cause for order in beside_a_flood(LINKS[0], 50)]
+    causes = [order.declined and order.declined.cause for order in beside_a_flood(LINKS[0], 70)]
     assert "disk" not in causes
     assert sum(cause in ("cpu", "cold", "delay") for cause in causes) < len(causes) / 10
 
