@@ -37,6 +37,18 @@ ignores set timers, the herald shows a shortfall, and the node waits as before.
 - **An order with no use for a set timer kept the last one,** to save a change of rule. Each end then had a state that could differ from the
   other's, and ends whose rules differ make no pairs. The rule now follows from the order in front alone.
 
+## On real processes
+
+On a quiet machine of 32 cores, f21ea706 fulfilled 58, 51 and 58% of `fleeting`'s orders, and kept 97.0 to 98.0%. The target is 85%.
+The median hand-over was 0.60 to 0.67 ms, as in virtual time, but one in a hundred took 2.4 ms or more. Two thirds of the refusals were for `delay`.
+
+One cause was a loop. After such a refusal the lead measures its delays again, and its probes left in the same turn, stamped before the refusal's
+own work. So an application that took its pairs in 0.3 ms seemed to need 2 to 5 ms, and the next order was refused too. The probes now leave 6 ms later,
+and a node reads its clock again after it has judged an order from its line. In six runs beside a control, each of one link on a very busy machine,
+the two changes together raised the fulfilled orders from 0.3, 1, 14, 6, 24 and 16% to 7, 21, 20, 17, 32 and 50%. They have not been measured on a quiet machine.
+
+We suspect that heralds also wait behind the judging of other orders. A lead could judge just after a herald instead. That was not built.
+
 ## Fewer messages
 
 | Change | Gain |

@@ -15,6 +15,9 @@ A station woke about twelve times for an order, and each wake-up found its cache
 | Batches of 2 s or more close on ticks of 100 ms. | It was not measured alone. |
 
 Those ratios flatter us, because 0.3.0 refused a fifth of the orders in the same runs, and its fixed costs fell on fewer.
+On a quiet machine of 32 cores, in alternate runs of 8 s, the stations of f21ea706 took 0.61 and 0.61 cores on `tidewater`, against 0.95 and 0.87 for 0.3.0.
+On `tidewater-serial` they took 0.65 against 1.02, in one run. Its hand-over's 99th percentile was worse, at 5.9 ms against 3.7. Batches that close together may be the cause, which we did not test.
+One hub with 48 links of 22,000 pairs a second delivered 1.03 million measured pairs a second, on 3.5 cores in all.
 
 A set timer makes each half's timer depend on later successes, which the old lists of foreseen times could not express. The C code
 has one small state that moves only at events, and forecasts by running a copy of it. It keeps what is left of a gap across a change of rate, so the

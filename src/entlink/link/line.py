@@ -28,6 +28,8 @@ _BOOKING_AHEAD_NS = 50 * MS
 _WAITS_PART = 0.7
 MAX_IN_LINE = MAX_OPEN_PER_LINK
 """One flow may have this many orders in line, counting those that nobody awaits any more."""
+_MISLEADING_NS = MS // 5
+"""A datagram that is stamped this much too early makes the link's hand-overs seem slower."""
 _SLOW_NS, _STALE_NS = 2 * MS, 10 * MS
 
 Judge = Callable[[Request, bool, int], None]
@@ -201,6 +203,7 @@ class Line(metaclass=Slotted):
                 self._served = flow
                 judge(request, False, now)
                 self.charge(flow, began_ns, now)
+                self.has_run_long |= self.cpu_ns() - began_ns > _MISLEADING_NS
                 return link
         return ""
 

@@ -16,6 +16,8 @@ _QUICK, _NONE = Lag(), Delay()
 _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _WAITS_PER_SYNC = 8
+_AFTER_A_REFUSAL_NS = 6 * MS
+"""Probes wait so long, or they would count the work of the refusal itself as a delay."""
 FOR_DELAYS = Cause.DELAY, Cause.CPU, Cause.DISK, Cause.COLD
 SLOW_ROUND_TRIP_NS = 4 * MS
 RETIME_EVERY_NS = SECOND // 4
@@ -91,10 +93,12 @@ class Timings:
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
-        if now < self._retime_at:
-            return
-        here, there = self._apps(ticket)
-        self._retime_at = now + RETIME_EVERY_NS // 4
+        if now >= self._retime_at:
+            self._retime_at = now + RETIME_EVERY_NS // 4
+            self._end.alarms[self._probe, self._apps(ticket)] = now + _AFTER_A_REFUSAL_NS
+
+    def _probe(self, apps: tuple[str, str], now: int) -> None:
+        here, there = apps
         self._end.hardware.station.probe()
         self._end.hardware.device.probe()
         self._end.host.lags.retime(here, now)
