@@ -9,7 +9,7 @@ from typing import Protocol
 
 from entlink.link.capacity import Excess
 from entlink.link.load import Load
-from entlink.model.delays import Delay, Lag, Samples, coarse
+from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 
@@ -156,7 +156,9 @@ class Lags:
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _LagSamples())
             # Pairs go one way, and their time limit loses the other to doubt about the clock.
-            taking_ns, overstay = round_trip_ns, state.overstay.delay
+            # Once hand-overs have been timed, a ping has only to show that a slow spell is over.
+            taking_ns = int(round_trip_ns * (ONE_WAY if state.last_ns else 1))
+            overstay = state.overstay.delay
             if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
                 # It starts afresh, but one more slow hand-over will be the second.
                 state.taking = Samples(max(state.last_ns, taking_ns))
