@@ -101,6 +101,17 @@ def test_an_id_is_in_use_on_every_other_link(cluster, order_id):
     assert answers == ["acknowledged"] + ["id_in_use"] * 3
 
 
+@pytest.mark.parametrize("first_client", ["raw", "another"])
+def test_an_id_that_starts_with_the_clients_own_is_checked_on_a_new_connection(
+    cluster, first_client
+):
+    earlier = client_at(cluster, 0, first_client)
+    assert how(earlier.answer_to(order(earlier, "a", "raw-1"))) == "acknowledged"
+    earlier.close()
+    later = client_at(cluster, 0)
+    assert how(later.answer_to(order(later, "z", "raw-1"))) == "id_in_use"
+
+
 @pytest.mark.parametrize("pairs", [10, 10_000], ids=["archived", "open"])
 @pytest.mark.parametrize("then", ["later", "restart", "wipe"])
 @pytest.mark.parametrize("own_id", [None, "o"])
@@ -229,6 +240,44 @@ def test_an_ack_finds_its_order_when_the_switchboard_has_forgotten_it(cluster, m
         client.send("ack", order=f"m/raw/{peer}", through=10)
     cluster.run(0.1)
     assert len(client.of_type("complete")) == len(PEERS)
+
+
+def acknowledged_through(cluster, name, peer):
+    return cluster.operator(HUB).ask(wire.LookUp, order=name, peer=peer).acknowledged[0]
+
+
+def test_a_refused_repeat_of_an_id_does_not_divert_its_orders_acks(cluster, monkeypatch):
+    monkeypatch.setattr(routes, "REMEMBERED_ORDERS", 1)
+    client = client_at(cluster, 0)
+    placed = [("a", "long"), ("b", "short"), ("z", "long")]
+    for each in placed:
+        client.write(order(client, *each))
+        cluster.run(0.5)
+    assert list(map(how, client.of_type("refused"))) == ["id_in_use"]
+    client.send("ack", order="m/raw/long", through=10)
+    cluster.run(0.1)
+    assert acknowledged_through(cluster, "m/raw/long", "a") == 10
+
+
+@pytest.mark.parametrize("reconnects", [False, True])
+def test_an_ack_counts_for_no_other_order_of_its_name(cluster, monkeypatch, reconnects):
+    """An emptied node lets an ID in a second time while the first order's peer is down."""
+    monkeypatch.setattr(routes, "REMEMBERED_ORDERS", 1)
+    first = client_at(cluster, 0, "first")
+    first.write(order(first, "a", deadline_ms=600_000))
+    cluster.run(1)
+    assert first.of_type("measured_pairs")
+    cluster.inject("kill", "a", for_s=2)
+    restart(cluster, {HUB: None})
+    cluster.run(1)
+    app = cluster.app(HUB, "raw")
+    second = app.order("z", key(6000, 600_000), id="o")
+    cluster.run(0.1)
+    if reconnects:
+        cluster.inject("disconnect", HUB, for_s=0)
+        cluster.run(0.3)
+    assert run_to_end(cluster, app.order("b", ONE_PAIR), second) == ["fulfilled"] * 2
+    assert acknowledged_through(cluster, second.name, "a") == 0
 
 
 @HOMES

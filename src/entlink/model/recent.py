@@ -27,6 +27,10 @@ class Recent(Generic[K, V]):
         entry = self._entries.get(key)
         return entry[1] if entry else None
 
+    def pop(self, key: K) -> V | None:
+        entry = self._entries.pop(key, None)
+        return entry[1] if entry else None
+
     def items(self) -> Iterator[tuple[K, V]]:
         return ((key, value) for key, (_, value) in self._entries.items())
 

@@ -8,15 +8,15 @@ from collections import deque
 from threading import Lock
 
 SLOTS_PER_WORKER = 4096
-MARKS = 1 << 22
+MARKS = 1 << 23
 """With an hour of a busy worker's orders, a tenth of these are in use."""
 
 
 class Board:
-    """Make it before the workers fork. A connection's row has a flag, and a cell a worker."""
+    """Make it before the workers fork. A connection's row has a cell for each worker."""
 
     def __init__(self, workers: int) -> None:
-        self._width = workers + 1
+        self._width = workers
         self._cells = _shared_numbers(workers * SLOTS_PER_WORKER * self._width)
         # marks.py explains these three, which have an item for each worker.
         self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]
@@ -28,13 +28,7 @@ class Board:
 
     def counts(self, slot: int) -> memoryview:
         """How many of the connection's incoming orders each worker has."""
-        return self._cells[slot * self._width + 1 : (slot + 1) * self._width]
-
-    def may_repeat_ids(self, slot: int) -> bool:
-        return bool(self._cells[slot * self._width])
-
-    def note_ids(self, slot: int, *, may_repeat: bool) -> None:
-        self._cells[slot * self._width] = may_repeat
+        return self._cells[slot * self._width : (slot + 1) * self._width]
 
 
 class SharedIncoming(set[str]):

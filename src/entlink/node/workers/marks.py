@@ -1,8 +1,8 @@
 """Each worker marks its orders' names in shared memory, so that it is rarely asked about others.
 
-A name has one cell in each worker's table, which other names may share. The worker goes over all
-of its names in *rounds*, and writes the round's number to their cells. So the marks of forgotten
-orders grow stale, and nothing is ever cleared.
+A name has two cells in each worker's table, and other names rarely share both. The worker goes over
+all of its names in *rounds*, and writes the round's number to their cells. So the marks of
+forgotten orders grow stale, and nothing is ever cleared.
 """
 
 from collections.abc import Iterable, Iterator
@@ -15,6 +15,8 @@ from entlink.storage.ledger import DiskLedger
 _NUMBERS = 255
 """A cell has a round's number modulo this, plus one."""
 _BUCKETS_A_STEP = 32
+_SHIFT = 6
+"""The low bits of a name's key choose its first cell, and the high bits its second."""
 
 
 class NameMarks:
@@ -36,9 +38,10 @@ class NameMarks:
         board, found = self._board, []
         for worker in self._share.others:
             if number := board.rounds[worker]:
-                cell = board.marks[worker][self._index.key(name, board.moduli[worker]) % MARKS]
-                is_stale = not cell or (number + 2 - cell) % _NUMBERS > 2
-                if is_stale and board.rounds[worker] == number:
+                cells, key = board.marks[worker], self._index.key(name, board.moduli[worker])
+                is_marked = _is_fresh(cells[key % MARKS], number)
+                is_marked = is_marked and _is_fresh(cells[(key >> _SHIFT) % MARKS], number)
+                if not is_marked and board.rounds[worker] == number:
                     continue
             found.append(worker)
         return found
@@ -62,7 +65,7 @@ class NameMarks:
         return self._index.keys_by_bucket()
 
     def _mark_key(self, key: int) -> None:
-        self._cells[key % MARKS] = self._mark
+        self._cells[key % MARKS] = self._cells[(key >> _SHIFT) % MARKS] = self._mark
 
     def _mark_keys(self, buckets: Iterable[list[int]]) -> bool:
         """Returns whether there was any bucket."""
@@ -70,5 +73,9 @@ class NameMarks:
         for keys in buckets:
             found = True
             for key in keys:
-                cells[key % MARKS] = mark
+                cells[key % MARKS] = cells[(key >> _SHIFT) % MARKS] = mark
         return found
+
+
+def _is_fresh(cell: int, finished_rounds: int) -> bool:
+    return cell > 0 and (finished_rounds + 2 - cell) % _NUMBERS <= 2

@@ -1,8 +1,8 @@
 """Keeps an order's ID unique across the links of all workers.
 
-Before a worker places an order whose ID may have been used, it *claims* the name, and asks those
-others that have marked it. They answer from their own orders, so nothing has to be stored. Of two
-claims that meet, the lower worker's wins.
+Before a worker places an order whose name others have marked, it *claims* the name, and asks them.
+They answer from their own orders, so nothing has to be stored. Of two claims that meet, the lower
+worker's wins.
 """
 
 from dataclasses import dataclass
@@ -17,7 +17,6 @@ from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import CheckName, NameChecked, Tell
-from entlink.node.workers.share import Share
 from entlink.wire.client_messages import Order, Refused
 
 
@@ -35,13 +34,11 @@ class ClaimingOrdering(Ordering):
         clients: Clients,
         host: Host,
         marks: NameMarks,
-        share: Share,
+        worker: int,
         tell: Tell,
     ) -> None:
         super().__init__(links, clients)
-        self.slots: dict[int, int] = {}
-        """Each connection's slot on the board, by its number."""
-        self._worker, self._board, self._marks = share.worker, share.board, marks
+        self._worker, self._marks = worker, marks
         self._link_of_request = host.link_of_request
         self._tell = tell
         self._claims: dict[str, _Claim] = {}
@@ -55,7 +52,7 @@ class ClaimingOrdering(Ordering):
         now: int,
     ) -> None:
         claim = self._claims.get(name)
-        if link and not claim and (others := self._whom_to_ask(name, connection, request)):
+        if link and not claim and (others := self._whom_to_ask(name)):
             claim = self._claims[name] = _Claim(link, len(others))
             self._link_of_request[name] = link.end.link  # Other requests about the order now wait.
             for other in others:
@@ -84,11 +81,8 @@ class ClaimingOrdering(Ordering):
             self._links.parking.retry(claim.link.end, name, now)
             del self._claims[name]
 
-    def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
+    def _whom_to_ask(self, name: str) -> list[int]:
         self._marks.mark(name)
-        may_repeat = self._board.may_repeat_ids(self.slots[connection.number])
-        if connection.is_first_with(name, request.submitted) and not may_repeat:
-            return []
         others = self._marks.others_with(name)
         return others if others and not self._has(name) else []
 

@@ -1,5 +1,6 @@
 """Which workers each request of one connection is for."""
 
+import re
 from collections.abc import Collection
 
 from entlink.model.names import link_name, link_of, origin_of
@@ -7,32 +8,50 @@ from entlink.model.recent import Recent
 from entlink.node.workers.division import Division
 from entlink.wire import client_messages as client
 
+HELD_ORDERS = 8192
+"""A connection's routes are kept for so many orders that await its verdict."""
 REMEMBERED_ORDERS = 256
-"""An `ack` of any other order of the client's own goes to every worker."""
+"""They are kept for so many more that it has decided or let go."""
+
+_HOLDING = re.compile(
+    rb'\{"type":"(?:acknowledged|status(?=[^\n]*"holding":true))","order":"([^"]+)"'
+)
 
 
 class Routes:
+    """An `ack` need not name its link, and two links can have orders of one name.
+
+    So it goes to the worker which last told the client that it holds the order. If none is known to
+    have done so, it goes to every worker.
+    """
+
     def __init__(self, node: str, division: Division) -> None:
         self._node = node
         self._division = division
-        self._of_order = Recent[str, tuple[int, ...]](REMEMBERED_ORDERS)
-        """The workers at which the client has placed or resumed each of its own orders."""
+        self._held = Recent[str, tuple[int]](HELD_ORDERS)
+        self._left = Recent[str, tuple[int]](REMEMBERED_ORDERS)
 
-    def workers_for(self, request: client.Request, flow: str) -> Collection[int]:
+    def note_events(self, worker: int, lines: bytes) -> None:
+        for name in _HOLDING.findall(lines):
+            if origin_of(order := name.decode()) == self._node:
+                self._held.put(order, (worker,), 0)
+
+    def workers_for(self, request: client.Request) -> Collection[int]:
         division = self._division
         match request:
-            case client.Order(order_id, peer):
-                return self._note(f"{flow}/{order_id}", peer)
+            case client.Order(_, peer):
+                return (self._of_peer(peer),)
             case client.Ack(name) | client.Cancel(name) | client.LookUp(name) if (
                 origin := origin_of(name)
             ) != self._node:
                 return (self._of_peer(origin),)
             case client.Ack(name, peer=None):
-                return self._of_order.get(name) or division.workers
+                return self._held.get(name) or self._left.get(name) or division.workers
             case client.Release(pairs):
                 return {division.worker_of(link) for link in {*map(link_of, pairs)}}
-            case client.Resume(name, peer) if origin_of(name) == self._node:
-                return self._note(name, peer)
+            case client.Verdict(name) | client.LetGo(name):
+                if route := self._held.pop(name):
+                    self._left.put(name, route, 0)
             case client.Operate(actions):
                 return (division.worker_of(link_of(actions[0].pair)),)
             case client.RunProgram():
@@ -44,9 +63,3 @@ class Routes:
 
     def _of_peer(self, peer: str) -> int:
         return self._division.worker_of(link_name(self._node, peer))
-
-    def _note(self, name: str, peer: str) -> tuple[int]:
-        """An earlier worker is kept, as this request may be refused because that has the order."""
-        worker = self._of_peer(peer)
-        self._of_order.put(name, tuple({worker, *(self._of_order.get(name) or ())}), 0)
-        return (worker,)

@@ -45,9 +45,6 @@ class Wires(Protocol):
 
     def to_client(self, data: bytes) -> None: ...
 
-    def doubt_ids(self) -> None:
-        """From now on, the workers must check even those IDs that start with the client's."""
-
 
 @dataclass(slots=True, eq=False)
 class _Gathering:
@@ -74,7 +71,6 @@ class Switchboard:
         self._forgotten_pings = 0  # These came before them.
         self._gatherings: dict[int, list[_Gathering]] = {}  # by `ref`
         self._first_accept: _Gathering | None = None
-        self._last_id = 0, ""
         self._touched: set[int] = set()
         """These lanes may have yet to handle a request about qubits."""
         self._programs: deque[tuple[_Gathering | None, bytes]] = deque()
@@ -114,10 +110,8 @@ class Switchboard:
             is_owed = self._pinging and type(request) is client.Pong
             self._wires.to_lane(self._pinging.popleft() if is_owed else self._home, line, now)
             return
-        workers = self._routes.workers_for(request, self._connection.flow)
-        if type(request) is client.Order:
-            self._note_id(request.id)
-        elif type(request) is client.Release or type(request) is client.Operate:
+        workers = self._routes.workers_for(request)
+        if type(request) is client.Release or type(request) is client.Operate:
             self._touched.update(workers)
         elif type(request) is client.RunProgram:
             self._queue_program(request, line, now)
@@ -128,13 +122,6 @@ class Switchboard:
                 self._first_accept = gathering
         for worker in workers:
             self._wires.to_lane(worker, line, now)
-
-    def _note_id(self, order_id: str) -> None:
-        """IDs that start with the client's own are surely new for as long as they count upwards."""
-        if order_id.startswith(self._connection.client):
-            last, self._last_id = self._last_id, (len(order_id), order_id)
-            if self._last_id <= last:
-                self._wires.doubt_ids()
 
     def _gather(
         self,
@@ -151,7 +138,7 @@ class Switchboard:
 
     def _queue_program(self, request: client.RunProgram, line: bytes, now: int) -> None:
         """A program must not overtake a rotation of its halves, so their lanes answer first."""
-        (runner,) = self._routes.workers_for(request, "")
+        (runner,) = self._routes.workers_for(request)
 
         def send_ready(_: _Gathering | None, now: int) -> None:
             while self._programs and not ((first := self._programs[0][0]) and first.awaited):
@@ -207,6 +194,7 @@ class Switchboard:
             while len(self._pinging) > MAX_UNANSWERED_PINGS:
                 self._pinging.popleft()
                 self._forgotten_pings += 1
+        self._routes.note_events(worker, lines)
         self._wires.to_client(lines)
 
     def _is_gathered(self, worker: int, line: bytes, now: int) -> bool:

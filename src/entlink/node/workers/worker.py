@@ -65,6 +65,7 @@ class Worker(Node):
         worker, division, board = share
         self._others = share.others
         self._free_slots = board.slots_of(worker)
+        self._slots: dict[int, int] = {}  # on the board, by the number of the connection or lane
         self._homed: dict[int, _Client] = {}  # by the number of the client's connection
         self._lanes: dict[int, tuple[_Client, int]] = {}  # those opened here, with their workers
         self._unread: dict[int, bytes] = {}  # of others' streams, unless known to be lanes
@@ -75,7 +76,7 @@ class Worker(Node):
 
         links, tell = self.links, self._tell
         self._names = names = ClaimingOrdering(
-            links, self._clients, self._host, self._marks, share, tell
+            links, self._clients, self._host, self._marks, worker, tell
         )
         self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
         processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
@@ -186,12 +187,12 @@ class Worker(Node):
         connection, (worker, _, board) = self._clients.connections[number], self._share
         connection.incoming = incoming = SharedIncoming(board.counts(slot), worker, self._reserving)
         connection.incoming_elsewhere = incoming.elsewhere
-        self._names.slots[number] = slot
+        self._slots[number] = slot
 
     def _forget(self, number: int) -> None:
         self._unread.pop(number, None)
         self._pongs.origins.pop(number, None)
-        slot = self._names.slots.pop(number, None)
+        slot = self._slots.pop(number, None)
         if homed := self._homed.pop(number, None):
             for lane in homed.lanes.values():
                 del self._lanes[lane]
@@ -227,7 +228,6 @@ class _Client:
             self._connection.reject(Error("busy", "this node has too many connections"))
             return ()
         slot = home._free_slots.popleft()
-        home._share.board.note_ids(slot, may_repeat=False)
         home._seat(self.number, slot)
         opening = _encode(Lane(slot, home._share.worker, self.number)) + b"\n" + hello
         for worker in home._others:
@@ -252,6 +252,3 @@ class _Client:
             self._home.streams.write(self.number, data)
         else:
             self._sifted.append(data)
-
-    def doubt_ids(self) -> None:
-        self._home._share.board.note_ids(self._home._names.slots[self.number], may_repeat=True)
