@@ -14,6 +14,7 @@ from entlink import Client, Refused
 from entlink.node.workers.division import Division
 from entlink.runtime import linux
 from entlink.runtime.config import changes
+from entlink.runtime.parts import desk
 from entlink.runtime.parts.disk_swap import RESTORED
 from entlink.runtime.setup import create_network, plan_network
 from entlink.runtime.workers import ledgers, ports
@@ -22,7 +23,7 @@ from entlink.storage.directory import RealFile
 from entlink.storage.disk import ForeignDisk
 from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import open_ledger
-from tests.support.cluster import FAST, eventually
+from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order
 
@@ -106,6 +107,16 @@ def test_workers_pause_and_end_together(cluster):
         assert (death.part, death.status) == (HUB, -signal.SIGKILL)
         assert not any(os.path.exists(f"/proc/{pid}") for pid in pids)
     assert_serves_all_links(cluster)
+
+
+def test_a_backup_that_gives_up_on_a_paused_worker_lets_the_others_go_on(cluster, tmp_path):
+    layout = cluster.layout
+    paused = next(p for p in workers(cluster) if Path(f"/proc/{p}/comm").read_text() == "a+0\n")
+    os.kill(paused, signal.SIGSTOP)
+    assert command(layout, "backup", HUB, tmp_path / "backup", "--timeout", 0.5) == 2
+    assert desk.ask(layout, "a+1", desk.Question("report"), PATIENCE_S)
+    os.kill(paused, signal.SIGCONT)
+    assert command(layout, "backup", HUB, tmp_path / "backup") == 0
 
 
 def test_a_reload_reaches_every_worker(cluster, capsys):

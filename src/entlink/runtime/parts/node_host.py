@@ -124,7 +124,7 @@ class NodeHost:
     def new_trouble(self) -> str | None:
         return None
 
-    def rest(self) -> None:
+    def rest(self, _at_most_s: float) -> None:
         while self._syncer.is_busy:
             self._syncer.finish()
 

@@ -7,6 +7,7 @@ import os
 import random
 import signal
 import socket
+import time
 from collections.abc import Callable
 from functools import partial
 from typing import Protocol
@@ -61,8 +62,8 @@ class CoreHost(Protocol):
     def new_trouble(self) -> str | None:
         """What has failed since the last call, and will be tried again."""
 
-    def rest(self) -> None:
-        """Finish any writing. No more begins before the next turn."""
+    def rest(self, at_most_s: float, /) -> None:
+        """Finish any writing. No more begins before the next turn, if that comes in time."""
 
     def follow(self, timeline: Timeline) -> None:
         """Take on the injected faults that are the host's own to apply."""
@@ -220,8 +221,10 @@ class _Part:
             error, self._reload_error = self._reload(host), None
         elif question.what == "stand_still":
             # It ends with the command, or at its limit. The second answer says that it lasted.
-            host.rest()
-            if not (caller.send(DeskAnswer()) and caller.receive(question.seconds)):
+            until_s = time.monotonic() + question.seconds
+            host.rest(question.seconds)
+            is_done = caller.send(DeskAnswer()) and caller.receive(until_s - time.monotonic())
+            if not is_done or time.monotonic() >= until_s:
                 caller.close()
                 return
         caller.send(msgspec.structs.replace(host.report(), error=error))

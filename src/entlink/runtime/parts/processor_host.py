@@ -50,7 +50,7 @@ class ProcessorHost:
     def new_trouble(self) -> str | None:
         return None
 
-    def rest(self) -> None:
+    def rest(self, _at_most_s: float) -> None:
         """It has no disk."""
 
     def follow(self, timeline: Timeline) -> None:

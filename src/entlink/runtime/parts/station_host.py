@@ -140,7 +140,7 @@ class StationHost(metaclass=Slotted):
         is_new, self._has_new_trouble = self._has_new_trouble, False
         return listed([*self._unopened.values()]) if is_new and self._unopened else None
 
-    def rest(self) -> None:
+    def rest(self, _at_most_s: float) -> None:
         """It has no disk."""
 
     def follow(self, timeline: Timeline) -> None:

@@ -108,8 +108,8 @@ class Foreman:
     def new_trouble(self) -> str | None:
         return None
 
-    def rest(self) -> None:
-        self._standing_still = self._call_all(Question("stand_still", desk.MAX_WAIT_S))
+    def rest(self, at_most_s: float) -> None:
+        self._standing_still = self._call_all(Question("stand_still", at_most_s))
         for caller in self._standing_still:
             self._answer_of(caller)
 
