@@ -49,6 +49,11 @@ def test_an_edit_by_hand_is_carried_over_a_take_over(site, capsys):
     assert (node.host, node.applications["alice"].weight) == (SPARE, 3)
 
 
+def test_the_processors_still_reload_once_they_have_another_standby(site, capsys):
+    site.said(capsys, "takeover", "setup", "--standby", "", status=0)
+    assert command(site.layout(site.latest.processors["processor.0"].host), "reload") == 0
+
+
 def test_a_host_without_a_new_secret_serves_on_and_is_named(site, capsys, tmp_path):
     said = site.said(capsys, "link", "add", links_file(tmp_path, "ac"), status=0)
     assert f"export to them: {A}, {C}, {SPARE}." in said

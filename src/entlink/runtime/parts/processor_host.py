@@ -2,6 +2,8 @@
 
 import os
 
+from msgspec.structs import replace
+
 from entlink.hardware.processor import ProcessorDriver, ProcessorSite
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.incarnations import check_is_current
@@ -41,7 +43,7 @@ class ProcessorHost:
     def reload(self) -> None:
         entry = self._read_files(self._network)
         self._take_on()
-        if entry != self._entry:
+        if replace(entry, standby=self._entry.standby) != self._entry:
             raise NetworkError(f"its own entry is new, which needs `entlink restart {self._name}`")
 
     def report(self) -> DeskAnswer:

@@ -78,12 +78,14 @@ class Custody:
         self._file_stamp = files.stamp(self._layout.network_file)
 
     def _carry_holds(self, version: Version) -> None:
+        """A node's holds go with it, so its former host drops them."""
         layout, network, before = self._layout, version.network, self.version.network
         for node, arrival in network.arrivals.items():
-            is_here = network.nodes[node].host == self._host
-            if is_here and network.incarnation(node) != before.incarnation(node):
-                files.remove(layout.hold(node, hold) for hold in HOLDS if hold not in arrival.holds)
-                for hold in arrival.holds:
+            holds = arrival.holds if network.nodes[node].host == self._host else ()
+            is_concerned = self._host in network.nodes[node].hosts
+            if is_concerned and network.incarnation(node) != before.incarnation(node):
+                files.remove(layout.hold(node, hold) for hold in HOLDS if hold not in holds)
+                for hold in holds:
                     files.make_private_directory(layout.node_disk(node))  # for `entlink start`
                     files.write(layout.hold(node, hold), b"", files.PRIVATE)
 

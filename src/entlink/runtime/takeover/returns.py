@@ -9,6 +9,8 @@ import time
 from collections.abc import Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from entlink.runtime import leaving
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
@@ -21,6 +23,12 @@ from entlink.wire.client_messages import Report
 ASK_EVERY_S = 1.0
 DRAIN_FOR_S = 20
 """The node then leaves all the same, since its waiting links cost more than a few lost pairs."""
+
+
+def has_nothing_to_lose(report: Report) -> bool:
+    """A link that waits may have orders from an earlier stay here, which no drain can finish."""
+    serving = [link for link in report.links if not link.awaits_operator]
+    return not leaving.obstacles(replace(report, links=serving), is_move=True)
 
 
 class Returns:
@@ -64,7 +72,7 @@ class Returns:
 
     def _is_idle(self, report: Report) -> bool:
         for_s = time.monotonic() - self._leaving[report.node][0]
-        is_settled = for_s > leaving.PAUSE_TAKES_S and not leaving.obstacles(report, is_move=True)
+        is_settled = for_s > leaving.PAUSE_TAKES_S and has_nothing_to_lose(report)
         return is_settled or for_s > DRAIN_FOR_S
 
     def _call_off(self, network: Network, nodes: set[str]) -> None:
