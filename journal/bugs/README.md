@@ -115,6 +115,7 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 
 - [Abandoned `entlink order` commands locked their application out](abandoned-order-commands-lock-application-out.md)
 - [A repeat that was given up failed a healthy order](abandoned-repeat-kills-order.md)
+- [An acknowledgement reached the wrong worker](ack-reaches-wrong-worker.md)
 - [An orphaned key went to a client that takes 8 pairs](adoption-ignores-receiver-limits.md)
 - [A cancelled order with no holder ran to its deadline](cancelled-order-without-holder-runs.md)
 - [A cancelled `resume` left an order with no reader](cancelled-resume-strands-order.md)
@@ -145,6 +146,7 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [An expired order hid its namesake on another link](namesake-other-link.md)
 - [A holder that ran and said nothing kept its receiver waiting for ever](old-client-detaches-receiver-waits.md)
 - [An order came in after `accept()` had stopped](order-comes-after-accept-stops.md)
+- [One ID made two orders at a hub](own-id-unchecked-across-workers.md)
 - [A holder that woke past its deadline gave another reason than the nodes](paused-holder-gives-other-reason.md)
 - [A holder that was only paused was taken for lost](paused-holder-taken-for-lost.md)
 - [A paused client that was fetching an ended order's pairs was taken for dead](paused-successor-loses-pairs.md)
@@ -508,6 +510,7 @@ Setting up, editing, reloading, draining and moving.
 - [Fewer qubits crashed a node with a standing order](fewer-qubits-crash-loop.md)
 - [`status` on the follower's host missed its lead's drain](follower-misses-leads-drain.md)
 - [A node's former host answered for it](former-host-answers-for-moved-node.md)
+- [A node was stopped again when it moved back](hold-stays-on-former-host.md)
 - [A retention of 1e300 s passed `init` and killed every node](huge-retention.md)
 - [An interrupted removal could not be finished](interrupted-edit-is-not-finished.md)
 - [A node whose address was edited was lost to its clients](moved-node-unreachable.md)
@@ -526,12 +529,14 @@ Setting up, editing, reloading, draining and moving.
 - [A key that appeared twice in `network.json` hid an entry](repeated-key-hides-entry.md)
 - [A station kept the sessions of a retired secret](retire-keeps-station-sessions.md)
 - [A network of 0.1.0 with the policy `share` could not start](retired-policy-stops-network.md)
+- [A node stayed drained for 20 s before it returned to its disk](return-awaits-waiting-link.md)
 - [A host that returned served its links a second time](returned-host-fulfils-failed-order.md)
 - [A rotation brought a revoked token back](revoked-token-returns.md)
 - [A rotation of the links' secrets failed stored orders](rotation-fails-stored-orders.md)
 - [A rotation missed a link that had changed its station](rotation-skips-moved-link.md)
 - [A second drain trusted the answer that ended the first](second-drain-trusts-old-answer.md)
 - [A short pause of the neighbour ended a drain's wait](short-pause-ends-drain.md)
+- [The processors refused reloads once they had another standby](standby-upsets-processors.md)
 - [A `restart` that was terminated left its node drained](terminated-restart-keeps-drain.md)
 - [Two `init` at once mixed their secrets](two-inits-mix-secrets.md)
 - [`drain --undo` from another folder lasted only until a restart](undo-elsewhere-keeps-drain.md)
@@ -548,6 +553,7 @@ Starting and stopping, signals, name servers and limits of the system.
 - [Open: a node's memory rises in the soak](k14-node-memory-rises.md)
 - [`start` refused a node whose disk's folder was gone](lost-disk-folder-blocks-start.md)
 - [A name that did not resolve kept its neighbours from starting](lost-name-stops-neighbours.md)
+- [A backup stopped a whole hub while one worker was paused](paused-worker-freezes-backup.md)
 - [Root's commands broke a service that runs as another user](root-command-breaks-service.md)
 - [A signal during a slow sync ended the node](signal-during-slow-sync-ends-node.md)
 - [A slow name server locked a client out](slow-name-server-locks-client-out.md)

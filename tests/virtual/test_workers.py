@@ -221,6 +221,17 @@ def test_a_paused_worker_holds_up_no_other_link_and_is_never_answered_for(cluste
     audited(cluster)
 
 
+@pytest.mark.xfail(reason="a report needs every worker", raises=AssertionError, strict=True)
+def test_a_hub_reports_on_its_other_links_while_a_worker_is_paused(cluster):
+    cluster.nodes[HUB].home = 0
+    cluster.inspect(HUB)
+    cluster.inject("pause", HUB, for_s=2, value=2)
+    cluster.run(0.01)
+    asked_at = cluster.loop.now
+    cluster.inspect(HUB)
+    assert cluster.loop.now - asked_at < 1e9
+
+
 def test_requests_that_await_a_paused_worker_are_bounded(cluster, monkeypatch):
     monkeypatch.setattr(switchboard, "MAX_WAITING", 10)
     client = client_at(cluster, 0)
