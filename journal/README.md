@@ -63,6 +63,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Placing nodes on hosts](placement.md)
 - [Moving a node without serving a link twice](moves.md)
 - [Taking over from a lost host](take-over.md)
+- [Serving before the archive is copied](late-archive.md)
 - [The scenarios' figures for 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)
 
 ## Programs on stored pairs

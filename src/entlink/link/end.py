@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
+from entlink.link.archive_copy import ArchiveCopy
 from entlink.link.capacity import Excess
 from entlink.link.far_holds import FarHolds
 from entlink.link.hardware.channels import Hardware
@@ -87,6 +88,9 @@ class End(metaclass=Slotted):
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
         self.ration = Ration(host.load, self.peer)
+        self.archive_copy = ArchiveCopy(
+            self.replica, self.succession, self.peer, self.alarms, self.ration, host.copying
+        )
         self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
         self.watch = Watch(self.alarms, self.peer, self.hardware.station)
         self.grants = Grants(self.hardware, self.alarms)
@@ -160,6 +164,9 @@ class End(metaclass=Slotted):
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             peer.Echo: self.peer_word.peer_says,
+            peer.RecallPart: self.archive_copy.lend_part,
+            peer.RecallName: self.archive_copy.lend_name,
+            peer.Recalled: self.archive_copy.take,
             station.FailedOrderHashes: self.old_disks.station_says,
             station.Totals: self.old_disks.station_counted,
             **handlers,
@@ -240,7 +247,7 @@ class End(metaclass=Slotted):
         is_down = is_stalled and self.peer.is_down(now, 4 * self.ration.strain.waits.slow_ns)
         if self.replica.state is not SERVING or is_down:
             return Reason.LINK_DOWN
-        if self.leads and not self.book.is_whole:  # It cannot tell a repeat from a new order.
+        if self.leads and self.book.has_gaps:  # It cannot tell a repeat from a new order.
             return Reason.CATCHING_UP
         own, theirs = self.own_trouble(now), self.role.trouble()
         if not (own or theirs or is_stalled):
@@ -278,17 +285,19 @@ class End(metaclass=Slotted):
         is_unsure = name in self.fences.inherited or self.book.is_damaged(name)
         return unanswered or is_unsure or not self.replica.caught_up
 
-    def lacks_word(self, since: int, opened: int = 0) -> bool:
+    def lacks_word(self, name: str, since: int, opened: int = 0) -> bool:
         """Whether an order that this end lacks may have existed at that time all the same.
 
         A removed link may have no peer to ask, and admits no orders that this end could miss. But
         an order that was `opened` after all that this disk has shows that the disk is old. The
         network file may then be old too, and the link serving.
         """
+        if self.book.may_lack(name):
+            return True
         if self.book.removed.is_in_force:
             is_unseen = opened > self.book.last_stamp and not self.peer_word.is_since(since)
             return is_unseen or not self.replica.caught_up
-        return not (self.peer_word.is_since(since) and self.book.is_whole)
+        return self.book.has_gaps or not self.peer_word.is_since(since)
 
     def own_trouble(self, now: int) -> Reason | None:
         if self.host.log.trouble:

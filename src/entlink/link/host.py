@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from entlink.link.archive_copy import Copying
 from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.log import SharedLog
@@ -45,11 +46,13 @@ class Host:
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
     line: Line = field(init=False)
+    copying: Copying = field(init=False)
     link_of_request: dict[str, str] = field(default_factory=dict)
     """The link of every order that was placed here, and that its lead has yet to answer."""
 
     def __post_init__(self) -> None:
         self.line = Line(self.node, self.load, self.link_of_order)
+        self.copying = Copying(self.link_of_order)
 
 
 class Applications(Protocol):

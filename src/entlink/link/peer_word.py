@@ -28,9 +28,8 @@ class PeerWord:
     def can_come(self, now: int) -> bool:
         """Whether an answer is likely within a round trip, and would then prove an absence."""
         replica = self._replica
-        return (
-            replica.state is SERVING and not self._channel.is_silent(now) and replica.book.is_whole
-        )
+        is_heard = replica.state is SERVING and not self._channel.is_silent(now)
+        return is_heard and not replica.book.has_gaps
 
     def want(self, since: int, now: int) -> None:
         self._wanted_since = max(self._wanted_since, since)

@@ -28,8 +28,12 @@ def catch_up(end: End, message: Summary | ArchiveBacklog | Merged, now: int) -> 
         _log.error("%s waits, as %s", end.link, why_it_waits(end.link))
     if isinstance(message, ArchiveBacklog) and merge.awaits_sync and replica.has_merged:
         end.readout.forgo_unshared(merge.their_revisions)
-    if isinstance(message, Summary) and not replica.has_merged:
-        replica.cold_at = now if merge.cold else now - message.since_cold_ns
+    if isinstance(message, Summary):
+        replica.lent_through = merge.lent_through
+        if merge.cold or merge.has_lost_archive:
+            replica.cold_at = now
+        elif not replica.has_merged:
+            replica.cold_at = now - message.since_cold_ns
     merge.send_more()
     for order in before:
         if order.name not in end.book.open:
@@ -55,6 +59,7 @@ def begin_epoch(end: End, epoch: Epoch, now: int) -> None:
         end.readout.begin(measuring_nonce(epoch.nonce))
     end.role.new_epoch(now)
     if is_new_session:
+        end.archive_copy.begin_session(now)
         end.applications.caught_up(now)
     end.applications.ask_again(now)
     for order in orders:

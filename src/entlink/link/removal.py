@@ -81,6 +81,9 @@ class Removal:
         if is_just_removed:
             self._removed_ns = 0
         if config.is_removed:
+            if config.is_peer_gone and (span := end.book.lacks.uncopied):
+                end.replica.save(replace(end.book.lacks, uncopied=replace(span, is_lost=True)))
+                end.replica.cold_at = now
             must_wait = self._is_placing() or not config.is_peer_gone
             end.alarms[self._look_for_peer, None] = now + must_wait * _PEER_PATIENCE_NS
         elif self._removed_ns is not None:

@@ -227,7 +227,9 @@ def _link_state(
     measured = next(report.measured for report in ends.values() if report)
     if decisive == "noisy" and measured and measured.fidelity is None:
         return decisive, "it has had too few test pairs of late, so it vouches for no fidelity"
-    return decisive, _WHY.get(decisive)
+    copying = (node for node, report in ends.items() if report and report.is_copying_archive)
+    notes = (f"{node} is still copying the link's finished orders" for node in copying)
+    return decisive, _WHY.get(decisive) or next(notes, None)
 
 
 def _why_at_odds(ends: Mapping[str, LinkReport]) -> str | None:

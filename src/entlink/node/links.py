@@ -10,6 +10,7 @@ from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import ends_of, link_name
 from entlink.model.slotted import Slotted
+from entlink.node.api.inquiries import Inquiries
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
@@ -34,6 +35,8 @@ class NodeLinks(metaclass=Slotted):
         self.budget = host.log.budget = RepeatBudget()
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
+        self.copying = host.copying.links
+        self.inquiries = Inquiries(host, self.parking, self.use)
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
         self.log = host.log

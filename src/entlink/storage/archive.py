@@ -133,6 +133,9 @@ class Archive:
     def last_position(self, link: str) -> int:
         return self._links[link].highest if link in self._links else 0
 
+    def size(self, link: str) -> int:
+        return self._links[link].size if link in self._links else 0
+
     def has_entries_before(self, filed_ns: int) -> bool:
         return bool(self._batches) and self._batches[0].filed_ns < filed_ns
 

@@ -101,6 +101,10 @@ class LinkIndex(Struct, array_like=True):
     items: bytearray = bytearray()
     highest: int = 0
 
+    @property
+    def size(self) -> int:
+        return len(self.items) // _POSITIONED.size
+
     def add(self, position: int, place: int) -> None:
         if position >= self.highest:
             self.highest = position

@@ -29,7 +29,7 @@ class ArchivedOrder(NamedTuple):
 
 class Ledger(Protocol):
     @property
-    def lacking(self) -> Mapping[str, int]:
+    def lacking(self) -> dict[str, int]:
         """For each link with damaged entries, the position after which its peer must resend.
 
         It is always the same object. Of damage that was found at the start, `find` knows no names.
@@ -104,6 +104,9 @@ class Ledger(Protocol):
 
     def last_position(self, link: str) -> int:
         """The highest that the link has in the archive's files, or 0."""
+
+    def size(self, link: str) -> int:
+        """Roughly how many entries the link has."""
 
     def mended(self, link: str, position: int) -> None:
         """All that the peer has after this position has been filed again."""

@@ -225,6 +225,9 @@ class DiskLedger(metaclass=Slotted):
     def last_position(self, link: str) -> int:
         return self._archive.last_position(link)
 
+    def size(self, link: str) -> int:
+        return self._archive.size(link) + sum(link in each for each in self._unarchived.values())
+
     def mended(self, link: str, position: int) -> None:
         if link in self.lacking and self.lacking[link] >= position:
             del self.lacking[link]

@@ -643,6 +643,8 @@ class LinkReport(Struct):
     """How long ago this end last told a replaced peer, station or device to stop."""
     removals: int = 0
     """How often the link has been removed. Each time it is added again, it has a new station."""
+    is_copying_archive: bool = False
+    """This end started with an empty disk, and serves before it has the link's finished orders."""
 
 
 class Report(_Event):

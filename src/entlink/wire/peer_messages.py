@@ -7,7 +7,16 @@ from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Quote, Reason
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
-from entlink.wire.records import Fact, Forgotten, Granted, Marks, OrderArchived, OrderOpened, Ticket
+from entlink.wire.records import (
+    Fact,
+    Forgotten,
+    Granted,
+    Marks,
+    OrderArchived,
+    OrderOpened,
+    Ticket,
+    Uncopied,
+)
 
 # Catching up, at the start of each session
 
@@ -22,6 +31,13 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """Its disk is a backup, or has never served the link."""
     may_serve: bool = True
     """It knows that these two incarnations are the link's heirs. One end's word is enough."""
+    is_empty: bool = False
+    """Its disk has nothing of the link."""
+    uncopied: Uncopied | None = None
+    """It lacks this part of the archive, whatever its marks say."""
+    can_lend: bool = False
+    """Its own archive is whole, so the other end can ask it about any name."""
+    has_large_archive: bool = False
 
 
 class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
@@ -40,6 +56,31 @@ class Merged(Struct, frozen=True, array_like=True, tag=32):
 
     corrections: list[OrderArchived | Forgotten | OrderOpened]
     more: bool = False
+
+
+class RecallPart(Struct, frozen=True, array_like=True, tag=60):
+    """An end that serves without the whole archive asks for the entries after this position."""
+
+    after: int
+
+
+class RecallName(Struct, frozen=True, array_like=True, tag=61):
+    """Such an end asks for the entry of one order."""
+
+    name: str
+
+
+class Recalled(Struct, frozen=True, array_like=True, tag=62):
+    """The answer to either. It also comes unasked, before news of an order that was archived."""
+
+    filed: list[OrderArchived]
+    name: str = ""
+    is_absent: bool = False
+    """The uncopied part has no order of that name."""
+    through: int = 0
+    """The position up to which the asker now has every entry, if it asked for a part."""
+    wait_ns: int = 0
+    """The sender has no time for another part until so much later."""
 
 
 class Synced(Struct, frozen=True, array_like=True, tag=33):
@@ -257,6 +298,9 @@ PeerMessage = (
     | Summary
     | ArchiveBacklog
     | Merged
+    | RecallPart
+    | RecallName
+    | Recalled
     | Synced
     | Hurry
     | DiskState

@@ -250,6 +250,8 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     """With a loss: the fidelity that it was found against."""
     measured: float | None = None
     """With a loss: the fidelity that test pairs showed."""
+    after_loss: bool = False
+    """Finished orders are lost, as an end had yet to copy them. So a new history begins."""
 
 
 class Found(Struct, frozen=True, array_like=True, tag=15):
@@ -350,6 +352,17 @@ class Reserved(Struct, frozen=True, array_like=True, tag=16):
 _Decision = Granted | GrantClosed | Committed | OrderStopped | TakenOver | Rebased | Reserved
 Change = _Decision | Accepted | Acked | Decided | Noted
 Fact = OrderOpened | OrderArchived | Epoch | Found | Change
+
+
+class Uncopied(Struct, frozen=True, array_like=True):
+    """The positions of the peer's archive that an end copies while it serves."""
+
+    after: int
+    through: int
+    lineage: int
+    """The peer's lineage when the copy began."""
+    is_lost: bool = False
+    """The peer no longer has them all."""
 
 
 class Marks(Struct, frozen=True, array_like=True, tag=21):

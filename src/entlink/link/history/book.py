@@ -24,6 +24,7 @@ from entlink.link.history.entries import (
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.model.counts import count_down
+from entlink.model.names import ends_of, origin_of
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
 from entlink.storage import interface as storage
@@ -79,6 +80,10 @@ class Book(metaclass=Slotted):
         self.removed = Removed()
         self.paired = Paired()
         self.untold = UntoldOrders(node)
+        self.untold_copies = UntoldOrders(node)
+        """Those that were copied late are kept apart, or they would crowd out newer ones."""
+        self.absent: dict[str, None] = {}
+        """Recent names that, by the peer's word, the uncopied part of the archive lacks."""
         self._node = node
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
@@ -101,11 +106,23 @@ class Book(metaclass=Slotted):
         return self.lacks == _NOTHING and self.link not in self.unread_links
 
     @property
+    def has_gaps(self) -> bool:
+        """Whether this end may lack orders that it cannot ask its peer for by name."""
+        lacks = self.lacks
+        return self.link in self.unread_links or (
+            lacks != _NOTHING and lacks != Lacks(uncopied=lacks.uncopied)
+        )
+
+    @property
     def last_stamp(self) -> int:
         marks, archived = self.marks, self._ledger.last_position(self.link)
         revisions = (order.record.revision for order in self.open.values())
         gone = marks.filed_through, marks.forgotten_through, self.removed.through
         return max(*gone, archived, *revisions)
+
+    @property
+    def archive_size(self) -> int:
+        return self._ledger.size(self.link)
 
     @property
     def next_epoch(self) -> int:
@@ -127,6 +144,12 @@ class Book(metaclass=Slotted):
     def has(self, name: str) -> bool:
         """Whether this end has an order of this name, even a damaged one."""
         return name in self.open or self.link in self._ledger.namesakes(name)
+
+    def may_lack(self, name: str) -> bool:
+        """Whether the uncopied part of the archive may have an order of this name."""
+        if (span := self.lacks.uncopied) is None or (span.is_lost and self.removed.is_in_force):
+            return False
+        return origin_of(name) in ends_of(self.link) and not (name in self.absent or self.has(name))
 
     def find(self, name: str) -> LinkOrder | None:
         """The open order of this name, or a copy of the archived one."""
@@ -187,8 +210,11 @@ class Book(metaclass=Slotted):
             case Epoch(number, nonce, cold):
                 self.epoch = max(self.epoch, number)
                 self.noisy = entry if entry.fidelity_loss else None
-                if cold:
+                if entry.after_loss:
+                    self.lacks = replace(self.lacks, uncopied=None)
+                if cold or entry.after_loss:
                     self._descend(nonce, self._ancestry)
+                if cold:
                     for order in self.open.values():
                         record = order.record
                         record.both_ends_restarted |= not (record.failure and record.verdict)
@@ -214,7 +240,7 @@ class Book(metaclass=Slotted):
             yield self.removed
         if self.paired != Paired():
             yield self.paired
-        yield from map(Untold, self.untold)
+        yield from map(Untold, (*self.untold_copies, *self.untold))
         for order in self.open.values():
             yield OrderOpened(order.record)
             yield from order.outcomes.values()
@@ -272,8 +298,12 @@ class Book(metaclass=Slotted):
         self._ledger.file(
             storage.ArchivedOrder(name, self.link, position, record.opened, _encode(record))
         )
-        self._filed_through = max(self._filed_through, position)
-        self.untold.add(record)
+        if position > self._filed_through:
+            self._filed_through = position
+            self.untold.add(record)
+        else:
+            is_copy = self.lacks.uncopied and position <= self.lacks.uncopied.through
+            (self.untold_copies if is_copy else self.untold).add(record)
         if mine is None or mine.record.opened != record.opened:
             return self._close(name)
         if mine.record != record:

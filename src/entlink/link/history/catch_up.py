@@ -4,6 +4,8 @@
     Backlog   the archive entries that you lack, by position, then all my open orders
     Merged    my disk has all of yours, and these of them are finished
 
+An end with an empty disk is not sent a large archive here, but copies it once the link serves.
+
 After a move, the summaries may show that neither end is sure to have the link's whole history. The
 catch-up then goes no further, until the operator vouches for these ends.
 
@@ -17,21 +19,21 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from entlink.link.history import rules
+from entlink.link.history import deferral, rules
 from entlink.link.history.book import Book, submitted
 from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
-from entlink.wire.peer_messages import ArchiveBacklog, Merged, Summary
-from entlink.wire.records import Forgotten, Marks, OrderArchived, OrderOpened, Record
+from entlink.wire.peer_messages import ArchiveBacklog, Merged, Recalled, Summary
+from entlink.wire.records import Forgotten, Marks, OrderArchived, OrderOpened, Record, Uncopied
 
 _ENTRIES_A_MESSAGE = 32
 _PAIRS_A_MESSAGE = 16_384
 _PAIRS_AN_ENTRY = 32
 """A record with no pairs takes as much room as this many pairs."""
-_MAX_BYTES_IN_FLIGHT = 64 << 10
+MAX_BYTES_IN_FLIGHT = 64 << 10
 """This keeps the channel full. Reading more at once would hold up the node's other links."""
 
 _E = TypeVar("_E", bound=OrderOpened | OrderArchived | Forgotten)
@@ -55,6 +57,11 @@ class CatchUp:
         self.cold = restarted
         """Whether both ends have restarted, so that both disks may be old."""
         self.awaits_operator = False
+        self.lent_through = 0
+        """The peer will copy the archive up to this position later."""
+        self.has_lost_archive = False
+        """Whether one end has lost entries that the other had yet to copy."""
+        self._uncopied: Uncopied | None = None  # what this end will still lack afterwards
         self.their_revisions: dict[str, int] = {}
         """The revision of each order that the peer had open."""
         self.left = LeftOrders(book, save)
@@ -80,7 +87,13 @@ class CatchUp:
             after = 0
         is_restored = book.lacks.is_restored or not marks.epoch
         marks = replace(marks, filed_through=after)
-        self._mine = Summary(marks, restarted, since_cold_ns, is_restored, may_serve)
+        self._mine = Summary(
+            *(marks, restarted, since_cold_ns, is_restored, may_serve),
+            is_empty=not (marks.epoch or book.last_stamp or book.lacks.uncopied),
+            uncopied=book.lacks.uncopied,
+            can_lend=deferral.can_lend(book),
+            has_large_archive=book.archive_size >= deferral.BOUNDS.large_archive,
+        )
         channel.send(self._mine)
 
     @property
@@ -107,11 +120,11 @@ class CatchUp:
 
     def send_more(self) -> None:
         """Corrections come last, as one that overtook the archive would move the peer's mark."""
-        while self._theirs and self._channel.backlog < _MAX_BYTES_IN_FLIGHT:
+        while self._theirs and self._channel.backlog < MAX_BYTES_IN_FLIGHT:
             if not self.sent_all:
                 self._send_backlog()
             elif self._is_synced and not self._merged_here:
-                part = _part_of(self._corrections)
+                part = part_of(self._corrections)
                 self._merged_here = not self._corrections
                 self._channel.send(Merged(part, more=not self._merged_here))
             else:
@@ -126,6 +139,7 @@ class CatchUp:
         book, marks, self._theirs = self._book, theirs.marks, theirs
         if _descends(marks, book.marks) and not _may_have_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
+        self._plan_copy(theirs)
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
@@ -135,7 +149,29 @@ class CatchUp:
             self._save(Marks(marks.epoch, 0, 0, noisy=book.noisy))
         self.cold &= theirs.restarted
 
+    def _plan_copy(self, theirs: Summary) -> None:
+        book, mine = self._book, self._mine
+        if lent := deferral.deferred(theirs, mine):
+            self.lent_through = lent.through
+            if theirs.is_empty:
+                self._sent_from = self._sent_through = lent.through
+        elif theirs.uncopied:
+            self._sent_from = self._sent_through = 0
+        if span := deferral.deferred(mine, theirs):
+            self._uncopied = span
+            self._note(replace(book.lacks, uncopied=span))
+            self._save(Marks(0, span.through, 0))
+        elif mine.uncopied and deferral.is_lost(mine, theirs):
+            self._uncopied = replace(mine.uncopied, is_lost=True)  # The next epoch ends that.
+            self._note(replace(book.lacks, uncopied=self._uncopied))
+        self.has_lost_archive = deferral.is_lost(mine, theirs) or deferral.is_lost(theirs, mine)
+
     # Sending
+
+    def send_ahead(self, name: str) -> None:
+        """The peer needs an order's entry before any news that has opened the order again."""
+        if filed := deferral.lent(self._book, name, self.lent_through):
+            self._channel.send(Recalled(filed))
 
     def _send_backlog(self) -> None:
         book, unsent = self._book, self._unsent_filed
@@ -143,7 +179,7 @@ class CatchUp:
             unsent += book.filed_after(self._sent_through, _ENTRIES_A_MESSAGE)
             self._has_read_all = len(unsent) < _ENTRIES_A_MESSAGE
             self._sent_through = unsent[-1].position if unsent else self._sent_through
-        filed = _part_of(unsent)
+        filed = part_of(unsent)
         gap_after = min(book.gap_after(self._sent_from), self._left_out_after)
         if gap_after < self._sent_through or self._has_read_all:
             self._left_out_after = gap_after  # Skipped entries stay unsent, even if read later.
@@ -156,7 +192,9 @@ class CatchUp:
             for name, order in orders.items()
             if name not in sent or sent[name][0] is not order
         )
-        known = _part_of(whole)
+        known = part_of(whole)
+        for each in known if self.lent_through else ():
+            self.send_ahead(each.name)
         if whole:
             sent |= {each.name: (orders[each.name], replace(each.record)) for each in known}
         else:  # Facts have not been sent so far. A merge needs no commits twice.
@@ -226,7 +264,9 @@ class CatchUp:
             is_over, went_on = self._they_are_left or not record.ended, False
         else:
             was_never_safe = self._they_are_behind and not (record.committed or may_be_lost_here)
-            is_over = was_never_safe or record.opened <= self._expired_through()
+            # This end never had the order open, so it may be among those that it did not copy.
+            was_filed = self._mine.uncopied and self._they_are_behind and not record.ended
+            is_over = was_never_safe or bool(was_filed) or record.opened <= self._expired_through()
         if is_over:
             self._corrections.append(Forgotten(name))
         elif went_on or may_be_lost_here:
@@ -258,11 +298,13 @@ class CatchUp:
         if self.cold and self._mine.is_restored and self._theirs.is_restored:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))
-        self._note(Lacks(gap_after))
+        self._note(Lacks(gap_after, uncopied=self._uncopied))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
-        if self._book.paired != self._paired:
-            self._save(self._paired)
+        is_copying = self._uncopied and not self._uncopied.is_lost
+        paired = replace(self._paired, peer=-1) if is_copying else self._paired
+        if self._book.paired != paired:
+            self._save(paired)
         # If this end can now read what it left out, the link stays lacking and catches up again.
         if self._book.gap_after(self._sent_from) <= self._left_out_after:
             self._book.mended(self._mine.marks.filed_through)
@@ -289,7 +331,7 @@ class CatchUp:
             self._save(lacks)
 
 
-def _part_of(entries: "deque[_E]") -> list[_E]:
+def part_of(entries: "deque[_E]") -> list[_E]:
     """Remove and return as many entries as fit in one message."""
     part, pairs = list[_E](), 0
     while entries and pairs < _PAIRS_A_MESSAGE:

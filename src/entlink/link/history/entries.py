@@ -6,7 +6,7 @@ Entries are stored by position, so a release that changes one needs a new disk f
 from msgspec import Struct
 
 from entlink.model.time import NEVER
-from entlink.wire.records import Fact, Forgotten, Marks, Record
+from entlink.wire.records import Fact, Forgotten, Marks, Record, Uncopied
 
 
 class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -34,6 +34,8 @@ class Lacks(Struct, frozen=True, array_like=True, tag=22):
     """A catch-up is unfinished, so an order that was opened later may be missing and still run."""
     is_restored: bool = False
     """The disk is a backup, and has yet to be merged with the peer's."""
+    uncopied: Uncopied | None = None
+    """This end serves without these entries, and asks its peer about each unfamiliar name."""
 
 
 class Paired(Struct, frozen=True, array_like=True, tag=24):
@@ -41,6 +43,7 @@ class Paired(Struct, frozen=True, array_like=True, tag=24):
 
     own: int = 0
     peer: int = 0
+    """This is -1 while this end is still copying the archive."""
 
 
 class Removed(Struct, frozen=True, array_like=True, tag=23):

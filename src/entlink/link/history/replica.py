@@ -98,6 +98,8 @@ class Replica:
         self.has_merged = False
         """Whether this process has ever caught up with the peer. Going on alone does not count."""
         self.is_alone = False
+        self.lent_through = 0
+        """In this session, the peer serves without the archive up to this position."""
         self.cold_at = -NEVER
         """When both ends last restarted together. Earlier orders may have left no trace."""
         self.awaits_peer = False
@@ -156,7 +158,7 @@ class Replica:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
-        self.is_alone = False
+        self.is_alone, self.lent_through = False, 0
         self._syncing_verdicts, self.resting, self._is_unhurried = {}, set(), False
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
             self.unsafe_verdicts.setdefault(name, order.record.verdict)
@@ -169,7 +171,7 @@ class Replica:
                 restarted=not self.has_merged,
                 since_cold_ns=min(now - self.cold_at, NEVER),
                 paired=self._succession.paired,
-                may_serve=self._succession.may_serve(has_whole_history=self.has_merged),
+                may_serve=self._succession.may_serve(has_whole_history=self._has_had_history),
             )
 
     def go_alone(self) -> None:
@@ -205,6 +207,9 @@ class Replica:
             if type(fact) is Decided:
                 self._keep_safe_verdict(fact.name)
             return self.save(fact, urgent=type(fact) is Decided)
+        if self.lent_through and isinstance(fact, Change) and fact.name not in self.book.open:
+            assert self.catch_up is not None
+            self.catch_up.send_ahead(fact.name)
         self._channel.send(within or fact, pace)
         return self._take(fact, self._own)
 
@@ -283,6 +288,10 @@ class Replica:
                     self.unsafe_verdicts = {name: self.unsafe_verdicts[name] for name in syncing}
                 return stamp, fact
         return None
+
+    @property
+    def _has_had_history(self) -> bool:
+        return self.has_merged and not self.book.lacks.uncopied
 
     @property
     def _awaits_own_disk(self) -> bool:

@@ -10,6 +10,8 @@ epoch than its peer's, and yet lack an order that was acknowledged.
 
 from random import Random
 
+from msgspec.structs import replace
+
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.findings import Findings
@@ -84,7 +86,10 @@ class Epochs:
         end.epoch_is_due = False
         self.findings.recall(now)
         self.findings.save(now)
-        self.current = self._new(cold=catch_up.cold and end.replica.state is not SERVING)
+        is_first = end.replica.state is not SERVING
+        self.current = self._new(cold=catch_up.cold and is_first)
+        if catch_up.has_lost_archive and is_first:
+            self.current = replace(self.current, after_loss=True)
         self._stamp = (self.current.number << STAMP_BITS) + self.current.nonce % _FIRST_COUNTS
         self._hardware, self.active, self._seq = self._generations(), False, 1
         end.grants.end_epoch()

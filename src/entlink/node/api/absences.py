@@ -34,7 +34,7 @@ def answer(
             if isinstance(request, Resume):
                 connection.send(Status(name, "catching_up", claim=request.claim))
             return
-        if link.end.lacks_word(arrived, held_order(request)):
+        if link.end.lacks_word(name, arrived, held_order(request)):
             links.parking.await_word(link.end, connection, request, arrived, now)
             return
     if isinstance(request, Verdict):
@@ -63,7 +63,7 @@ def answer_cancel(
         connection.await_link(request.peer)
         return
     possible, opened = ([named], request.opened) if named else ([*links], 0)
-    unsure = [link for link in possible if link.end.lacks_word(arrived, opened)]
+    unsure = [link for link in possible if link.end.lacks_word(name, arrived, opened)]
     awaited = [link for link in unsure if link.end.peer_word.can_come(now)]
     for link in awaited:
         links.stirred[link] = None
@@ -73,7 +73,7 @@ def answer_cancel(
     elif unsure:
         connection.send(unasked([link.end.config.peer for link in unsure], ref))
     else:
-        ends = (link.end for link in possible if link.end.book.is_whole)
+        ends = (link.end for link in possible if not link.end.book.has_gaps)
         asked = sorted(end.config.peer for end in ends if end.peer_word.is_since(arrived))
         connection.send(Ok(ref, unknown=True, asked=tuple(asked)))
 

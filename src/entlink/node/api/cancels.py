@@ -42,6 +42,8 @@ def handle(
 
     order = link.end.book.find(name) if link else None
     is_visible = order and (is_operator or order.app == connection.app)
+    askable = links if is_operator else filter(None, [incoming_on])
+    may_be_uncopied = any(each.end.book.may_lack(name) for each in askable)
     if link and order and is_visible and is_about(order, request):
         if request.if_abandoned and not is_abandoned(
             connection.client, request.gone, order, link.holders.status(order, now)
@@ -49,7 +51,7 @@ def handle(
             connection.send(Error("busy", "its holder is there, or may be back", ref))
         else:
             _cancel(link, order, connection, ref, now)
-    elif is_own or is_visible or (is_operator and link):
+    elif is_own or is_visible or (is_operator and link) or may_be_uncopied:
         answer_cancel(links, connection, request, arrived or now, now)
     else:
         connection.send(Error("invalid", "there is no such order here", ref))

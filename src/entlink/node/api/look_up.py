@@ -1,5 +1,7 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
+from functools import partial
+
 from entlink.link import stages
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
@@ -27,6 +29,8 @@ def link_of(
         link = links.to(request.peer)
         if link and (link.end.must_wait(name) or link.end.book.has(name)):
             return link
+        if link and link.end.book.may_lack(name):
+            return link
     return links.of_order(name)
 
 
@@ -41,6 +45,20 @@ def link_for(
 
 
 def answer_look_up(
+    links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
+) -> None:
+    """Peers whose archives this node has yet to copy are asked first."""
+    then, inquiries = (
+        partial(_answer_when_safe, links, clients, connection, request),
+        links.inquiries,
+    )
+    link = link_of(links, connection, request) if links.copying else None
+    should_ask = links.copying and not (link and request.order in link.end.book.open)
+    if not (should_ask and inquiries.has_room and inquiries.ask(request.order, then, now)):
+        then(now)
+
+
+def _answer_when_safe(
     links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
 ) -> None:
     """A verdict that rests is made safe first, or its order would seem to be running still."""
@@ -69,19 +87,18 @@ def look_up(
             if link.end.link in link.end.book.lacking and not link.end.config.is_peer_gone:
                 return Status(name, "catching_up", ref)
             return Error("busy", "both nodes' records of this order are damaged or gone", ref)
-        return Status(name, "unknown", ref)
+        return Status(name, "catching_up" if link.end.book.may_lack(name) else "unknown", ref)
 
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
-    caught_up = [link for link in possible if link.end.replica.caught_up]
+    sure = [link for link in possible if not _awaits_order(link, name)]
     if operator or connection.may_place(name):
-        for link in caught_up:
+        for link in sure:
             asked = link.placing.asked.get(name)
             refused = link.tally.refusal_to_explain(name)
             if refused and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
-    is_sure = caught_up == possible and not any(map(_awaits_orders, possible))
-    return Status(name, "unknown" if is_sure else "catching_up", ref)
+    return Status(name, "unknown" if sure == possible else "catching_up", ref)
 
 
 def open_orders(
@@ -109,9 +126,10 @@ def qualified(link: ServedLink, order: LinkOrder, found: Status, now: int) -> St
     return found
 
 
-def _awaits_orders(link: ServedLink) -> bool:
-    end = link.end
-    return end.link in end.book.unread_links if end.config.is_peer_gone else not end.book.is_whole
+def _awaits_order(link: ServedLink, name: str) -> bool:
+    end, book = link.end, link.end.book
+    has_gaps = end.link in book.unread_links if end.config.is_peer_gone else book.has_gaps
+    return has_gaps or book.may_lack(name) or not end.replica.caught_up
 
 
 def _found(

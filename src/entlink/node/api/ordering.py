@@ -47,12 +47,15 @@ class Ordering:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
         elif refused := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
             connection.send(refused)
-        elif _may_have_been_forgotten(link, connection, request.submitted):
+        elif is_new and _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
         elif is_new and connection.clock.at_least(now) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
         elif is_new and link.end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
+        elif is_new and link.end.book.lacks.uncopied and link.end.book.may_lack(name):
+            # The peer could not be asked whether this is a repeat.
+            link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now, submitted)
         elif is_new and (quote := link.end.objection(ticket.terms, now)):
             link.tally.refuse(connection, ticket, quote, now, submitted)
         elif is_new and (quote := link.end.ration.objection(ticket, now, withheld)):

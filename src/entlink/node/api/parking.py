@@ -38,6 +38,7 @@ class _Queue:
         self.last_words: dict[tuple[str, str, str, type], _Parked] = {}
         """The last request of each closed client, by order, application, client and kind."""
         self._last_bytes: Counter[tuple[str, type]] = Counter()
+        self.inquiries: dict[str, list[Callable[[int], None]]] = {}
 
     def add(self, name: str, parked: _Parked) -> None:
         connection = parked.connection
@@ -58,6 +59,9 @@ class _Queue:
         taken = []
         for key in [key for key in self.last_words if not end.must_wait(key[0])]:
             name, app, _, kind = key
+            if end.book.may_lack(name):
+                end.archive_copy.ask(name)
+                continue
             taken.append((name, parked := self.last_words.pop(key)))
             self._last_bytes[app, kind] -= parked.size
         return taken
@@ -104,6 +108,11 @@ class Parking:
             parked = _Parked(connection, request, _size(request), arrived, True)
             self._add(request.order, end, parked)
 
+    def inquire(self, end: End, name: str, then: Callable[[int], None]) -> None:
+        """Call `then` once the peer has said whether its archive has the name, or is silent."""
+        queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
+        queue.inquiries.setdefault(name, []).append(then)
+
     def _add(self, name: str, end: End, parked: _Parked) -> None:
         connection = parked.connection
         queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
@@ -125,10 +134,18 @@ class Parking:
         for name, (connection, request, _, arrived, _) in queue.take_last_words(end):
             connection.reading[name] = end.link  # Another link may have an order of that name.
             self.handle(connection, request, now, arrived)
+        for name in list(queue.inquiries):
+            if end.book.may_lack(name) and end.peer_word.can_come(now):
+                end.archive_copy.ask(name)
+            else:
+                for then in queue.inquiries.pop(name):
+                    then(now)
         for name, waiting in list(queue.by_order.items()):
-            if not (end.must_wait(name) or _all_await_word(waiting, end, now)):
+            if not (end.must_wait(name) or _all_await_word(name, waiting, end, now)):
                 self.retry(end, name, now)
-        if not (queue.by_order or queue.last_words):
+            elif end.book.lacks.uncopied:
+                end.archive_copy.ask(name)
+        if not (queue.by_order or queue.last_words or queue.inquiries):
             self.orders.pop(end, None)
 
     def retry(self, end: End, name: str, now: int) -> None:
@@ -175,12 +192,12 @@ def _size(request: _Request) -> int:
     return len(json.encode(request)) + _OVERHEAD_BYTES
 
 
-def _all_await_word(waiting: list[_Parked], end: End, now: int) -> bool:
+def _all_await_word(name: str, waiting: list[_Parked], end: End, now: int) -> bool:
     """Whether each connection's first request awaits the peer. A cancel awaits no silent peer."""
     first = {parked.connection: parked for parked in reversed(waiting)}
     return all(
-        parked.needs_word
-        and end.lacks_word(parked.arrived, held_order(parked.request))
+        (parked.needs_word or end.book.may_lack(name))
+        and end.lacks_word(name, parked.arrived, held_order(parked.request))
         and (type(parked.request) is not client.Cancel or end.peer_word.can_come(now))
         for parked in first.values()
     )

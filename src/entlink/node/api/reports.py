@@ -46,10 +46,10 @@ def state(link: ServedLink, now: int) -> LinkState:
 
 
 def history(link: ServedLink, started_at: int, now: int) -> History:
-    end = link.end
+    end, lacks = link.end, link.end.book.lacks
     if not end.peer.session or end.peer.is_silent(now) or end.replica.awaits_operator:
-        return "interrupted" if end.book.lacks.opened_after < NEVER else "away"
-    if end.replica.state is not SERVING:
+        return "interrupted" if lacks.opened_after < NEVER or lacks.uncopied else "away"
+    if end.replica.state is not SERVING or lacks.uncopied or end.replica.lent_through:
         return "catching_up"
     return "whole" if end.book.is_whole and end.replica.cold_at < started_at else "merged"
 
@@ -99,6 +99,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
         incarnation=end.config.parties.own.number,
         has_whole_history=end.replica.has_merged and end.book.is_whole,
+        is_copying_archive=end.book.lacks.uncopied is not None,
         awaits_operator=end.replica.awaits_operator,
     )
     if link.replaced_heard_at is not None:

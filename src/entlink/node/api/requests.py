@@ -34,6 +34,7 @@ class Requests:
         self._clients = clients
         self._parking = links.parking
         self._parking.handle = self._handle_again
+        self._held_back = links.inquiries.held_back
         self.ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
         self.handlers: Handlers = {
@@ -166,12 +167,28 @@ class Requests:
             link.end.role.new_lags([connection.app], now)
         is_retry = request.submitted < connection.greeted_at
         if link and (
-            link.end.book.is_damaged(name) or (is_retry and not link.end.replica.caught_up)
+            link.end.book.is_damaged(name)
+            or (is_retry and (not link.end.replica.caught_up or link.end.book.may_lack(name)))
+            or (
+                (self._links.copying or self._held_back)
+                and self._is_held_back(name, link, connection, request, now)
+            )
         ):
             # The order may have been admitted before.
             self._parking.park(name, link.end, connection, request, arrived or now)
         else:
             self.ordering.place(name, link, connection, request, now)
+
+    def _is_held_back(
+        self,
+        name: str,
+        link: ServedLink,
+        connection: ClientConnection,
+        request: client.Order,
+        now: int,
+    ) -> bool:
+        is_fresh = connection.is_first_with(name, request.submitted)
+        return self._links.inquiries.hold_back(name, link, now, is_fresh=is_fresh)
 
     def _ack(
         self, connection: ClientConnection, request: client.Ack, now: int, arrived: int = 0
@@ -207,7 +224,7 @@ class Requests:
         if not ((order := self._find(link, connection, request, now, arrived)) and link):
             return
         knows_more = statements.knows_more(link.end.link, connection.client, request, order)
-        if knows_more and link.end.lacks_word(arrived) and not connection.closed:
+        if knows_more and link.end.lacks_word(order.name, arrived) and not connection.closed:
             # The answer would be `unknown`, but it may be this node that is out of date.
             self._parking.await_word(link.end, connection, request, arrived, now)
             return
@@ -234,6 +251,9 @@ class Requests:
             order = end.book.open.get(name) or end.book.find(name)
             if order and order.app == connection.app and _is_meant(order, connection, request):
                 return order
+            if end.book.may_lack(name) and self._must_park(connection, request, link):
+                self._parking.park(name, end, connection, request, arrived)
+                return None
         if isinstance(request, client.Resume | client.Verdict):
             absences.answer(self._links, connection, request, arrived, now)
         elif isinstance(request, client.Ack):
@@ -245,8 +265,8 @@ class Requests:
             connection.await_link(ack.peer)
         else:  # A link that is catching up may have its order.
             ends = (each.end for each in self._links)
-            catching_up = (end.config.peer for end in ends if not end.replica.caught_up)
-            self._syncs.note_dropped(connection, catching_up)
+            unsure = (e for e in ends if not e.replica.caught_up or e.book.may_lack(ack.order))
+            self._syncs.note_dropped(connection, (end.config.peer for end in unsure))
 
     def _must_park(
         self, connection: ClientConnection, request: _AboutPairs, link: ServedLink
@@ -255,7 +275,7 @@ class Requests:
         name = request.order
         if self._parking.orders and self._parking.end_of(name, connection) is link.end:
             return True
-        if not link.end.must_wait(name):
+        if not (link.end.must_wait(name) or link.end.book.may_lack(name)):
             return False
         if isinstance(request, client.Verdict) and made_no_order(link, connection, request):
             return False

@@ -5,7 +5,7 @@ Time alone does not end that: a client that is known to live is waited for until
 
 from entlink.link import stages
 from entlink.link.end import End
-from entlink.link.history.untold import Client
+from entlink.link.history.untold import Client, UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -26,7 +26,7 @@ class OwedReports:
         self._readers = readers
         self._clients = clients
         self._pulses = Pulses()
-        self._asked: dict[Client, tuple[Check, list[int]]] = {}
+        self._asked: dict[tuple[UntoldOrders, Client], tuple[Check, list[int]]] = {}
         self._rounds = 0
 
     def keep_house(self, now: int) -> None:
@@ -39,13 +39,14 @@ class OwedReports:
                 self._waive(order, now)
         self._rounds += 1
         asked, self._asked = self._asked, {}
-        for who in list(book.untold.by_client):
-            self._review_untold(who, asked.get(who), now)
+        for untold in book.untold, book.untold_copies:
+            for who in list(untold.by_client) if untold.by_client else ():
+                self._review_untold(untold, who, asked.get((untold, who)), now)
 
     def recall(self, connection: ClientConnection, request: client.Resume) -> bool:
         """Answer for an order that the archive has dropped. Returns whether there is one."""
-        end = self._end
-        if (record := end.book.untold.find(connection.app, request.order, request.opened)) is None:
+        end, which = self._end, (connection.app, request.order, request.opened)
+        if (record := end.book.untold.find(*which) or end.book.untold_copies.find(*which)) is None:
             return False
         order = LinkOrder.at(end.host.node, record)
         state, reason = stages.report(record, record.verdict, is_open=False)
@@ -77,28 +78,30 @@ class OwedReports:
         self._end.replica.note(order, Notes(waived=1 << order.side))
         self._end.changed(order, now)
 
-    def _review_untold(self, who: Client, asked: tuple[Check, list[int]] | None, now: int) -> None:
-        untold, connection = self._end.book.untold, self._clients.find(*who)
+    def _review_untold(
+        self, untold: UntoldOrders, who: Client, asked: tuple[Check, list[int]] | None, now: int
+    ) -> None:
+        connection = self._clients.find(*who)
         is_waiting = asked is not None and not asked[0].is_answered
         untold.note_away(who, connection is None or is_waiting)
         if asked and asked[0].is_answered:
             untold.drop(who, asked[1])
         elif asked and not asked[0].connection.closed:
-            self._asked[who] = asked
+            self._asked[untold, who] = asked
             return
         records = untold.by_client.get(who, {})
         is_due = self._rounds % ASK_AFTER_ROUNDS == 0 or untold.size(who) >= ASK_AFTER_ORDERS
         if not (records and is_due):
             return
         if connection is None:
-            self._drop_if_dead(who, records)
+            self._drop_if_dead(untold, who, records)
         elif connection.pongs:  # which came after the requests that it repeated
-            self._asked[who] = Check(connection, connection.probe(now)), list(records)
+            self._asked[untold, who] = Check(connection, connection.probe(now)), list(records)
 
-    def _drop_if_dead(self, who: Client, records: dict[int, Record]) -> None:
+    def _drop_if_dead(self, untold: UntoldOrders, who: Client, records: dict[int, Record]) -> None:
         """A later client is still owed the pairs that the dead one had not acknowledged."""
         end, last = self._end, next(reversed(records.values()))
         side = LinkOrder.at(end.host.node, last).side
         if end.host.is_alive(last.seat(side).lifeline) is False:
             saved = [r.opened for r in records.values() if r.cursors[side].through >= r.committed]
-            end.book.untold.drop(who, saved)
+            untold.drop(who, saved)

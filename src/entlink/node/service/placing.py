@@ -126,6 +126,8 @@ class Placing:
                 self.admitted(order, now)
             elif asked.connection is None:
                 self._close(name)
+            elif self._end.replica.lent_through and self._end.book.has(name):
+                self.answered(name, refusal(Reason.ID_IN_USE), now)  # The lead may not know that.
             elif not asked.is_in_line:
                 self._end.role.tell(asked.request, now)
 

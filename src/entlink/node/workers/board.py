@@ -21,6 +21,8 @@ class Board:
         # marks.py explains these three, which have an item for each worker.
         self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]
         self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)
+        self.copying = _shared_numbers(workers)
+        """Whether each worker has archives to copy, whose names it has yet to mark."""
 
     def slots_of(self, worker: int) -> deque[int]:
         """The slots for the connections that this worker takes."""

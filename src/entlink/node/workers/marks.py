@@ -32,12 +32,13 @@ class NameMarks:
     def mark(self, name: str) -> None:
         self._mark_key(self._index.key(name))
 
-    def others_with(self, name: str) -> list[int]:
+    def others_with(self, name: str, *, may_be_old: bool = True) -> list[int]:
         """Those that may have the name. Of two workers that mark it and ask, one sees the other."""
         finish_writes()
         board, found = self._board, []
         for worker in self._share.others:
-            if number := board.rounds[worker]:
+            may_be_uncopied = may_be_old and board.copying[worker]
+            if not may_be_uncopied and (number := board.rounds[worker]):
                 cells, key = board.marks[worker], self._index.key(name, board.moduli[worker])
                 is_marked = _is_fresh(cells[key % MARKS], number)
                 is_marked = is_marked and _is_fresh(cells[(key >> _SHIFT) % MARKS], number)

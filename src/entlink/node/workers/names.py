@@ -6,6 +6,7 @@ worker's wins.
 """
 
 from dataclasses import dataclass
+from functools import partial
 
 from entlink.link.host import Host
 from entlink.model.orders import Reason
@@ -52,7 +53,7 @@ class ClaimingOrdering(Ordering):
         now: int,
     ) -> None:
         claim = self._claims.get(name)
-        if link and not claim and (others := self._whom_to_ask(name)):
+        if link and not claim and (others := self._whom_to_ask(name, connection, request)):
             claim = self._claims[name] = _Claim(link, len(others))
             self._link_of_request[name] = link.end.link  # Other requests about the order now wait.
             for other in others:
@@ -64,7 +65,12 @@ class ClaimingOrdering(Ordering):
         else:
             super().place(name, link, connection, request, now)
 
-    def check(self, asker: int, question: CheckName, _now: int) -> None:
+    def check(self, asker: int, question: CheckName, now: int) -> None:
+        answer = partial(self._answer, asker, question)
+        if not self._links.inquiries.ask(question.name, answer, now):
+            answer(now)
+
+    def _answer(self, asker: int, question: CheckName, _now: int) -> None:
         name, rival = question.name, self._claims.get(question.name)
         gives_way = rival is not None and asker < self._worker and not self._links.of_order(name)
         if rival and gives_way:
@@ -81,9 +87,10 @@ class ClaimingOrdering(Ordering):
             self._links.parking.retry(claim.link.end, name, now)
             del self._claims[name]
 
-    def _whom_to_ask(self, name: str) -> list[int]:
+    def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
         self._marks.mark(name)
-        others = self._marks.others_with(name)
+        is_fresh = connection.is_first_with(name, request.submitted)
+        others = self._marks.others_with(name, may_be_old=not is_fresh)
         return others if others and not self._has(name) else []
 
     def _has(self, name: str) -> bool:

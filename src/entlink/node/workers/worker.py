@@ -136,6 +136,7 @@ class Worker(Node):
 
     def advance(self, now: int) -> Output:
         output = super().advance(now)
+        self._share.board.copying[self._share.worker] = len(self._links.copying)
         while self._reserving:
             self._reserving.pop().publish()
         self._has_new_input = False

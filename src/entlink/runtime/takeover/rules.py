@@ -128,6 +128,8 @@ def waiting_links(network: Network, node: str, ends: Iterable[LinkReport]) -> li
         if link not in network.links:  # A removed link never waits.
             continue
         is_vouched_for = network.links[link].founders == network.incarnations_of_ends(link)
+        if end.is_copying_archive:  # It may have served, so the former disk is old.
+            return []
         if end.awaits_operator and not is_vouched_for:
             waiting.append(link)
         elif not end.has_whole_history or end.state == "catching_up" or "peer" in end.unreached:

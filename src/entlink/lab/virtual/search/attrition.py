@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.injector import ON_TIME
 from entlink.lab.virtual.search.case import Case, CaseOrder, Strike
 from entlink.lab.virtual.search.strikes import LOSES_DISK, draw_moment, log_uniform, some_of
+from entlink.link.history import deferral
 from entlink.model import runs
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
@@ -70,10 +71,12 @@ def with_attrition(rng: Random, case: Case, patience_s: float) -> Case:
 
 @contextmanager
 def bounds_of(case: Case) -> Iterator[None]:
-    """Every node and client in this process goes by the case's bounds on lost runs."""
-    usual = runs.SETTLE_AT, runs.MAX_LISTED
+    """Every node and client in this process goes by the case's bounds on runs and copies."""
+    usual, copying = (runs.SETTLE_AT, runs.MAX_LISTED), deferral.BOUNDS
+    deferral.BOUNDS = case.copying or copying
     runs.SETTLE_AT, runs.MAX_LISTED = case.listed_runs or usual
     try:
         yield
     finally:
         runs.SETTLE_AT, runs.MAX_LISTED = usual
+        deferral.BOUNDS = copying

@@ -9,6 +9,7 @@ from entlink.lab.scenario import Link
 from entlink.lab.virtual.injector import Moment
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
+from entlink.link.history.deferral import CopyBounds
 from entlink.model.orders import Terms
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.runtime.faults import Fault
@@ -58,6 +59,8 @@ class Case(Struct, frozen=True):
     listed_runs: tuple[int, int] | None = None
     """In place of the real bounds: how many lost runs start a settlement, and can be listed."""
     processor: ProcessorSettings = DEFAULT_PROCESSOR
+    copying: CopyBounds | None = None
+    """In place of the real bounds: which archives an empty end copies late, and how slowly."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -65,6 +68,8 @@ class Case(Struct, frozen=True):
             yield "the applications read their machines' system clocks"
         if self.listed_runs:
             yield "lost runs are settled at {}, and at most {} listed".format(*self.listed_runs)
+        if self.copying:
+            yield str(self.copying)
         if self.processor != DEFAULT_PROCESSOR:
             yield str(self.processor)
         yield from map(str, self.links)

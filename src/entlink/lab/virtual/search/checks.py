@@ -22,7 +22,7 @@ from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
 from entlink.model.names import flow_of, link_name, link_of, order_name, origin_of, pair_id
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.runs import covers
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.wire import client_messages as wire
 
@@ -266,7 +266,6 @@ def _leaks_at(report: wire.Report) -> Iterator[Failure]:
 
 def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     """The audit checks that the answers agree with the outcomes."""
-    acknowledged = {r.order for r in cluster.history if isinstance(r, records.Acknowledged)}
     start, links, damaged = len(cluster.history), {}, list[str]()
     for request in case.requests:
         name = order_name(request.node, request.app, request.id)
@@ -284,13 +283,25 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
         detail = f"{answer.node} says that {answer.order} is {answer.state}"
         if answer.state in ("running", "catching_up"):
             yield Failure("order_leaked", detail)
+
+
+def orders_stay_known(case: Case, cluster: Cluster) -> Iterator[Failure]:
+    """No look-up calls an acknowledged order unknown, unless its link may have lost it."""
+    kept = {
+        order_name(each.node, each.app, each.id)
+        for each in case.requests
+        if not both_disks_lost(case.strikes, link_name(each.node, each.peer))
+    }
+    acknowledged: dict[str, int] = {}
+    for record in cluster.history if case.retention_s >= DEFAULT_RETENTION_S else ():
+        if isinstance(record, records.Acknowledged) and record.order in kept:
+            acknowledged.setdefault(record.order, record.t)
         elif (
-            answer.state == "unknown"
-            and answer.order in acknowledged
-            and case.retention_s >= DEFAULT_RETENTION_S
-            and not both_disks_lost(case.strikes, links[answer.order])
+            isinstance(record, records.LookedUp)
+            and record.state == "unknown"
+            and acknowledged.get(record.order, NEVER) < record.asked
         ):
-            yield Failure("order_forgotten", detail)
+            yield Failure("order_forgotten", f"{record.node} says that {record.order} is unknown")
 
 
 def _has_left(removal: records.Fault, answer: records.LookedUp) -> bool:

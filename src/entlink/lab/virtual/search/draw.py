@@ -15,6 +15,7 @@ from entlink.lab.scenario import Link
 from entlink.lab.virtual.injector import APPLICATION_ACTIONS
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search import amnesia
+from entlink.lab.virtual.search.archives import with_emptied_end, with_slow_copies
 from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
@@ -57,6 +58,7 @@ NOISE_CHANCE = 0.08
 ATTRITION_CHANCE = 0.02
 STANDING_CHANCE = 0.2
 BOTH_AT_ONCE_CHANCE = 0.35
+OTHER_DRAW_CHANCE = 0.25
 _VERBS: tuple[Verb, ...] = ("cancel", "look_up", "look_up", "look_up")
 
 
@@ -153,6 +155,20 @@ def draw_hosts_case(seed: int) -> Case:
     return _with_enough_retention(with_host_outages(Random(f"hosts/{seed}"), case))
 
 
+def draw_archives_case(seed: int) -> Case:
+    """Some of these are another draw's cases, in which only the copies are slower."""
+    rng = Random(f"archives/{seed}")
+    if rng.random() < OTHER_DRAW_CHANCE:
+        others = [draw for draw in _DRAWS.values() if draw is not draw_archives_case]
+        return with_slow_copies(rng, rng.choice(others)(seed))
+    case = with_emptied_end(rng, _perhaps_standing(_draw_plain_case, STANDING_CHANCE, seed))
+    if rng.random() < 0.5:
+        # A virtual node that moves while its link is removed would never get the link back.
+        moves = any(strike.fault.action == "move" for strike in case.strikes)
+        case = rng.choice((with_lifecycle, with_moves if moves else with_removal))(rng, case)
+    return with_slow_copies(rng, case)
+
+
 def _on_one_machine(case: Case) -> Case:
     return replace(case, timing=replace(case.timing, lifelines=True))
 
@@ -185,6 +201,7 @@ _DRAWS: dict[str, Callable[[int], Case]] = {
     "programs": draw_programs_case,
     "moves": draw_moves_case,
     "hosts": draw_hosts_case,
+    "archives": draw_archives_case,
 }
 DRAWS: dict[str, Callable[[int], Case]] = {
     name: partial(_perhaps_patient, draw) for name, draw in _DRAWS.items()
