@@ -49,7 +49,7 @@ A test found one more. A repeat that was refused while the peer was silent made 
 The search's archives have a dozen orders, so its draw `archives` lowers the bounds until a copy takes seconds. The other draws keep their cases, as tests name their seeds.
 Only the last look-ups of a run were checked for a false `unknown`, and now all are. With `Book.may_lack` always false, the first 100 seeds show both a repeat that is served and an order that is forgotten.
 
-About 44,000 fresh seeds ran over all draws, 9,800 of them with workers. None failed because of a late copy: each of the nine that failed does so with the archive sent first too. Three of those moved a node while its link was
+About 46,000 fresh seeds ran over all draws, 9,800 of them with workers. None failed because of a late copy: each of the ten that failed does so with the archive sent first too. Three of those moved a node while its link was
 removed, which the virtual cluster cannot do. These are the others.
 
 | Draw and seed | Failure |
@@ -57,4 +57,5 @@ removed, which the virtual cluster cannot do. These are the others.
 | `turmoil` 71030364, `moves` 72050784 | An order is `unconfirmed` though its holder runs. |
 | `turmoil` 71031028, `archives` 74005096 | A standing order misses more periods than its share predicts. |
 | `turmoil --split` 72140328 | One end goes back to two old disks in turn. An order that only the second has is acknowledged, and fails at once as `history_lost`. |
+| `archives` 76001651 | A standing order has its first set at the wrong time. |
 | `archives` 74004378 | After a cut of 0.3 s, a link refuses patient orders for `delay` for seconds. |
