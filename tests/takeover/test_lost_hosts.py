@@ -9,7 +9,7 @@ import pytest
 from entlink import Client
 from entlink.runtime import linux
 from entlink.runtime.parts import locks
-from entlink.runtime.takeover import rules
+from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C
@@ -160,6 +160,30 @@ def test_a_node_that_was_started_on_its_standby_still_runs_when_it_moves_back(si
     assert command(site.first, "move", "--from", SPARE) == 0
     assert not site.layout(C).holds()
     await_link(site.first, "b", "c")
+
+
+def test_a_return_does_not_await_the_orders_of_a_link_that_waits(make_site):
+    """The standby has unsaved outcomes from the node's earlier stay there."""
+    site = make_site(TRIANGLE)
+    assert command(site.first, "move", "a", "--to", SPARE) == 0
+    for peer in "bc":
+        await_link(site.first, "a", peer)
+    with (
+        Client(site.first.credential("a", "bob"), timeout_s=PATIENCE_S) as bob,
+        Client(site.first.credential("b", "alice"), timeout_s=PATIENCE_S) as alice,
+    ):
+        alice.accept("*/bob")
+        next(bob.create_measure("b", "alice", pairs=5, min_fidelity=0.9, deadline_ms=1e6))
+        bob.close(detach=True)
+    assert command(site.first, "move", "a", "--to", A, "--now") == 0
+    for peer in "bc":
+        await_link(site.first, "a", peer)
+    site.lose(A, B)
+    await_link(site.first, "a", "c")
+    with Client(site.first.credential("a", "operator"), timeout_s=PATIENCE_S) as operator:
+        operator.drain(pause=True)
+        eventually(lambda: operator.inspect().links[0].unsaved_outcomes)
+        eventually(lambda: returns.has_nothing_to_lose(operator.inspect()))
 
 
 def test_neighbours_that_were_lost_together_return_to_their_disks(make_site):
