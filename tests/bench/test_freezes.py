@@ -22,7 +22,13 @@ def watched(hold_up):
 
 
 @pytest.mark.parametrize(
-    "hold_up", [hold_ups.busy_loop, hold_ups.long_calls_into_c, hold_ups.blocking_call]
+    "hold_up",
+    [
+        hold_ups.busy_loop,
+        hold_ups.long_calls_into_c,
+        hold_ups.long_calls_into_the_kernel,
+        hold_ups.blocking_call,
+    ],
 )
 def test_a_process_that_holds_itself_up_is_not_frozen(hold_up):
     frozen_s, waited_s = watched(hold_up)

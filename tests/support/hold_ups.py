@@ -1,5 +1,6 @@
 """Ways for a process to stand still for half a second. Spawned processes import them from here."""
 
+import mmap
 import os
 import subprocess
 import time
@@ -24,6 +25,12 @@ def long_calls_into_c():
     until = time.thread_time() + HOLD_UP_S
     while time.thread_time() < until:
         sum(range(20_000_000))
+
+
+def long_calls_into_the_kernel():
+    until = time.thread_time() + HOLD_UP_S
+    while time.thread_time() < until:
+        mmap.mmap(-1, 1 << 28, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE).close()
 
 
 def blocking_call():

@@ -28,8 +28,8 @@ LONGEST_DOUBTFUL_NS = 20 * MS
 """A virtual machine's host can stop it unseen, and the kernel then counts that as CPU time. A call
 into C looks the same, unless it is long enough for the kernel's timer ticks to find it running."""
 LONGEST_TICK_NS = 10 * MS
-USER_TICKS_CLOCK = -3
-"""This clock of Linux adds up the ticks that have found the thread running its own code."""
+TICKS_CLOCK = -4
+"""This clock of Linux adds up the ticks that have found the thread running, in the kernel too."""
 
 
 class FreezeWatch:
@@ -59,7 +59,7 @@ class FreezeWatch:
         """
         wait_ns = max(min(at, outcome_at) - now, 0)
         self._outcome_at, self._sleeps = outcome_at, _count_sleeps() if now >= outcome_at else None
-        self._since = now + wait_ns, time.thread_time_ns(), time.clock_gettime_ns(USER_TICKS_CLOCK)
+        self._since = now + wait_ns, time.thread_time_ns(), time.clock_gettime_ns(TICKS_CLOCK)
         first_s, every_s = (wait_ns + ALARM_EVERY_NS) / SECOND, ALARM_EVERY_NS / SECOND
         signal.setitimer(signal.ITIMER_REAL, first_s, every_s)
 
@@ -68,7 +68,7 @@ class FreezeWatch:
         since, cpu_before_ns, ticks_before_ns = self._since
         if now < since:
             return
-        ticks_ns = time.clock_gettime_ns(USER_TICKS_CLOCK)
+        ticks_ns = time.clock_gettime_ns(TICKS_CLOCK)
         self._since = now, cpu_ns, ticks_ns
         ran_until = min(since + cpu_ns - cpu_before_ns, now)
         was_seen_running = ticks_ns - ticks_before_ns > LONGEST_TICK_NS

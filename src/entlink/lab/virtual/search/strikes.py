@@ -24,6 +24,7 @@ from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 T = TypeVar("T")
 
 LOSES_DISK = ("wipe", "rollback", "corrupt", "move", "move_back", *sorted(HOST_ACTIONS))
+_HOST_RETURNS = HOST_ACTIONS - {"lose_host"}
 WEIGHTS = {
     "kill": 4, "power_cut": 3, "pause": 3, "wipe": 3, "rollback": 4, "corrupt": 1,
     "disk_full": 2, "disk_slow": 1, "disk_error": 1, "rekey": 2,
@@ -53,9 +54,12 @@ def some_of(rng: Random, options: Sequence[T]) -> list[T]:
 
 
 def both_disks_lost(strikes: Sequence[Strike], link: str) -> bool:
-    """A node that leaves the network takes its disk with it."""
+    """A node that leaves the network takes its disk with it. Hosts that return bring theirs."""
     faults, ends = [strike.fault for strike in strikes], set(link.split(":"))
     losers = {fault.target for fault in faults if fault.action in LOSES_DISK}
+    losses = {fault.action for fault in faults if fault.target in ends}.intersection(LOSES_DISK)
+    if losses <= _HOST_RETURNS and not any(fault.action == "unlink" for fault in faults):
+        return False
     removals = (
         fault.target.split(">") for fault in faults if fault.action == "unlink" and fault.value
     )
