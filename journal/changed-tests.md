@@ -1,7 +1,7 @@
 # A review of the tests that changed after 0.3.0
 
 **Problem.** A test that was wrong may be replaced only by one that is as strict. The fixes for 0.4.0 changed about 60 test files, the audit, the seed
-search's checks and the independent check. This review was model-run, by a reviewer who wrote none of those changes. It covers them up to dd7b5f21.
+search's checks and the independent check. This review was model-run, by a reviewer who wrote none of those changes. It covers them up to dd7b5f21, and [a second review](#the-second-review) covers later ones.
 
 **Method.** Every removed or changed assertion was read against the promises. Each new excuse of the audit was switched off in turn over 3,200 fresh
 seeds, to see whether the product needs it. Figures that looked worse were measured on 0.3.0 too. The cost budgets and the floors on goodput did not change.
@@ -66,3 +66,68 @@ Eight pass, in test_open_seeds.py, test_open_mixes.py and test_workloads.py, and
 
 An expected failure also hides a figure that gets worse. Beside a flood on one slow CPU, test_excuses.py's modest application had 72% of its orders
 fulfilled in 0.3.0, and has 68% now. Those are means of eight seeds that range from 56 to 77%, so the difference may be luck.
+
+## The second review
+
+This review was model-run too, by a reviewer who wrote none of the changes. It covers those after 5492cd0e, which came with cheaper orders, workers and take-over.
+Where a seed became a mean or a workload changed, the earlier workload ran over many seeds on 5492cd0e ("before") and on the changed code ("after"). Errors are standard errors.
+
+### Changed seeds and workloads
+
+| Test | Figure | Seeds | Before | After | Verdict |
+|---|---|---|---|---|---|
+| test_room_for_others.py, a narrow margin | Modest orders fulfilled | 96 and 192 | 0.90 | 0.82 ± 0.01 | **The mean of five seeds hid a regression**, which is described below. |
+| test_goodput.py, `uneven` | Admitted orders kept, on six links | 6 | 0.991 | 0.987 | The floor of 0.983 holds on six links and on twelve, but failures rose by half. Goodput on twelve went from 0.918 to 0.922. |
+| test_room_for_others.py, a flood rests | Modest orders fulfilled | 30 | 0.930, 0.897 | 0.928, 0.956 | As strict. |
+| test_modest.py | Second orders fulfilled, of 20 | 30 | 15.0 ± 0.2 | 14.6 ± 0.2 | As strict. No seed is under 13. |
+| test_sharing.py | Goodput, and share kept | 18 | 0.987, 0.984 | 0.993, 0.981 | As strict. |
+| test_standing_orders.py, long holds | Periods over the stated share | 30 | 2.0 ± 0.4 | 1.5 ± 0.5 | As strict. A single seed fell short one time in six before. |
+| test_tunable.py | Failures on a dim link | 30 | 2.2 ± 0.4 | 2.7 ± 0.4 | As strict. |
+| test_full_machine.py, turns of 600 µs | Modest share, and the flood's orders a second | 12 | 0.973, 31.4 | 0.994, 31.8 | The flood is now thinned, and loses nothing by it. |
+| test_full_machine.py, no disk is blamed | Refusals for slowness, at 50 and at 70 a second | 15 | 0.06, 0.03 | 0.06, 0.06 | The earlier workload is no worse. Single seeds exceed the limit of 0.1, before and after. |
+| test_starved_nodes.py | Orders fulfilled | 16 | 0.74 | 0.82 | As strict. The link really refuses less. |
+| test_warm_memory.py | Orders that find no set waiting | 120 | 0.3% | 0.2% | The old seed was unlucky. The usual wait rose from 1.9 to 2.2 ms. |
+| test_large_orders.py | Fulfilled of 25, with its first workload | 6 | | 23.7 | Its new workload is easier, but the first still passes. |
+| test_short_measured_orders.py | Overstated chance | 24 | 0.24, 0.18 | 0.15, 0.18 | The test is unchanged. The share fulfilled fell by 0.04 ± 0.02. |
+| test_search.py, twelve lives | Lives with a served period | 60 | 0.55 | 0.58 | As strict. No life breaks a promise. |
+
+The narrow margin was lost when a client's first ping came to count in full, which made [far applications' first chances](bugs/quotes-untrue-at-the-edges.md) truer. With 0.6 of a ping
+the share is 0.91 again. Replacing the ping's samples at the first hand-over gave only 0.85, so that was not kept. The loss is a known issue, with an expected failure over 32 seeds.
+The test of five seeds is now so near its limit that any change to the messages can fail it.
+
+### Looser, and restored
+
+| Change | Now |
+|---|---|
+| The generator took any long stretch without ticks of its own code for a stop of its host. Half a second inside system calls was thus recorded as a freeze, which would leave a late outcome unverified. | Ticks in the kernel count too, and test_freezes.py has the case. |
+| The search took any outage of both ends' hosts for the loss of both disks. That excused forgotten and stopped orders, and switched off retries. | Hosts that return with their disks excuse nothing, and 2,000 fresh seeds of `hosts` pass. |
+| test_lying_clients.py ordered 4 pairs in place of 8. | It orders 8, and its clients answer pings. That passes 60 seeds of 60, where the old test passed 50 before. |
+| The stale socket of test_lifetime.py was closed without a check that the client had let go of it. | The test asserts that. |
+| Four seeds were dropped when their bugs were mended. | They are regression seeds. |
+
+### Looser, and accepted
+
+| Change | Why |
+|---|---|
+| Waits for a CPU of 0.1 ms are freezes while an outcome is due. | In half a second of busy loops, sleeps or calls into C, under 1 ms was recorded, about what the kernel counted as waiting. |
+| Check 5.19 and test_modest.py allow an answer 150 ms in place of 80. | The wait was lengthened on purpose, and the changelog says so. None of the five promises bounds it. |
+| The audit counts no periods after a look-up has said that the order ended. | That needs two lost disks and no holder's verdict. |
+| A clone with both names and the holder's files is a limit, and no longer an expected failure. | It has [its two runs](bugs/clone-takes-live-holders-order.md#a-clone-that-keeps-both-names), and the other cases gained a second boot ID. |
+| A verdict can wait 5 ms past a short hold to be sent, and 2 s to be synced. | `unconfirmed` still needs the holder's loss, and nobody is told the outcome before the sync. But the time in which its loss and the nodes' crashes lose a verdict has grown from one sync to 2 s. |
+| An empty end serves before it has copied the archive. | It asks its peer about each name that it lacks, and the search now checks every look-up. The time in which a second lost disk takes finished orders can be minutes. |
+| The search and test_lost_runs.py leave a list of lost runs room for 3 more, where some left none. | The link now pauses before a list fills, which needs that room. The real room is 22. |
+
+The two tests that left test_slow_steps.py pinned a false `link_down`, and test_stalls.py asserts more. The tests that patch classes with slots assert what they did.
+Check 3.4 no longer takes a repeat's `Unanswered` for a failure. That is right, since the error speaks only of its own request, and a repeat's `failed` outcome still breaks the check.
+The remaining changes were read but not measured. They follow renamed code, add assertions, or take more samples.
+
+### Expected failures that passed
+
+Each of eighteen ran with 9 to 39 other streams of luck.
+
+| Cases | Verdict |
+|---|---|
+| `lifecycle` 8240, and the crowd of test_workloads.py | They failed in most lives before and in none after, so they are ordinary tests. |
+| Three seeds and two mixes | They fail in no life, and hardly did before. They are ordinary tests, though they show no fix. |
+| A link that turns slow while idle | It passed only because a quicker order now meets that deadline. It fails in every life at 130 to 190 ms, so it has such a deadline. |
+| The other ten | Nine still fail in some lives, and the cause of `removal` 9111077 remains. They stay expected failures, and no known issue was removed. |

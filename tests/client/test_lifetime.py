@@ -325,6 +325,8 @@ def test_the_end_of_an_earlier_socket_leaves_the_present_one_alone(node):
         async with AsyncClient(node.credential()) as client:
             await asyncio.sleep(2 * connection.DIAL_TIMEOUT_S)
             stale, present = loop.peers
+            with pytest.raises(ConnectionError):  # The client has already closed its side.
+                stale.send(b"\n")
             stale.close()
             await asyncio.sleep(connection.DIAL_TIMEOUT_S)
             assert client.session.connected and loop.peers == [stale, present]

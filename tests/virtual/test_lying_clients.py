@@ -163,14 +163,15 @@ def test_a_new_holder_cannot_call_time_early_either(parties):
 
 def test_a_slow_disk_loses_no_pairs(parties):
     cluster = parties.cluster
-    # A whole memory can take so long that the node pings these clients, which do not answer.
-    parties.order(terms("keep", 4, 5000, together=True))
+    for client in (parties.requester, parties.receiver):
+        client.answer_pings()  # A node keeps pairs back from a client that ignores its pings.
+    parties.order(terms("keep", 8, 5000, together=True))
     cluster.run_until(lambda: parties.receiver.of_type("incoming"))
     cluster.inject("disk_slow", "*", for_s=1, value=300)  # longer than the pairs live
     cluster.run(2)
     for client in (parties.requester, parties.receiver):
-        assert len(pair_ids(client)) == 4 and not client.of_type("lost_pairs")
-        parties.ack(client, 4)
+        assert len(pair_ids(client)) == 8 and not client.of_type("lost_pairs")
+        parties.ack(client, 8)
     assert parties.verdict("fulfilled") == ("fulfilled", None)
 
 

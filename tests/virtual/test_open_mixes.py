@@ -1,4 +1,4 @@
-"""Random mixes that still break promise 5. benchmarks/policy/lines.py shows each one."""
+"""Random mixes that break promise 5, or once did. benchmarks/policy/lines.py shows each one."""
 
 import pytest
 
@@ -7,9 +7,7 @@ from benchmarks.policy.lines import violations_of
 SEEDS = {
     50876: "a slow reader's own tight orders are refused beside holds on four qubits",
     50953: "a standing order misses periods the first time that another application reads late",
-    261427: "a standing order that is sometimes read late waits for its own qubits",
     261900: "6 of a slow reader's 623 orders fail, and nearly all the rest count as disturbed",
-    261924: "a flood's orders of its first second count as modest, and are refused",
     261996: "a slow reader's own tight orders fail more often than stated",
     9100125: "a slow reader's tight orders fail, and a modest one with long holds is refused",
     9100177: "a slow reader's own tight orders are refused, though within its share",
@@ -24,4 +22,9 @@ SEEDS = {
     ],
 )
 def test_a_mix_with_unruly_applications_keeps_its_promises(seed):
+    assert violations_of(seed, unruly=True) == []
+
+
+@pytest.mark.parametrize("seed", [261427, 261924])
+def test_a_mix_that_once_failed_keeps_its_promises(seed):
     assert violations_of(seed, unruly=True) == []

@@ -1,22 +1,24 @@
-"""Seeds of the search that still fail. `entlink search` shows each one."""
+"""Seeds of the search that still fail, or once did. `entlink search` shows each one."""
 
 import pytest
 
 from entlink.lab.virtual.search.sweep import run_seed
 
 SEEDS = {
-    ("mixed", 9100080): "after a restart of all its parts, a link's first tests take over a second",
-    ("standing", 9135787): "after a restart of all its parts, a link needs a second sample",
     ("standing", 9161083): "after a restart of all its parts, a link needs a second sample",
     ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
-    ("turmoil", 8400485): "a slow link waits for tests, as its wall clock came back 22 min ahead",
     ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
     ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("closing", 18015847): "the audit wants an outcome for a receiver past the retention time",
     ("turmoil", 12014129): "after three old disks, a holder's verdict is about another opening",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
-    ("lifecycle", 8240): "a client that may list only 2 lost runs gives up 8 good sets",
+    ("turmoil", 71030364): "an order is unconfirmed, though its holder runs",
+    ("moves", 72050784): "an order is unconfirmed, though its holder runs",
+    ("turmoil", 71031028): "a standing order misses periods that no fault touches",
+    ("archives", 74005096): "a standing order misses periods that no fault touches",
+    ("archives", 74004378): "a link refuses orders for a delay that has ended",
+    ("archives", 76001651): "a standing order's set comes outside its period",
 }
 
 
@@ -28,4 +30,21 @@ SEEDS = {
     ],
 )
 def test_a_seed_breaks_no_promise(draw, seed):
+    assert run_seed(seed, draw).failures == []
+
+
+@pytest.mark.xfail(reason="it is lost, though only one end had old disks", raises=AssertionError)
+def test_split_nodes_keep_an_acknowledged_order_through_a_power_cut_and_old_disks():
+    assert run_seed(72140328, "turmoil", split=True).failures == []
+
+
+@pytest.mark.parametrize(
+    ("draw", "seed"),
+    [
+        *[("lifecycle", 8240), ("mixed", 9100080), ("moves", 31881), ("overdue", 51001380)],
+        *[("standing", 9135787), ("standing", 52002717)],
+        *[("turmoil", 8400485), ("turmoil", 12005685)],
+    ],
+)
+def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):
     assert run_seed(seed, draw).failures == []

@@ -65,13 +65,15 @@ def test_a_stored_order_s_chance_counts_every_trip_before_it_is_armed(
     assert likelihood(orders) > 0.01 and fulfilled(orders) >= 10
 
 
-@pytest.mark.xfail(reason="an idle link seldom times its messages", raises=AssertionError)
+@pytest.mark.xfail(
+    reason="an idle link seldom times its messages", raises=AssertionError, strict=True
+)
 def test_the_first_orders_on_a_link_that_turned_slow_while_idle_are_told_the_truth():
     cluster, orders = Cluster([FAST]), []
     cluster.run(1)
     cluster.inject("delay", "a:b", for_s=100, value=40)
     cluster.run(5)
     for _ in range(4):
-        orders.append(cluster.app("b").order("a", Terms("keep", 1, 0.9, 230, True, 1)))
+        orders.append(cluster.app("b").order("a", Terms("keep", 1, 0.9, 170, True, 1)))
         cluster.run(0.3)
     assert likelihood(orders) > 0.01

@@ -133,13 +133,19 @@ def test_another_flows_easy_orders_do_not_excuse_a_flood():
     assert run.fulfilled("flood") > 200
 
 
-def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin():
+SLOW_FIRST_PING = pytest.mark.xfail(reason="a first ping lowers the chance", raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    ("seeds", "share"), [(5, 0.8), pytest.param(32, 0.88, marks=SLOW_FIRST_PING)]
+)
+def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin(seeds, share):
     patient = Request(0, "patient", Terms("keep", 2500, 0.8, 60_000, hold_ms=0))
     requests = [Request(1 + n / 2, "modest", SENSING) for n in range(24)]
-    # In one seed of twelve, the measured delays put the chance just under the confidence.
+    # In many seeds, the measured delays put the chance just under the confidence.
     timing = as_measured(4, 6, 12)
-    runs = [Run([patient, *requests], 13.5, MARGINAL, timing=timing, seed=n) for n in range(5)]
-    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > 0.8
+    runs = [Run([patient, *requests], 13.5, MARGINAL, timing=timing, seed=n) for n in range(seeds)]
+    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > share
 
 
 def test_a_set_that_needs_luck_can_still_be_passed():

@@ -1,7 +1,6 @@
 """Whole workloads on one link: chances stay true, nobody is shut out and keys keep pace."""
 
 import math
-from functools import cache
 from itertools import pairwise
 from random import Random
 from typing import NamedTuple
@@ -179,19 +178,9 @@ def test_a_modest_application_gets_through_a_crowd_of_every_shape():
     assert run.share_fulfilled("modest") > 0.7
 
 
-@cache
-def modest_share_on_a_link_that_barely_serves_it():
-    run = Run(traffic(60, modest=(SENSING, 2)) + motley(60), 61, hardware(20, 20, 61))
-    return run.share_fulfilled("modest")
-
-
-def test_that_crowd_does_not_shut_it_out_of_a_link_that_barely_serves_it():
-    assert modest_share_on_a_link_that_barely_serves_it() > 0.7
-
-
-@pytest.mark.xfail(reason="it gets 78 to 90%, by the seed", raises=AssertionError, strict=False)
 def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serves_it():
-    assert modest_share_on_a_link_that_barely_serves_it() > 0.85
+    run = Run(traffic(60, modest=(SENSING, 2)) + motley(60), 61, hardware(20, 20, 61))
+    assert run.share_fulfilled("modest") > 0.85
 
 
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():
