@@ -87,6 +87,7 @@ Where a seed became a mean or a workload changed, the earlier workload ran over 
 | test_full_machine.py, no disk is blamed | Refusals for slowness, at 50 and at 70 a second | 15 | 0.06, 0.03 | 0.06, 0.06 | The earlier workload is no worse. Single seeds exceed the limit of 0.1, before and after. |
 | test_starved_nodes.py | Orders fulfilled | 16 | 0.74 | 0.82 | As strict. The link really refuses less. |
 | test_warm_memory.py | Orders that find no set waiting | 120 | 0.3% | 0.2% | The old seed was unlucky. The usual wait rose from 1.9 to 2.2 ms. |
+| test_held_qubits.py, a short hold | Runs that hand over a set while the follower's device is silent | 300 | 0.96 ± 0.01 | 0.68 ± 0.03 | The change is real, but accepted. After one unanswered `Keep`, the margin widens, and later sets need the device too. Every run passes the audit, and a sound device loses no set. |
 | test_large_orders.py | Fulfilled of 25, with its first workload | 6 | | 23.7 | Its new workload is easier, but the first still passes. |
 | test_short_measured_orders.py | Overstated chance | 24 | 0.24, 0.18 | 0.15, 0.18 | The test is unchanged. The share fulfilled fell by 0.04 ± 0.02. |
 | test_search.py, twelve lives | Lives with a served period | 60 | 0.55 | 0.58 | As strict. No life breaks a promise. |
