@@ -201,6 +201,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [Two disks that were replaced at different times failed a key order](disks-replaced-in-turn-fail-key-order.md)
 - [Pair IDs went back after a new client and two old disks](doubted-ids-out-of-order.md)
 - [A doubted order ran for ever](doubted-order-never-ends.md)
+- [An order's first admission came back, and hid its second](first-admission-returns.md)
 - [The first folder backed up the former disk of a node that had moved](first-folder-backs-up-former-disk.md)
 - [Pair IDs went back after three old disks](grant-in-doubt-beside-a-later-disk.md)
 - [A killed backup left its node paused](killed-backup-freezes-node.md)

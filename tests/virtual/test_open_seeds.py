@@ -11,12 +11,12 @@ SEEDS = {
     ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("closing", 18015847): "the audit wants an outcome for a receiver past the retention time",
-    ("turmoil", 12014129): "after three old disks, a holder's verdict is about another opening",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
-    ("turmoil", 71030364): "an order is unconfirmed, though its holder runs",
-    ("moves", 72050784): "an order is unconfirmed, though its holder runs",
-    ("turmoil", 71031028): "a standing order misses periods that no fault touches",
-    ("archives", 74005096): "a standing order misses periods that no fault touches",
+    ("turmoil", 71031028): "the audit blames the link for sets that a late receiver loses",
+    ("archives", 74005096): "a standing order that overstays its holds misses periods",
+    ("turmoil", 83300569): "the audit forbids the pairs of a void that two old disks have lost",
+    ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
+    ("mixed", 83300144): "after sets of fidelity 0.25, a link makes no pair for 10 s",
     ("archives", 74004378): "a link refuses orders for a delay that has ended",
     ("archives", 76001651): "a standing order's set comes outside its period",
 }
@@ -44,6 +44,7 @@ def test_split_nodes_keep_an_acknowledged_order_through_a_power_cut_and_old_disk
         *[("lifecycle", 8240), ("mixed", 9100080), ("moves", 31881), ("overdue", 51001380)],
         *[("standing", 9135787), ("standing", 52002717)],
         *[("turmoil", 8400485), ("turmoil", 12005685)],
+        *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784)],
     ],
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):

@@ -328,7 +328,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self._expect_more(False, now)  # A `void` follows if the order is still open.
         if self.outcome:
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
-                self.send_verdict(now)  # Both nodes came back with old disks.
+                self._repeat_verdict(status.opened, now)
             self._add_voids(status.void, status.void_in_doubt, now)
         elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)
@@ -337,6 +337,13 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             self._carry_on(status, now)
         else:
             self._end_unknown(status, now)
+
+    def _repeat_verdict(self, opened: int, now: int) -> None:
+        """Two old disks have lost the verdict, and may have another admission of the request."""
+        verdict = self.verdict(now)
+        if opened != self.opened and self.submitted_ns is not None:
+            verdict.opened, verdict.submitted = 0, self.submitted_ns
+        self._out.send(verdict)
 
     def _end_unknown(self, status: wire.Status, now: int) -> None:
         """The nodes lack the order. They say `forgotten` if it has ended and expired."""

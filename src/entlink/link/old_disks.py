@@ -14,7 +14,7 @@ from entlink.model.failed_orders import FailedOrders
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
-from entlink.wire.records import Notes, Record
+from entlink.wire.records import REQUESTER, STAMP_BITS, Notes, Record
 from entlink.wire.station_messages import FailedOrderHashes, Totals
 
 
@@ -100,6 +100,9 @@ class OldDisks:
         totals = self._totals.get(terms.mode == "keep")
         if totals is None or totals.run != record.run or terms.periods:
             return False
+        last_epoch = max(totals.counts, default=0) >> STAMP_BITS
+        if last_epoch > record.opened >> STAMP_BITS and not record.cursors[REQUESTER].through:
+            return False  # The holder may have had no answer, and its retry has another count.
         unlisted = 0 if record.opened > totals.forgotten_through else NEVER
         return totals.counts.get(record.opened, unlisted) < terms.pairs
 

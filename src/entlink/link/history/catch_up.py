@@ -322,7 +322,8 @@ class CatchUp:
         mine, here, there = order.record, self._mine, self._theirs
         if _has_been_left(here, there) or _has_been_left(there, here):
             return here.restarted
-        if mine.clock == theirs.clock and not _is_one_history(here.marks, there.marks):
+        times_compare = mine.clock == theirs.clock and not _is_one_request(mine, theirs)
+        if times_compare and not _is_one_history(here.marks, there.marks):
             return (submitted(mine), mine.opened) < (submitted(theirs), theirs.opened)
         return mine.opened < theirs.opened
 
@@ -343,6 +344,13 @@ def part_of(entries: "deque[_E]") -> list[_E]:
 
 def _adds_nothing(theirs: Record, mine: Record) -> bool:
     return theirs.opened == mine.opened and rules.merge(mine, theirs) == mine
+
+
+def _is_one_request(record: Record, other: Record) -> bool:
+    """Whether a client's retry was admitted anew, because a disk had lost the first admission."""
+    holders = [{each.holder.client, *each.holder.earlier} for each in (record, other)]
+    is_same_time = record.submitted is not None and record.submitted == other.submitted
+    return is_same_time and not holders[0].isdisjoint(holders[1])
 
 
 def _has_been_left(end: Summary, other: Summary) -> bool:
