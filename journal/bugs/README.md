@@ -30,6 +30,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A long order with holds left others too few qubits](long-hoard-leaves-too-few-qubits.md)
 - [Five answers that were untrue at the edges](quotes-untrue-at-the-edges.md)
 - [A warm memory served only one fidelity](warm-memory-serves-one-fidelity.md)
+- [An earlier order's set timer filled a warm memory with stale halves](stale-set-timer.md)
 - [Large one-by-one orders stalled the lead](large-orders-stall-the-lead.md)
 - [A measured order was refused beside two small ones](k10-measured-order-refused-beside-two.md)
 - [A short measured order's chance was wrong on a slow disk, both ways](k12-chances-too-low-on-slow-disk.md)

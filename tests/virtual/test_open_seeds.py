@@ -16,7 +16,6 @@ SEEDS = {
     ("archives", 74005096): "a standing order that overstays its holds misses periods",
     ("turmoil", 83300569): "the audit forbids the pairs of a void that two old disks have lost",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
-    ("mixed", 83300144): "after sets of fidelity 0.25, a link makes no pair for 10 s",
     ("archives", 74004378): "a link refuses orders for a delay that has ended",
     ("archives", 76001651): "a standing order's set comes outside its period",
 }
@@ -44,7 +43,7 @@ def test_split_nodes_keep_an_acknowledged_order_through_a_power_cut_and_old_disk
         *[("lifecycle", 8240), ("mixed", 9100080), ("moves", 31881), ("overdue", 51001380)],
         *[("standing", 9135787), ("standing", 52002717)],
         *[("turmoil", 8400485), ("turmoil", 12005685)],
-        *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784)],
+        *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784), ("mixed", 83300144)],
     ],
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):

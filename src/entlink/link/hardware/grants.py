@@ -110,6 +110,8 @@ class Grants(metaclass=Slotted):
         self._retune(can_wait=True)
 
     def warm(self, warmth: Warmth) -> None:
+        if warmth.cutoff_ns != self._warmth.cutoff_ns:
+            self._set_timer = None  # Its own cut-offs would override the new one.
         self._warmth = warmth
         self._retune()
 
