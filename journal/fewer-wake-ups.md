@@ -73,6 +73,19 @@ On real `tidewater`, 22% of the orders reached the end of the rest, and an order
 **A wrong guess** was that one timer, at the requester's end, is enough. Any datagram carries a waiting `Synced` along. So that end could learn that the verdict was safe and stop its timer, while
 its own `Synced` still waited. The seed search found that as `receiver_not_told`. Each end now has a timer.
 
+**A second wrong guess** was that a verdict may rest in memory. If the holder died without `close`, and both nodes were merely killed within 2 s, a verdict that had been passed on became `unconfirmed`.
+Each end now writes it to the log in the turn that makes it, with no flush. That costs one `pwrite` at each end, and no sync or wake-up. A start makes it durable, and tells it once it has caught up.
+
+| Hazard | What the log does |
+|---|---|
+| A sync that replaced the written frame with a longer one could be killed halfway. | Frames never change. A sync writes the unsynced ones again, which also mends pages that failed, and adds its own. |
+| The thread of a sync may not have written its frame yet, which would leave a gap. | The write starts at the last synced byte. |
+| A sync that grows the file can put its zeros over the new frame. | The frame is written again when that sync ends. A kill during that one sync, once in 64 KiB, can still lose this end's copy. |
+| A power cut can keep a later frame and tear an earlier one, which looks like corruption. | Such later frames have their own mark, and are no evidence of damage. |
+| The write fails, a torn tail is not yet zeroed, or a failed checkpoint may hide the log. | The node hurries its sync instead. |
+
+A power cut of both machines within the 2 s still loses the verdict of a dead holder. The tests are tests/link/test_resting_verdicts.py and tests/storage/test_unflushed.py.
+
 ## Arming early
 
 Half of the metro's orders find their pairs ready, so their hand-over runs from the acknowledgement. That took 1.17 ms for the follower's orders, and 0.86 ms for the lead's, since the lead armed only on the follower's `Synced`.

@@ -143,3 +143,27 @@ def test_a_holder_that_closes_does_not_wait_for_the_rest_to_end(cluster, request
     app.post(lambda: app.session.close(app.now()))
     cluster.run(PROMPT_S)
     assert app.session.settled
+
+
+@ENDS
+def test_a_resting_verdict_outlives_every_process(cluster, requester, receiver):
+    order = fulfilled(cluster, requester, receiver)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.inject("kill_app", requester, for_s=1000)
+    cluster.run(1)
+    assert heard(cluster, receiver, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("hindrance", ["cut", "disk_full"])
+def test_a_start_tells_a_written_verdict_only_once_safe(cluster, requester, receiver, hindrance):
+    order = fulfilled(cluster, requester, receiver)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.inject("kill_app", requester, for_s=1000)
+    cluster.inject(hindrance, "a:b" if hindrance == "cut" else requester, for_s=10)
+    cluster.run(1)
+    assert cluster.operator(receiver).ask(wire.LookUp, order=order.name).state != "fulfilled"
+    assert heard(cluster, receiver, order) == []
+    cluster.run(12)
+    assert heard(cluster, receiver, order) == ["fulfilled"]

@@ -70,11 +70,17 @@ class RealFile:
         open_files.add(self)
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
+        self.write(offset, data)
+        try:
+            _flush(self._fd)
+        except OSError as error:
+            raise _failure("write", self._path, error) from error
+
+    def write(self, offset: int, data: bytes | memoryview) -> None:
         try:
             written = os.pwrite(self._fd, data, offset)
             while written < len(data):
                 written += os.pwrite(self._fd, data[written:], offset + written)
-            _flush(self._fd)
         except OSError as error:
             raise _failure("write", self._path, error) from error
 

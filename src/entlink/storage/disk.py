@@ -36,6 +36,9 @@ class File(Protocol):
         If it raises, reads may return the data, although no later flush writes it to the disk.
         """
 
+    def write(self, offset: int, data: bytes | memoryview) -> None:
+        """Write with no flush. The data outlives the process, but a crash may keep any part."""
+
     def truncate(self, size: int) -> None: ...
 
     def close(self) -> None: ...

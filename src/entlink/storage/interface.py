@@ -52,6 +52,12 @@ class Ledger(Protocol):
     def append(self, record: bytes) -> None:
         """Buffer a record. This does no I/O."""
 
+    def write(self) -> bool:
+        """Have the records so far outlive the process, with no flush. Returns whether it could.
+
+        A sync may be under way. If that one grows the file, this holds only from `end_sync` on.
+        """
+
     def begin_sync(self) -> Callable[[], None]:
         """The blocking work that makes the records so far durable, or raises `DiskError`.
 

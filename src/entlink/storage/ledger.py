@@ -93,8 +93,8 @@ class DiskLedger(metaclass=Slotted):
         self._disk = disk
         self._retention_ns = int(retention_s * SECOND)
         self._checkpoint_bytes = checkpoint_bytes
-        self._unsynced = bytearray()
-        self._syncing: int | None = None  # how many of those bytes
+        self._unframed = bytearray()
+        self._is_syncing = False
         self._unarchived: dict[str, dict[str, ArchivedOrder]] = {}  # by name and link
         self._carried: dict[
             ArchivedOrder, int
@@ -110,7 +110,7 @@ class DiskLedger(metaclass=Slotted):
         self.lacking, self.unread_links = self._archive.lacking, self._archive.unread_links
 
     def close(self) -> None:
-        """Release the disk. What was not synced is lost, as in a crash."""
+        """Release the disk. What was not written is lost, as in a kill."""
         self._disk.close()
 
     @property
@@ -132,18 +132,22 @@ class DiskLedger(metaclass=Slotted):
         return records
 
     def append(self, record: bytes) -> None:
-        self._unsynced += LENGTH.pack(len(record)) + record
+        self._unframed += LENGTH.pack(len(record)) + record
+
+    def write(self) -> bool:
+        self._logs.current.take(self._unframed)
+        return self._logs.write()
 
     def begin_sync(self) -> Callable[[], None]:
-        assert self._syncing is None
-        self._syncing = len(self._unsynced)
-        return self._logs.begin_append(self._unsynced) if self._syncing else _nothing
+        assert not self._is_syncing
+        self._is_syncing, log = True, self._logs.current
+        log.take(self._unframed)
+        return self._logs.begin_sync() if log.unsynced else _nothing
 
     def end_sync(self, succeeded: bool) -> None:
-        if succeeded and self._syncing:
-            del self._unsynced[: self._syncing]
-            self._logs.current.written()
-        self._syncing = None
+        self._is_syncing = False
+        if self._logs.current.end_sync(succeeded):
+            self._logs.write()  # The sync may have put its zeros over the later frames.
 
     @property
     def wants_checkpoint(self) -> bool:
@@ -172,7 +176,7 @@ class DiskLedger(metaclass=Slotted):
         self._archive.recheck()
 
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
-        assert self._syncing is None
+        assert not self._is_syncing
         self._count_time(now)
         expiry_ns = self._running_ns - self._retention_ns
         self._forget_carried(expiry_ns)
@@ -257,7 +261,7 @@ class DiskLedger(metaclass=Slotted):
         extent = self._archive.extent
         head = msgpack.encode(Head(self._running_ns, extent, self.owner, self._waiting()))
         self._logs.advance(chain([head], records))
-        self._unsynced.clear()
+        self._unframed.clear()
         self._logs.erase_idle()
 
     def _open_or_start_empty(self) -> list[bytes]:

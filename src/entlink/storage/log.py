@@ -2,6 +2,9 @@
 
 The first frame names the format, the second holds the checkpoint, and each sync adds one more.
 Overwriting zeros changes no file metadata, which makes a flush a third cheaper than appending.
+
+Frames can also be written ahead of their sync. One that follows an unsynced frame is a *sequel*,
+and has a mark of its own, because a power cut may keep it and tear the one before.
 """
 
 import struct
@@ -22,6 +25,7 @@ LENGTH = struct.Struct("!I")
 _ZEROS = memoryview(bytes(MAX_IDLE_BYTES))
 _MAGIC = b"entlink log"
 _FORMAT = struct.Struct(f"!{len(_MAGIC)}sI")
+_USUAL, _SEQUEL = b"\xe7LOG", b"\xe7SEQ"
 _MARK = struct.Struct("!4sQ")
 _FRAME = struct.Struct(f"!{_MARK.size}sII")
 """Mark, the payload's length, and its checksum, which also covers the mark and the position."""
@@ -49,6 +53,10 @@ class LogFile(metaclass=Slotted):
         """From `_dirty_end` on, the file is known to be all zeros on the disk itself."""
         self.was_blank = not self._found.rstrip(b"\0")
         self._mark = self._found[: _MARK.size]
+        self._sequel_mark = _SEQUEL + self._mark[len(_SEQUEL) :]
+        self.unsynced = b""
+        """The frames that belong after `end`. They never change, so a rewrite cannot tear them."""
+        self._syncing = 0  # how many of those bytes
         self._put_ends = (0, 0)
         """Where the last write's data ended, and where its zeros did."""
         self.end = self.checkpoint_end = 0
@@ -90,23 +98,40 @@ class LogFile(metaclass=Slotted):
 
     def begin(self, generation: int, records: Iterable[bytes]) -> None:
         """Durably replace the contents with a checkpoint."""
-        self.generation, self._mark = generation, _MARK.pack(b"\xe7LOG", generation)
-        data = self._frame(0, _FORMAT.pack(_MAGIC, FORMAT_VERSION))
-        data += self._frame(len(data), b"".join([LENGTH.pack(len(r)) + r for r in records]))
-        self._found, self.end = b"", 0
+        self.generation, self._mark = generation, _MARK.pack(_USUAL, generation)
+        self._sequel_mark = _MARK.pack(_SEQUEL, generation)
+        data = _frame(self._mark, 0, _FORMAT.pack(_MAGIC, FORMAT_VERSION))
+        data += _frame(self._mark, len(data), b"".join([LENGTH.pack(len(r)) + r for r in records]))
+        self._found, self.unsynced, self.end = b"", b"", 0
         self._prepare(data)()
-        self.written()
+        self._advance()
         self.checkpoint_end = self.end
 
-    def begin_append(self, records: bytearray) -> Callable[[], None]:
-        """The work that durably adds these records, all or none. If it succeeds, call `written`."""
-        return self._prepare(self._frame(self.end, records))
+    def take(self, records: bytearray) -> None:
+        """Move these records into a new frame, of which a start finds all or none."""
+        if records:
+            mark = self._sequel_mark if self.unsynced else self._mark
+            self.unsynced += _frame(mark, self.end + len(self.unsynced), records)
+            records.clear()
 
-    def written(self) -> None:
-        end, padded_end = self._put_ends
-        if padded_end > self._size:
-            self._size = padded_end
-        self.end = self._dirty_end = end
+    def write(self) -> None:
+        """Write every unsynced frame, since the thread of a sync may not have written its own."""
+        self._dirty_end = max(self._dirty_end, self.end + len(self.unsynced))
+        self._file.write(self.end, self.unsynced)
+
+    def begin_sync(self) -> Callable[[], None]:
+        """The work that makes the unsynced frames durable. After it, call `end_sync`."""
+        self._syncing = len(self.unsynced)
+        return self._prepare(self.unsynced)
+
+    def end_sync(self, succeeded: bool) -> bool:
+        """Returns whether frames were added during the sync."""
+        taken, self._syncing = self._syncing, 0
+        later = self.unsynced[taken:]
+        if succeeded and taken:
+            self.unsynced = later
+            self._advance()
+        return bool(later)
 
     def spoil(self) -> None:
         """Have no start accept this log. It needs less of a full disk than `erase` does."""
@@ -126,7 +151,7 @@ class LogFile(metaclass=Slotted):
 
     def erase(self) -> None:
         """Durably zero the file, so that no frame can revive. This needs no new space."""
-        self._found, self.end, self._put_ends = b"", 0, (0, 0)
+        self._found, self.unsynced, self.end, self._put_ends = b"", b"", 0, (0, 0)
         self._size = self._disk.size(self._name)  # which a failed write may have changed
         size = self._dirty_end = min(self._dirty_end, self._size)
         if size:
@@ -145,10 +170,11 @@ class LogFile(metaclass=Slotted):
         self._put_ends = end, padded_end
         return partial(self._file.put, self.end, data.ljust(padded_end - self.end, b"\0"))
 
-    def _frame(self, offset: int, payload: bytes | bytearray) -> bytes:
-        mark, length = self._mark, len(payload)
-        checksum = crc32(payload, crc32(_PLACE.pack(mark, offset, length)))
-        return _FRAME.pack(mark, length, checksum) + payload
+    def _advance(self) -> None:
+        self.end, padded_end = self._put_ends
+        if padded_end > self._size:
+            self._size = padded_end
+        self._dirty_end = self.end + len(self.unsynced)
 
     def _frames(self, found: bytes) -> Iterator[bytes]:
         offset = 0
@@ -160,15 +186,23 @@ class LogFile(metaclass=Slotted):
         start = offset + _FRAME.size
         if start > len(found):
             return None
-        _, length, _ = _FRAME.unpack_from(found, offset)
+        mark, length, _ = _FRAME.unpack_from(found, offset)
+        if mark not in (self._mark, self._sequel_mark):
+            return None
         payload = found[start : start + length]
-        return payload if found.startswith(self._frame(offset, payload), offset) else None
+        return payload if found.startswith(_frame(mark, offset, payload), offset) else None
 
     def _has_frame_after(self, offset: int) -> bool:
         while (offset := self._found.find(self._mark, offset + 1)) >= 0:
             if self._payload_at(self._found, offset) is not None:
                 return True
         return False
+
+
+def _frame(mark: bytes, offset: int, payload: bytes | bytearray) -> bytes:
+    length = len(payload)
+    checksum = crc32(payload, crc32(_PLACE.pack(mark, offset, length)))
+    return _FRAME.pack(mark, length, checksum) + payload
 
 
 def _split(payload: bytes) -> Iterator[bytes]:

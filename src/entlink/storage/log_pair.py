@@ -46,9 +46,19 @@ class LogPair:
             )
         return records
 
-    def begin_append(self, records: bytearray) -> Callable[[], None]:
-        """The work that durably adds these records. If it succeeds, call `current.written`."""
-        work = self.current.begin_append(records)
+    def write(self) -> bool:
+        """Write the unsynced frames with no flush. Returns whether that was possible."""
+        if not self._is_rewritten or self._idle_in_doubt:
+            return False  # A frame could revive a torn tail, or be hidden by a failed checkpoint.
+        try:
+            self.current.write()
+        except DiskError:
+            return False
+        return True
+
+    def begin_sync(self) -> Callable[[], None]:
+        """The work that makes the unsynced frames durable. After it, call `current.end_sync`."""
+        work = self.current.begin_sync()
         is_ready = self._is_rewritten and not self._idle_in_doubt
         if is_ready and self.current.reach <= self._reserved_for:
             return work

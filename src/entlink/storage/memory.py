@@ -189,16 +189,26 @@ class _MemoryFile:
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
         self._disk.step()
-        growth = offset + len(data) - len(self.durable)
+        fits = self._cache(offset, data)
+        self._flush()
+        if not fits:
+            raise DiskError("the disk is full")
+
+    def write(self, offset: int, data: bytes | memoryview) -> None:
+        if self._disk.full or not self._cache(offset, data):
+            raise DiskError("the disk is full")
+
+    def _cache(self, offset: int, data: bytes | memoryview) -> bool:
+        """Returns whether the disk had room for all of the data."""
+        size = max([len(self.durable), *(at + len(each) for at, each in self._unflushed)])
+        growth = offset + len(data) - size
         excess = growth - self._disk.room_for(growth)
         written = bytes(data[: len(data) - excess])
         for page in _pages(offset, written) if self._stranded else ():
             if page in self._stranded:
                 self._unflushed.append((page, self._stranded.pop(page)))
         self._unflushed.append((offset, written))
-        self._flush()
-        if excess:
-            raise DiskError("the disk is full")
+        return not excess
 
     def _flush(self) -> None:
         try:

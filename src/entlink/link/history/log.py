@@ -99,6 +99,11 @@ class SharedLog(metaclass=Slotted):
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
 
+    def write(self) -> None:
+        """Have the entries so far outlive this process. If that fails, a sync finds out why."""
+        if not self.ledger.write():
+            self.hurry()
+
     def once_synced(self, then: Callable[[], None]) -> None:
         """Call `then` when the disk has every record so far, and after earlier such calls."""
         if self._followers or self.links or self._taken:

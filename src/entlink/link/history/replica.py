@@ -6,6 +6,7 @@ Each session between the ends starts by catching up, and serves once an epoch is
 The end of a removed link can also serve alone, and then needs only its own disk.
 
 A verdict that no client waits for *rests*: it shares the next syncs, unless it is hurried.
+It is written to the log's file at once, so that it outlives the process.
 """
 
 from collections import deque
@@ -326,6 +327,8 @@ class Replica:
             is_urgent = self._watch(fact, facts)  # type: ignore[arg-type]
         order = APPLIERS[kind](book, fact)
         self._log.append(book.link, fact, is_urgent)
+        if kind is Decided and not is_urgent:
+            self._log.write()
         return order
 
     def _watch(self, fact: _Watched, facts: _Facts) -> bool:
