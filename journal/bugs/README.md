@@ -645,3 +645,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Rows that were sorted above the header were dropped](sorted-csv-loses-links.md)
 - [`1,500` was read as 1 where its row had no note](spilt-number-fills-empty-note.md)
 - [A kill tore the example driver's file](torn-example-table.md)
+- [An order that a second old disk brought back was called forgotten](second-old-disk.md)
+- [A paused node misjudges a new connection's deadlines (open)](stale-greeting.md)

@@ -316,6 +316,28 @@ def test_only_the_loss_of_both_disks_erases_an_order(run):
     assert run.found() == set()
 
 
+@pytest.mark.parametrize(
+    ("kills", "rollbacks", "found"),
+    [
+        ([1.01], [1.02, 1.04], set()),
+        ([], [1.02, 1.04], {"order_forgotten"}),
+        ([1.01], [1.02], {"order_forgotten"}),
+        ([1.01], [0.9, 1.04], {"order_forgotten"}),
+        ([1.01], [1.02, 1.08], {"order_forgotten"}),
+    ],
+)
+def test_an_order_that_a_second_old_disk_brings_back_before_its_acknowledgement(
+    run, kills, rollbacks, found
+):
+    run.failed_order(reason="history_lost")
+    run.change(r.Acknowledged, t=SECOND + 60 * MS)
+    for at_s in kills:
+        run.fault("kill", "a", at_s, at_s + 0.01)
+    for at_s in rollbacks:
+        run.fault("rollback", "b", at_s, at_s + 0.01)
+    assert run.found() == found
+
+
 def test_a_running_order_that_a_look_up_does_not_know(run):
     name = run.key_order()
     run.history.append(r.LookedUp(2 * SECOND, "a", "x", name, 2 * SECOND, "unknown"))

@@ -17,7 +17,7 @@ SEEDS = {
     ("turmoil", 83300569): "the audit forbids the pairs of a void that two old disks have lost",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
     ("archives", 74004378): "a link refuses orders for a delay that has ended",
-    ("archives", 76001651): "a standing order's set comes outside its period",
+    ("archives", 76001651): "a node that was paused admits a standing order too late for it",
 }
 
 
@@ -32,8 +32,7 @@ def test_a_seed_breaks_no_promise(draw, seed):
     assert run_seed(seed, draw).failures == []
 
 
-@pytest.mark.xfail(reason="it is lost, though only one end had old disks", raises=AssertionError)
-def test_split_nodes_keep_an_acknowledged_order_through_a_power_cut_and_old_disks():
+def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
     assert run_seed(72140328, "turmoil", split=True).failures == []
 
 

@@ -274,6 +274,22 @@ class Disruptions:
                 return True
         return False
 
+    def came_from_old_disk(self, story: Story) -> bool:
+        """Whether, before its acknowledgement, the order may have been lost and brought back.
+
+        Both ends restart without it, and one then returns with another old disk, which has it.
+        The nodes cannot tell that from the loss of both disks.
+        """
+        assert story.acknowledged_at is not None
+        since, by = self.clocks.earliest(story.submitted), self.clocks.latest(story.acknowledged_at)
+
+        def count(node: str, actions: Collection[str]) -> int:
+            return sum(since <= start <= by for start, _ in self._spells_of(node, actions))
+
+        ends = story.link.split(":")
+        both_stopped = all(count(node, STOPS_NODE) for node in ends)
+        return both_stopped and any(count(node, LOSES_DISK) > 1 for node in ends)
+
     def both_restarted(self, story: Story) -> bool:
         """Whether, since the order, each end has lost what it had not yet synced."""
         since = self.clocks.earliest(story.submitted)

@@ -238,7 +238,8 @@ def _check_remembered(
     if story.acknowledged_at is None:
         return
     elapsed = disruptions.clocks.elapsed
-    forgotten = any(told.reason == "history_lost" for told in reports)
+    is_lost = any(told.reason == "history_lost" for told in reports)
+    forgotten = is_lost and not disruptions.came_from_old_disk(story)
     endings = [told.at for told in reports if told.state in ("fulfilled", "failed")]
     for lookup in story.lookups:
         forgotten |= (
