@@ -47,3 +47,9 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):
     assert run_seed(seed, draw).failures == []
+
+
+@pytest.mark.xfail(reason="the cause is not known", raises=AssertionError)
+@pytest.mark.parametrize("seed", [91501282, 91500692], ids=["false_void", "slow_recovery"])
+def test_a_seed_with_workers_breaks_no_promise(seed):
+    assert run_seed(seed, "turmoil", split=True).failures == []
