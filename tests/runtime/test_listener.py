@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import ssl
+import time
 from collections import defaultdict
 
 import pytest
@@ -31,8 +32,9 @@ class Rig:
         self.listener = ClientListener(self.loop, self.address, self, tls, self.apps.__getitem__)
         self.connected, self.closed, self.data = [], [], defaultdict(bytes)
 
-    def client_connected(self, connection, now):
+    def client_connected(self, connection, made_at, now):
         self.connected.append(connection)
+        self.waited_ns = now - made_at
 
     def client_data(self, connection, data, now):
         self.data[connection] += data
@@ -99,6 +101,15 @@ def secure_rig():
     identity = Identity(*self_signed("Node_1", LOOPBACK))
     with contextlib.ExitStack() as stack:
         yield Rig(stack, server_context(identity)), identity.certificate
+
+
+def test_a_connection_is_dated_from_before_its_wait_to_be_accepted(rig):
+    began = now_ns()
+    client = rig.dial()
+    time.sleep(0.2)
+    client.send(b"a later line")
+    rig.until(lambda: rig.connected)
+    assert 150 * MS < rig.waited_ns < now_ns() - began + 50 * MS
 
 
 def test_writes_beyond_the_kernels_buffer_arrive_whole_before_the_close(rig):

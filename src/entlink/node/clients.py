@@ -59,8 +59,8 @@ class Clients(metaclass=Slotted):
             return min(self.lags.wake_at, next(iter(self.strangers.values())))
         return self.lags.wake_at
 
-    def open(self, number: int, now: int) -> None:
-        connection = ClientConnection(number, self.outbox, now)
+    def open(self, number: int, made_at: int, now: int) -> None:
+        connection = ClientConnection(number, self.outbox, made_at, now)
         self.connections[number] = connection
         self.strangers[connection] = now + HELLO_WITHIN_NS
 
@@ -104,6 +104,7 @@ class Clients(metaclass=Slotted):
         connection.flow = f"{self.config.name}/{hello.app}"
         connection.token_digest, connection.greeted_at = digest, hello.now
         connection.clock.trust(steady=hello.steady is True)
+        connection.clock.doubt_ns = connection.heard_at - connection.made_at
         connection.is_patient = hello.patient
         connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]

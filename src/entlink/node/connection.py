@@ -34,9 +34,11 @@ _log = logging.getLogger("entlink.clients")
 
 class ClientConnection(metaclass=Slotted):
     def __init__(
-        self, number: int, outbox: "dict[ClientConnection, list[Event]]", now: int
+        self, number: int, outbox: "dict[ClientConnection, list[Event]]", made_at: int, now: int
     ) -> None:
         self.number = number
+        self.made_at = made_at
+        """When the kernel accepted the connection, as it does even while the node is paused."""
         self.app = ""
         """The application's name, which is empty until the client has proved who it is."""
         self.flow = ""
@@ -188,7 +190,7 @@ class ClientConnection(metaclass=Slotted):
 
     def _learn_from(self, request: Request) -> None:
         if type(request) is Pong:
-            self.clock.ponged(request.now)
+            self.clock.ponged(request.now, self.heard_at)
             self.pongs = min(self.pongs + 1, self.pings)
         elif type(request) is Accept or type(request) is Resume:
             self.lifeline = request.lifeline or self.lifeline

@@ -86,8 +86,8 @@ class Node(metaclass=Slotted):
     def may_block_on_sync(self) -> bool:
         return self._log.is_quick and not self._is_handing_over()
 
-    def client_connected(self, connection: int, now: int) -> None:
-        self._clients.open(connection, now)
+    def client_connected(self, connection: int, made_at: int, now: int) -> None:
+        self._clients.open(connection, made_at, now)
 
     def client_data(self, connection: int, data: bytes, now: int) -> None:
         if self._heralded:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from entlink.model.orders import Terms
 from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER, SECOND
 from entlink.wire.clock import RemoteClock
 
@@ -10,6 +11,8 @@ SUSPECT_NS = 5 * MS
 CHECK_EVERY_NS = SECOND
 TOGETHER_NS = 2 * MS
 """Lines that a node handles within this time of each other may have come in one read."""
+PONG_WITHIN_NS = 250 * MS
+"""A client that leaves a ping unanswered for so long is not waited for."""
 _SLOWEST = 1 - 2 * MAX_DRIFT
 
 
@@ -19,11 +22,13 @@ class ClientClock(RemoteClock):
     Each request bounds it from below, and each `pong` from above.
     """
 
-    __slots__ = ("_check_from", "_latest", "_latest_at", "_oldest_ping_at", "_pings")
+    __slots__ = ("_check_from", "_latest", "_latest_at", "_oldest_ping_at", "_pings", "doubt_ns")
 
     def __init__(self) -> None:
         super().__init__(steady=False)
         self._doubted_drift = MAX_SLEW
+        self.doubt_ns = 0
+        """Every reading so far may have waited this long. A prompt `pong` ends that doubt."""
         self._pings = self._oldest_ping_at = 0  # of those that are unanswered
         self._check_from = self._latest = self._latest_at = -NEVER
 
@@ -32,11 +37,23 @@ class ClientClock(RemoteClock):
             self._oldest_ping_at = now
         self._pings += 1
 
-    def ponged(self, reading: int) -> None:
+    def ponged(self, reading: int, now: int) -> None:
         """Call after `heard`."""
         if self._pings:
             self._pings -= 1
             self.received_at(self._oldest_ping_at, reading)
+            if now - self._oldest_ping_at < PONG_WITHIN_NS:
+                self.doubt_ns = 0
+
+    @property
+    def is_pinged(self) -> bool:
+        return self._pings > 0
+
+    def wait_for_pong(self, terms: Terms, now: int) -> int:
+        """Returns until when an order of these terms waits for the `pong` that is owed."""
+        if now - self._oldest_ping_at >= PONG_WITHIN_NS:
+            self.doubt_ns = 0
+        return self._oldest_ping_at + min(PONG_WITHIN_NS, terms.deadline_ns // 4)
 
     def heard(self, reading: int, now: int, can_wait: bool) -> bool:
         """A request has this reading. Returns whether a ping should put the bounds to the test.

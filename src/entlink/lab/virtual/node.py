@@ -148,7 +148,8 @@ class NodeProcess(Process):
         number = next(self._stream_numbers)
         stream = VirtualStream(number, (client, self), self.loop, self.timing.stream, self.rng)
         self._streams[number], self._numbers[stream] = stream, number
-        self.post(lambda: self.node.client_connected(number, self.now()))
+        made_at = self.now()
+        self.post(lambda: self.node.client_connected(number, made_at, self.now()))
         return stream
 
     def stream_data(self, stream: VirtualStream, data: bytes) -> None:

@@ -9,6 +9,7 @@ from msgspec import json
 from entlink.link.end import End
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.model.names import origin_of
+from entlink.model.orders import Terms
 from entlink.model.time import NEVER
 from entlink.node.connection import ClientConnection
 from entlink.wire import client_messages as client
@@ -27,6 +28,12 @@ class _Parked(NamedTuple):
     arrived: int
     needs_word: bool
     """Whether its answer would rest on the order's absence, which the peer must confirm."""
+    pong_by: int = 0
+    """Until then it waits for a fresh reading of its client's clock."""
+
+    def awaits_pong(self, now: int) -> bool:
+        clock = self.connection.clock
+        return now < self.pong_by and clock.is_pinged and clock.doubt_ns > 0
 
 
 class _Queue:
@@ -108,6 +115,35 @@ class Parking:
             parked = _Parked(connection, request, _size(request), arrived, True)
             self._add(request.order, end, parked)
 
+    def await_pong(
+        self,
+        name: str,
+        end: End,
+        connection: ClientConnection,
+        request: client.Order | client.Resume,
+        terms: Terms,
+        arrived: int,
+        now: int,
+    ) -> bool:
+        """Keep a request with a deadline, if all readings of its clock may have waited in a socket.
+
+        Returns whether it is kept.
+        """
+        clock, is_of_use = connection.clock, end.replica.caught_up and not connection.closed
+        if clock.doubt_ns <= terms.unanswered_margin_ns or not is_of_use:
+            return False
+        if not clock.is_pinged:
+            connection.probe(now)
+        if now < (until := clock.wait_for_pong(terms, now)):
+            end.alarms[self._end_wait, (end, until)] = until
+            self._add(
+                name, end, _Parked(connection, request, _size(request), arrived, False, until)
+            )
+        return now < until
+
+    def _end_wait(self, wait: tuple[End, int], now: int) -> None:
+        self.resume(wait[0], now)
+
     def inquire(self, end: End, name: str, then: Callable[[int], None]) -> None:
         """Call `then` once the peer has said whether its archive has the name, or is silent."""
         queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
@@ -127,11 +163,15 @@ class Parking:
                 return end
         return None
 
+    def ends_of(self, connection: ClientConnection) -> list[End]:
+        """The links for which any of this connection's requests are waiting."""
+        return [end for end, queue in self.orders.items() if connection in queue.counts]
+
     def resume(self, end: End, now: int) -> None:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
         if (queue := self.orders.get(end)) is None or not end.replica.caught_up:
             return
-        for name, (connection, request, _, arrived, _) in queue.take_last_words(end):
+        for name, (connection, request, _, arrived, *_) in queue.take_last_words(end):
             connection.reading[name] = end.link  # Another link may have an order of that name.
             self.handle(connection, request, now, arrived)
         for name in list(queue.inquiries):
@@ -200,6 +240,7 @@ def _all_await_word(name: str, waiting: list[_Parked], end: End, now: int) -> bo
         and end.lacks_word(name, parked.arrived, held_order(parked.request))
         and (type(parked.request) is not client.Cancel or end.peer_word.can_come(now))
         for parked in first.values()
+        if not parked.awaits_pong(now)
     )
 
 

@@ -157,7 +157,8 @@ class Requests:
         now: int,
         arrived: int | None = None,
     ) -> None:
-        objection = request.terms.objection or _objection_to(request.bases)
+        terms = request.terms
+        objection = terms.objection or _objection_to(request.bases)
         if not _is_valid(connection, objection, None):
             return
         name = order_name(self._clients.config.name, connection.app, request.id)
@@ -176,7 +177,13 @@ class Requests:
         ):
             # The order may have been admitted before.
             self._parking.park(name, link.end, connection, request, arrived or now)
-        else:
+        elif not (
+            link
+            and connection.clock.doubt_ns
+            and self._parking.await_pong(
+                name, link.end, connection, request, terms, arrived or now, now
+            )
+        ):
             self.ordering.place(name, link, connection, request, now)
 
     def _is_held_back(
@@ -230,6 +237,10 @@ class Requests:
             return
         holds = request.take_over or order.record.holder.client == connection.client
         if request.deadline is not None and order.side == REQUESTER and holds:
+            is_guess = order.expires is None or order.uncertainty_ns
+            asked = order.name, link.end, connection, request, order.record.ticket.terms
+            if is_guess and self._parking.await_pong(*asked, arrived, now):
+                return
             link.restate(order, request.deadline, connection.clock, now)
         link.claims.resume(order, Claim(connection, request), now)
 
@@ -288,6 +299,9 @@ class Requests:
             self._clients.lags.ponged(connection, now)
             for link, order in self._orders_read_by(connection):
                 link.readers.report(order, now)
+        for end in self._parking.ends_of(connection):
+            self._links.use(end.link)
+            self._parking.resume(end, now)
 
     def _orders_read_by(self, connection: ClientConnection) -> list[tuple[ServedLink, LinkOrder]]:
         return [

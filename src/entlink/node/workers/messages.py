@@ -19,6 +19,8 @@ class Lane(_Message):
     home: int
     number: int
     """That of the client's connection, at its home."""
+    made_at: int
+    """When that connection was made."""
 
 
 class Greeting(_Message):

@@ -59,4 +59,5 @@ class SharedPongs:
         clock = connection.clock
         clock.sent_at(ponged.reading + int((now - ponged.at) * (1 - clock.drift)) - 1, now)
         if ponged.round_trip_ns:
+            clock.doubt_ns = 0
             self._clients.lags.believe(connection.app, ponged.round_trip_ns, ponged.is_first, now)

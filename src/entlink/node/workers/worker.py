@@ -106,8 +106,8 @@ class Worker(Node):
             self._outlets[other] = streams.dial(other)
             self._tell(other, Greeting(self._share.worker))
 
-    def client_connected(self, connection: int, now: int) -> None:
-        super().client_connected(connection, now)
+    def client_connected(self, connection: int, made_at: int, now: int) -> None:
+        super().client_connected(connection, made_at, now)
         self._homed[connection] = _Client(self, connection)
 
     def worker_connected(self, stream: int) -> None:
@@ -171,7 +171,7 @@ class Worker(Node):
         while end := data.find(b"\n", start) + 1:
             message, start = _decode(data[start:end]), end
             if type(message) is Lane:
-                super().client_connected(stream, now)
+                super().client_connected(stream, message.made_at, now)
                 self._seat(stream, message.slot)
                 self._pongs.origins[stream] = message.home, message.number
                 super().client_data(stream, data[start:], now)
@@ -230,7 +230,8 @@ class _Client:
             return ()
         slot = home._free_slots.popleft()
         home._seat(self.number, slot)
-        opening = _encode(Lane(slot, home._share.worker, self.number)) + b"\n" + hello
+        first_line = Lane(slot, home._share.worker, self.number, self._connection.made_at)
+        opening = _encode(first_line) + b"\n" + hello
         for worker in home._others:
             self.lanes[worker] = lane = home.streams.dial(worker)
             home._lanes[lane] = self, worker

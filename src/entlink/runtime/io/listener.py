@@ -11,6 +11,7 @@ import os
 import resource
 import socket
 import ssl
+import struct
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -21,7 +22,7 @@ from typing import Protocol
 
 from entlink.model.allowance import Allowance
 from entlink.model.slotted import Slotted
-from entlink.model.time import NEVER, SECOND, US
+from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.side_thread import SideThread
 from entlink.runtime.io.tls import TlsFilter
@@ -46,12 +47,14 @@ LINGER_NS = SECOND
 """Closing at once would reset the connection, and the client might never read why."""
 _TLS_FAILED = "dropped a client whose TLS failed: %s"
 _HUNG_UP = EPOLLRDHUP | EPOLLHUP | EPOLLERR
+_LAST_DATA_SENT = struct.Struct("44xI")
+"""This is `struct tcp_info`, up to its `tcpi_last_data_sent`, which is in milliseconds."""
 
 log = logging.getLogger(__name__)
 
 
 class Service(Protocol):
-    def client_connected(self, connection: int, now: int) -> None: ...
+    def client_connected(self, connection: int, made_at: int, now: int) -> None: ...
     def client_data(self, connection: int, data: bytes, now: int) -> None: ...
     def client_closed(self, connection: int, now: int) -> None: ...
 
@@ -208,7 +211,8 @@ class ClientListener(metaclass=Slotted):
                     return
                 self._drop(next(iter(self._strangers.members)))
             tls = TlsFilter(self.tls) if self.tls else None
-            self._service.client_connected(self._adopt(stream, tls, self._strangers), now_ns())
+            number, now = self._adopt(stream, tls, self._strangers), now_ns()
+            self._service.client_connected(number, now - _age_ns(stream), now)
 
     def _adopt(self, stream: socket.socket, tls: TlsFilter | None, party: _Party) -> int:
         stream.setblocking(False)
@@ -398,6 +402,13 @@ class ClientListener(metaclass=Slotted):
         if not connection.closing:
             self._gone.append(connection.number)
             self.wake_at = 0
+
+
+def _age_ns(stream: socket.socket) -> int:
+    """How long a connection has waited to be accepted. Its silence counts from its making."""
+    info = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_SENT.size)
+    silent_ms: int = _LAST_DATA_SENT.unpack(info)[0]
+    return silent_ms * MS
 
 
 def _probe_silent_clients(listener: socket.socket) -> None:
