@@ -4,14 +4,13 @@ import asyncio
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import patch
 
 import msgspec
 import pytest
 
 from entlink import AsyncClient, Client, Credential, StoredPair, Terms, now_ns
 from entlink.client import delivery
-from entlink.client.line import MAX_UNSENT_BYTES, Line
+from entlink.client.line import MAX_UNSENT_BYTES
 from entlink.model.physics import Bell
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
@@ -96,18 +95,6 @@ def test_a_client_hangs_up_on_a_node_that_reads_nothing(connected):
         client.release(pair("x" * line_bytes))
     eventually(lambda: not client.session.connected)
     assert sum(1 for _ in lines) < count // 2
-
-
-@pytest.mark.xfail(reason="the lines have left the outbox", raises=AssertionError, strict=True)
-def test_a_line_outlasts_an_interrupt_of_the_call_that_writes_it(connected):
-    client, lines = connected
-    with (
-        patch.object(Line, "write", side_effect=KeyboardInterrupt),
-        pytest.raises(KeyboardInterrupt),
-    ):
-        client.release(pair("one"))
-    client.release(pair("two"))
-    assert decode(next(lines)).pairs == ["one"]
 
 
 def test_a_loop_that_ends_without_a_close_first_sends_the_lines_that_were_waiting(monkeypatch):

@@ -51,7 +51,6 @@ def test_a_holder_is_heard_if_only_the_first_admission_is_left(terms, station_re
     assert states(cluster, order) == {"fulfilled"}
 
 
-@pytest.mark.xfail(reason="it no longer knows which request that was", raises=AssertionError)
 def test_a_holder_is_heard_about_the_first_admission_after_many_other_orders():
     cluster, order, first = fulfilled_at_the_second_admission(key(20, 3000))
     for _ in range(MAX_FINISHED + 1):

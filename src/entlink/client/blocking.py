@@ -35,6 +35,8 @@ from entlink.system.clock import now_ns
 
 P = ParamSpec("P")
 CLOSE_WITHIN_S = 2 * LINGER_S
+_INTERRUPTS = KeyboardInterrupt, SystemExit
+"""A signal's handler can raise these between any two instructions of the main thread."""
 
 
 class BlockingOrder(BaseOrder[B]):
@@ -251,8 +253,12 @@ class Client(BaseClient):
 
     def _act(self, action: Callable[[], object]) -> None:
         with self._lock:
-            action()
-            self._flush()
+            try:
+                action()
+                self._flush()
+            except _INTERRUPTS:
+                self._recover()
+                raise
 
     def _flush(self) -> None:
         """Leave to the client's thread only `on_event`, timers and what cannot be written now."""
@@ -269,31 +275,46 @@ class Client(BaseClient):
         subject: object = None
         waiter = threading.Lock()
         wake = waiter.release
+
+        def give_up() -> None:
+            self._stop_waiting(subject, wake)
+            steps.close()
+
         try:
             while True:
                 with self._lock:
-                    if subject in self._waiters:
-                        self._stop_waiting(subject, wake)
-                    if self._is_telling and now_ns() >= _due_at(subject):
-                        self.session.advance(now_ns())  # `on_event` may be waiting for this caller
-                    subject, until = next(steps)
-                    if self._on_event:
-                        until = min(until, max(_due_at(subject), now_ns() + MS))
-                    if self._thread and self._thread.is_current:
-                        raise InvalidRequest("`on_event` must not make a call that waits")
-                    waiter.acquire(blocking=False)
-                    self._waiters.setdefault(subject, []).append(wake)
-                    self._flush()
+                    try:
+                        if subject in self._waiters:
+                            self._stop_waiting(subject, wake)
+                        if self._is_telling and now_ns() >= _due_at(subject):
+                            self.session.advance(now_ns())  # `on_event` may wait for this caller.
+                        try:
+                            subject, until = next(steps)
+                        except StopIteration as stop:
+                            result: T = stop.value
+                            self._flush()
+                            return result
+                        if self._on_event:
+                            until = min(until, max(_due_at(subject), now_ns() + MS))
+                        if self._thread and self._thread.is_current:
+                            raise InvalidRequest("`on_event` must not make a call that waits")
+                        waiter.acquire(blocking=False)
+                        self._waiters.setdefault(subject, []).append(wake)
+                        self._flush()
+                    except _INTERRUPTS:
+                        self._recover()
+                        raise
                 waiter.acquire(timeout=max(sleep_s(until - now_ns()), 0) if until < NEVER else -1)
-        except StopIteration as stop:
-            result: T = stop.value
-            return result
-        finally:
-            with self._lock:
-                if subject in self._waiters:
-                    self._stop_waiting(subject, wake)
-                steps.close()
-                self._flush()
+        except BaseException:
+            self._act(give_up)
+            raise
+
+    def _recover(self) -> None:
+        """An interrupt has struck under the lock, so any step or write may be half done."""
+        if self._session:
+            self._connection.start_afresh()
+            self._wake_all()
+            self._in_loop(self._connection.flush)
 
     def _in_loop(self, callback: Callable[[], object]) -> None:
         if self._thread and not self._has_ended.is_set():

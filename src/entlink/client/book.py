@@ -9,7 +9,7 @@ from entlink.client.failures import HeardFailures
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
 from entlink.client.past import MAX_PAST, Past
-from entlink.client.stages import ENDED, Awaits
+from entlink.client.stages import DETACHED, ENDED, NEW, Awaits
 from entlink.client.standing import SetStream, StandingOrder
 from entlink.client.stream import PairStream
 from entlink.model.orders import Reason
@@ -122,15 +122,26 @@ class OrderBook:
             self.untimed[order] = None
 
     def restore(self, name: str, opened: int) -> LiveOrder | None:
-        """Bring back an order that was put away, if it is the one that the node speaks of."""
+        """Bring back an order that was put away, if it may be the one that the node speaks of."""
         past = self.past.get(name)
-        if past is None or past.opened != opened:
+        if past is None or (past.opened != opened and past.submitted_ns is None):
             return None
         is_own, is_standing = name.startswith(f"{self._owner}/"), past.terms.periods is not None
         order = self.known[name] = self._new(name, past.peer, is_own, is_standing)
         order.restore(past)
         self._finish(order)
         return order
+
+    def mend(self) -> None:
+        """An interrupt has broken off a step. File every order, and set every timer, anew."""
+        self._timers.clear()
+        self.untimed.clear()
+        self.wake_at = NEVER
+        for name, order in list(self.known.items()):
+            if not (name in self.unrecorded or name in self.finished or name in self.voidable):
+                self.open[name], order.scheduled_at = order, NEVER
+                order.mend()
+                (self.remove if order.stage in (NEW, DETACHED) else self.review)(order)
 
     def set_timers(self) -> None:
         for order in self.untimed:
@@ -221,7 +232,7 @@ class OrderBook:
         stream, outcome = order.stream, order.outcome
         if outcome and order.opened and order.holding == order.is_requester:
             place = stream.acknowledged, stream.saved_lost, stream.settled, stream.last_seen
-            past = Past(order.peer, order.opened, order.terms, outcome, *place)
+            past = Past(order.peer, order.opened, order.submitted_ns, order.terms, outcome, *place)
             self.past.forget_before(outcome.at_ns - self.follow_ns)
             self.past.put(order.name, past, outcome.at_ns)
 

@@ -24,7 +24,7 @@ def _plain_number(value: Any) -> Any:
 
 encode = msgspec.json.Encoder(enc_hook=_plain_number).encode
 _is_order_id = re.compile(ORDER_ID_PATTERN).match
-_decode_request = msgspec.json.Decoder(wire.Request).decode
+decode_request = msgspec.json.Decoder(wire.Request).decode
 _decode_events = msgspec.json.Decoder(wire.Event).decode_lines
 
 
@@ -35,7 +35,7 @@ def check(request: R) -> R:
     """
     try:
         line = encode(request)
-        as_read = cast(R, _decode_request(line))
+        as_read = cast(R, decode_request(line))
     except (msgspec.ValidationError, TypeError, ValueError, OverflowError) as error:
         raise InvalidRequest(str(error).replace("$.", "")) from None
     if len(line) > _MAX_LINE_BYTES:

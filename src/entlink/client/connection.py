@@ -115,6 +115,12 @@ class Connection:
         if self._line and (data := self.session.data_to_send()):
             self._line.write(data)
 
+    def start_afresh(self) -> None:
+        """Under the lock, after an interrupt. Nothing can tell how much of a write was done."""
+        if self._line:
+            self._line.abort()
+        self.session.interrupted(now_ns())
+
     def flush_soon(self) -> None:
         """Flush once this turn of the loop is over, so that its lines share one write."""
         if not self._flush_due:

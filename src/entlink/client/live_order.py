@@ -114,7 +114,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     def restore(self, past: Past) -> None:
         """The session had put the order away, and two old disks have brought it back."""
         self._set_terms(past.terms, ())
-        self.outcome, self.opened = past.outcome, past.opened
+        self.outcome, self.opened, self.submitted_ns = past.outcome, past.opened, past.submitted_ns
         self.role = HOLDER if self.is_requester else READER
         self.stream.skip_to(past.acknowledged, past.lost, past.settled, past.last_seen)
         self._move(ENDED)
@@ -133,6 +133,13 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         else:
             self._resumed_at = now
             self._out.send(self._resumption(now))
+
+    def mend(self) -> None:
+        """An interrupt may have struck just after a delivery or the outcome. Draw what follows."""
+        if self._keeps:
+            self.stream.acknowledged = self.stream.reported
+        if self.outcome and self.stage is not DETACHED:
+            self._close()
 
     def ask_what_followed(self) -> None:
         """The order is over, and a new connection will be asked about it in its turn."""
@@ -396,21 +403,28 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         if self.is_over or self.stage is DETACHED:
             return
         self.outcome = Outcome(state, reason, now)
-        self._deadline = self.fail_at = NEVER
-        self._move(WITHDRAWN if self.stage is UNSENT else ENDED)
+        self._close()
         if state != "fulfilled":
             self._out.hurry()
             if self.may_be_voided:
                 self.active_at = now
         if self.stream.waiting:
             self._report_losses(now)
-        if self.role is HOLDER and self.stage is ENDED:
-            self.awaits = Awaits.RECORD
+        if self.awaits is Awaits.RECORD:
             self.send_verdict(now)
         if self._request and self._may_be_anothers:
             self._out.events.append(events.OrderUnanswered(now, self, reason))
         else:
             self._out.events.append(events.OrderEnded(now, self, self.outcome))
+
+    def _close(self) -> None:
+        """The order has its outcome."""
+        self._deadline = self.fail_at = NEVER
+        if self.stage is not ENDED and self.stage is not WITHDRAWN:
+            self._move(WITHDRAWN if self.stage is UNSENT else ENDED)
+        self.is_over = True
+        if self.role is HOLDER and self.stage is ENDED:
+            self.awaits = Awaits.RECORD
 
     def _hold_until(self, deadline: int, margin_ns: int) -> None:
         self.role = HOLDER

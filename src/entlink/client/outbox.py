@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Iterable
 
 from entlink.client.blocks import Block
-from entlink.client.codec import encode
+from entlink.client.codec import decode_request, encode
 from entlink.client.events import Event
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
@@ -33,6 +33,7 @@ class Outbox:
         self._long_holds: dict[str, int] = {}  # until when, by pair
         self.unsent_releases: deque[str] = deque(maxlen=MAX_UNSENT_RELEASES)
         self._lines: list[bytes] = []
+        self._drained = b""
         self._last_ref = 0
 
     def next_ref(self) -> int:
@@ -95,10 +96,16 @@ class Outbox:
     def drain(self) -> bytes:
         if self.due_at:
             return b""
-        data = b"\n".join(self._lines) + b"\n"
+        self._drained = data = b"\n".join(self._lines) + b"\n"
         self._lines.clear()
         self.due_at = NEVER
         return data
+
+    def keep_releases(self) -> None:
+        """The latest lines may never be written. A new connection repeats all but the releases."""
+        for request in map(decode_request, (*self._drained.splitlines(), *self._lines)):
+            if type(request) is wire.Release:
+                self.unsent_releases.extend(request.pairs)
 
     def disconnect(self) -> None:
         self.online = self.welcomed = False

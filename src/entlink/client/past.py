@@ -13,6 +13,8 @@ MAX_PAST = 16_384
 class Past(Struct, frozen=True, gc=False):
     peer: str
     opened: int
+    submitted_ns: int | None
+    """Old disks can bring back another admission of the same request, with another `opened`."""
     terms: Terms
     outcome: Outcome
     acknowledged: int

@@ -123,6 +123,12 @@ class Session:
         self._out.disconnect()
         self._holdback.clear()
 
+    def interrupted(self, now: int) -> None:
+        """Ctrl-C has broken off a call or a write. The host hangs up, and so all is said anew."""
+        self._out.keep_releases()
+        self.connection_lost(now)
+        self._orders.mend()
+
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
         self._out.is_behind = len(data) >= LONG_READ_BYTES

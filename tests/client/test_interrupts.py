@@ -1,0 +1,126 @@
+"""Ctrl-C strikes a blocking call, at each of the library's lines in turn."""
+
+import itertools
+import socket
+import sys
+import threading
+from contextlib import contextmanager, suppress
+
+import msgspec
+import pytest
+
+from entlink import Client, Credential, Terms, now_ns
+from entlink.client import connection
+from entlink.model.time import SECOND
+from entlink.wire import client_messages as wire
+from tests.support.cluster import eventually
+from tests.support.scripted_node import OWN, stored
+
+decode = msgspec.json.Decoder(wire.Request).decode
+encode_lines = msgspec.json.Encoder().encode_lines
+
+
+class Node:
+    """It gives each order its two pairs at once, and keeps all requests by their type."""
+
+    def __init__(self, server):
+        self.credential = Credential("alice", "a", *server.getsockname(), "secret")
+        self.heard = {}
+        self._server = server
+
+    def serve(self):
+        with suppress(OSError):  # The test is over.
+            while True:
+                stream = self._server.accept()[0]
+                with stream, stream.makefile("rb") as lines, suppress(ConnectionError):
+                    for request in map(decode, lines):
+                        self.heard.setdefault(type(request), []).append(request)
+                        stream.sendall(encode_lines(self._answers(request)))
+
+    def _answers(self, request):
+        match request:
+            case wire.Hello():
+                return [wire.Welcome("a", wire.VERSION)]
+            case wire.Order():
+                pairs = stored(OWN, 0, 2, now_ns(), within_ns=60 * SECOND)
+                return [wire.Acknowledged(OWN, 0.99, opened=1), pairs, wire.Complete(OWN, 2)]
+            case wire.Verdict():
+                return [wire.Recorded(OWN)]
+            case wire.Sync(ref=ref):
+                return [wire.Ok(ref)]
+        return []
+
+    def said(self, *kinds):
+        return [request for kind in kinds for request in self.heard.get(kind, ())]
+
+
+@pytest.fixture
+def node(monkeypatch):
+    monkeypatch.setattr(connection, "REDIAL_S", 0.001)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        node = Node(server)
+        threading.Thread(target=node.serve, daemon=True).start()
+        yield node
+        server.shutdown(socket.SHUT_RDWR)
+
+
+@contextmanager
+def interrupt_at(line_count):
+    """Yields a list, which gets an item if the library has run so many lines under its lock."""
+    lines, struck = itertools.count(), []
+
+    def trace(frame, event, _):
+        name = frame.f_code.co_filename
+        if "entlink/client/" not in name:
+            return None
+        # Unlike a signal, a tracer can strike between a `with` block and the release of its lock.
+        takes_lock = name.endswith("blocking.py") and frame.f_code.co_name in ("_run", "_act")
+        if event == "line" and not takes_lock and next(lines) == line_count:
+            struck.append(f"{name}:{frame.f_lineno}")
+            raise KeyboardInterrupt
+        return trace
+
+    earlier = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        with suppress(KeyboardInterrupt):
+            yield struck
+    finally:
+        sys.settrace(earlier)
+
+
+def placed(client):
+    return client.create("b", "bob", Terms("keep", 2, 0.9, 60_000, hold_ms=1000), id="1")
+
+
+def test_the_node_hears_the_outcome_wherever_a_delivery_is_interrupted(node):
+    for line_count in itertools.count():
+        node.heard.clear()
+        with Client(node.credential) as client:
+            order = placed(client)
+            with interrupt_at(line_count) as struck:
+                next(order)
+            with client._lock:
+                client.session.abandon(order._order, now_ns())
+            state = order.outcome().state
+            eventually(lambda: node.said(wire.Verdict))
+            assert {verdict.outcome for verdict in node.said(wire.Verdict)} == {state}, struck
+            if state == "fulfilled":
+                assert node.said(wire.Ack, wire.Resume)[-1].through == 2, struck
+        if not struck:
+            break
+    assert line_count > 50
+
+
+def test_a_release_outlasts_an_interrupt_of_its_write(node, monkeypatch):
+    def interrupt(_):
+        raise KeyboardInterrupt
+
+    with Client(node.credential) as client:
+        block = next(placed(client))
+        monkeypatch.setattr(client._connection._line, "write", interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            client.release(block)
+        eventually(lambda: node.said(wire.Release))
+        assert node.said(wire.Release)[0].pairs == block.ids
