@@ -76,7 +76,7 @@ def write_replay(folder: Path, count: int) -> None:
         history(r.RunStarted(0))
         for row, terms in enumerate(rng.choices(list(SHAPES), list(SHAPES.values()), k=count)):
             link = rng.choice(links)
-            shape = msgspec.structs.astuple(terms)[:-2]
+            shape = msgspec.structs.astuple(terms)[:8]
             orders.append(
                 Order(row / ORDERS_PER_S, f"app-{link.a}-{link.b}", link.a, link.b, *shape)
             )

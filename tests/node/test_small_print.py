@@ -79,8 +79,11 @@ def test_to_a_client_of_the_first_release_a_noisy_link_is_overloaded():
 
 
 def test_no_reason_or_cause_is_new_to_clients_of_the_second_release():
-    """A new one would make them drop the connection. No node says `forgotten`."""
-    assert (len(set(Reason) - {Reason.FORGOTTEN}), len(Cause)) == (21, 11)
+    """A new one would make them drop the connection. No node says `forgotten`.
+
+    Only a group's legs end as `unmatched`, and those clients have none.
+    """
+    assert (len(set(Reason) - {Reason.FORGOTTEN, Reason.UNMATCHED}), len(Cause)) == (21, 11)
 
 
 def test_an_applications_connections_share_a_number_of_wildcards(cluster):

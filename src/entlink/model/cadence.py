@@ -21,7 +21,7 @@ class Turn(NamedTuple):
     """Its set is handed over before this, or is lost."""
 
 
-class Cadence(Struct, frozen=True, array_like=True):
+class Cadence(Struct, frozen=True, array_like=True, omit_defaults=True):
     starts: int
     """When period 0 does."""
     period_ns: int
@@ -34,6 +34,8 @@ class Cadence(Struct, frozen=True, array_like=True):
     """The whole period, unless that would leave no reserve."""
     grace_ns: int
     """A set may be on its way for this long after its period."""
+    is_lone_set: bool = False
+    """Whether the one turn is that of a set with a named start, and not of a standing order."""
 
     @property
     def ends(self) -> int:

@@ -16,6 +16,8 @@ MAX_DEADLINE_MS = 7 * 24 * 3600 * 1000
 MAX_HOLD_MS = 60_000
 MAX_BASES = 16
 MIN_PERIOD_MS = 10
+MAX_START_MS = 1000
+"""A link may promise all of its time this far ahead. A standing order can start a period later."""
 
 Mode = Literal["keep", "measure"]
 Bases = Annotated[tuple[Basis, ...], Meta(min_length=1, max_length=MAX_BASES)]
@@ -37,6 +39,12 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     period_ms: Annotated[float, Meta(ge=MIN_PERIOD_MS, le=MAX_DEADLINE_MS)] | None = None
     periods: Annotated[int, Meta(ge=1, le=MAX_PAIRS)] | None = None
     """A standing order is for one set of `pairs` in each of so many periods."""
+    start_ms: Annotated[float, Meta(ge=0, le=MAX_DEADLINE_MS)] | None = None
+    """A set is gathered, or a standing order's periods run, from so long after the submission."""
+    fresh: bool = False
+    """The station empties the memory when the set's turn comes, so all its pairs are newer."""
+    round: Annotated[int, Meta(ge=0, le=MAX_PAIRS)] | None = None
+    """The set is a leg of this round of a group, and is fulfilled only if the round counts."""
 
     @classmethod
     def standing(
@@ -60,13 +68,15 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
         return cls("keep", pairs, min_fidelity, deadline_ms, *holding, period_ms, periods)
 
     def __str__(self) -> str:
-        kind = "measured" if self.mode == "measure" else "stored"
+        kind = "measured" if self.mode == "measure" else "fresh" if self.fresh else "stored"
         pairs = f"{self.pairs} {kind} {'pairs' if self.pairs > 1 else 'pair'}"
         if self.together:
             pairs += " together"
         pairs += f" of fidelity {self.min_fidelity:g}"
         if self.use_within_ms:
             pairs += f" for {in_words(self.use_within_ms)},"
+        if self.start_ms:
+            pairs = f"{pairs.rstrip(',')}, starting in {in_words(self.start_ms)},"
         if self.periods and self.period_ms:
             length = in_words(self.periods * self.period_ms)
             return f"{pairs} every {in_words(self.period_ms)} for {length}"
@@ -82,7 +92,12 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
         if self.use_within_ms and not (self.mode == "keep" and self.use_within_ms <= self.hold_ms):
             return "`use_within_ms` needs stored pairs, and a `hold_ms` that is at least as long"
         if self.periods is None and self.period_ms is None:
-            return None
+            is_plain = self.start_ms is None and self.round is None and not self.fresh
+            return None if is_plain else self._objection_as_a_set
+        if self.fresh or self.round is not None:
+            return "a standing order can have neither `fresh` nor `round`"
+        if self.start_ms and self.start_ms > MAX_START_MS + (self.period_ms or 0):
+            return f"a standing order must start within {MAX_START_MS} ms and one period"
         if not (self.periods and self.period_ms):
             return "a standing order needs both `period_ms` and `periods`"
         if self.mode != "keep" or not self.together:
@@ -91,9 +106,21 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
             return "a standing order's `hold_ms` must be at most its `period_ms`"
         if self.pairs * self.periods > MAX_PAIRS:
             return f"`pairs` times `periods` must be at most {MAX_PAIRS}"
-        least_ms = least_deadline_ms(self.period_ms, self.periods)
+        least_ms = least_deadline_ms(self.period_ms, self.periods) + (self.start_ms or 0)
         if not self.deadline_ms >= least_ms - 0.001:  # which may have been rounded up
             return f"`deadline_ms` must be at least {least_ms:.12g} for these periods"
+        return None
+
+    @property
+    def _objection_as_a_set(self) -> str | None:
+        if self.mode != "keep" or not (self.together or self.pairs == 1):
+            return "a start, `fresh` and `round` need stored pairs, `together`"
+        if self.start_ms is None:
+            return None if self.round is None else "`round` needs `start_ms`"
+        if self.start_ms > MAX_START_MS:
+            return f"a set must start within {MAX_START_MS} ms"
+        if self.deadline_ms <= self.start_ms:
+            return "`deadline_ms` counts from the submission, and must end after the start"
         return None
 
     @property
@@ -111,6 +138,10 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     @property
     def deadline_ns(self) -> int:
         return int(self.deadline_ms * MS)
+
+    @property
+    def start_ns(self) -> int:
+        return int((self.start_ms or 0) * MS)
 
     @property
     def hold_ns(self) -> int:
@@ -134,6 +165,11 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     def unanswered_margin_ns(self) -> int:
         """The same for an order with no answer yet, which has little to lose by a safer one."""
         return max(self.verdict_margin_ns, min(20 * MS, self.deadline_ns // 4))
+
+
+def group_of(leg: str) -> str:
+    """The names of a group's legs differ only after their last dot."""
+    return leg.rpartition(".")[0]
 
 
 def least_deadline_ms(period_ms: float, periods: int) -> float:
@@ -167,6 +203,7 @@ class Reason(StrEnum):
     DEADLINE = "deadline"
     HANDOVER_MISSED = "handover_missed"
     CANCELLED = "cancelled"
+    UNMATCHED = "unmatched"
     NODE_UNREACHABLE = "node_unreachable"
     HISTORY_LOST = "history_lost"
     # The nodes no longer have it, so a client cannot learn more. No record has this reason.

@@ -75,6 +75,8 @@ class Recipe(Struct, frozen=True, array_like=True, omit_defaults=True):
     ramp: Ramp | None = None
     handicap: Handicap | None = None
     """On a tunable link. The ages above include it."""
+    empties: bool = False
+    """Whether the station drops every half so far, when the grant's turn comes."""
 
     @property
     def cutoff_ns(self) -> int:
@@ -96,4 +98,4 @@ class Slot(Struct, frozen=True, array_like=True, omit_defaults=True):
     discards: bool = False
     """If it fails while first in line, the halves so far do not pass to the next."""
     cadence: Cadence | None = None
-    """Of a standing order, which has its rank only during its turns."""
+    """A standing order, or a set that names its start, has its rank only during its turns."""

@@ -16,7 +16,7 @@ from entlink.model.orders import Cause, Quote
 from entlink.model.physics import Calibration
 from entlink.model.reservation import Place
 from entlink.model.time import MS, SECOND
-from entlink.policy import booking_admission, explanations, standing_admission
+from entlink.policy import booking_admission, explanations, standing_admission, starts
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.bookings import ROUND_NS
 from entlink.policy.duration import risk
@@ -159,6 +159,8 @@ class Admission(Schedule):
         return True
 
     def remove(self, job: Job, now: int) -> None:
+        if job.starts is not None and job.starts > now and job in self.queue.by_job:
+            self._refund(job, job.starts, now)
         super().remove(job, now)
         self.lobby.waits.pop(job, None)
         self._shares.unseat(job, now)
@@ -217,7 +219,16 @@ class Admission(Schedule):
             plan.recipe
         )
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
+        if job.starts is not None and cost_ns:
+            cost_ns = job.cost_ns = starts.cost_ns(job, plan)
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
+
+    def _refund(self, job: Job, start: int, now: int) -> None:
+        """A set that is cancelled before its start pays for the part of its sleep that is over."""
+        if job.cost_ns and (flow := self._shares.seated.get(job)):
+            part = min((start - now) / max(job.terms.start_ns, 1), 1)
+            kept_ns = self.queue.by_job[job].plan.kept_ns
+            self._shares.refund(job, flow, part * job.cost_ns, part * kept_ns, self._capacity, now)
 
     def _spare_qubits(self, job: Job, now: int) -> int:
         self._shares.refresh(self._capacity, now)
@@ -267,12 +278,16 @@ class Admission(Schedule):
         A long queue will not run dry, so only a modest flow's job waits behind one.
         """
         queued, sure_at = len(self.queue.entries), self.held.sure_at(now)
-        if not (queued or sure_at):
+        if not (queued or sure_at) or job.starts is not None:
             return None
         until = so_far.until if so_far else last_chance(job, flow.plan, now)
         if now < sure_at <= until:
             return Wait(flow, until, sure_at)
-        if now >= until or not queued or self._shares.load < CALM_LOAD:
+        if now >= until or not queued:
+            return None
+        if (timed := self.queue.timed) and any(entry.job.group for entry in timed):
+            return Wait(flow, until, until)  # Most of a group's rounds are cancelled.
+        if self._shares.load < CALM_LOAD:
             return None
         is_resting = self._shares.rest_ns(flow, now) > 0
         if is_resting or (queued > SHORT_QUEUE and not self._shares.is_modest(flow)):
@@ -333,6 +348,8 @@ class Admission(Schedule):
         wanted += (LEAST_RISK + min(entry.risk, most)) * is_passed
         wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
         wanted += is_passed and shares.blame.of(flow) > 0
+        if job.starts is not None:
+            wanted = starts.allowance(entry)
         entry.allowance = max(min(wanted, chance - confidence), 0)
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if takes_the_reserve(self, entry, now):

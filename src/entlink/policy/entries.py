@@ -42,6 +42,8 @@ class Entry:
     keep: float = 0.0
     kept_ns: float = 0.0
     """The job's chance leaves the part `keep` of its time to newcomers. So much is still unused."""
+    in_a_gap: bool = False
+    """Whether the job's chance rests on ending before a set in front of it starts."""
     attended: bool = False
     most: int = 0
     """A measured job has its place until it has had so many pairs."""

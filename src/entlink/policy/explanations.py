@@ -46,6 +46,8 @@ _SLOWEST_OFFERED = 0.25
 def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
+    if terms.start_ms is not None:
+        late_ns, is_warm = max(late_ns, terms.start_ns - plan.opening_ns), False
     if plan.recipe and limit - late_ns <= plan.arming_ns - plan.opening_ns:
         return 0.0
     late = plan.alone.risk(limit - late_ns)
@@ -205,6 +207,8 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     is_first = not (is_held or is_booked or schedule.queue.position_of(job.deadline))
     is_warm = not (is_first and would_do(1.0, _NO_DELAYS, False))
     if would_do(schedule.rate, delays, is_warm):
+        if is_idle and (terms.fresh or job.starts is not None):  # No warm memory would help.
+            return _slowest_step(delays)
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):
         return schedule.slowed_by
@@ -301,13 +305,13 @@ def _nearby(
     needs_ns = quantile(*time, allowed_risk * 0.8)
     needs_ns += max(needs_ns - SECOND, 0) * reserve / (1 - reserve) * (terms.mode == "keep")
     needs_ns = max(needs_ns, time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND))
-    needs_ms = (needs_ns + plan.opening_ns + plan.closing_ns) / MS * 1.025 + 3
+    needs_ms = (needs_ns + max(plan.opening_ns, terms.start_ns) + plan.closing_ns) / MS * 1.025 + 3
     later = (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
     if 1 < needs_ms / terms.deadline_ms <= _FAR_LATER:
         yield later
 
     within_ns = terms.deadline_ns * (1 if terms.deadline_ns < SECOND else 1 - reserve) * 0.98
-    made = within_ns * plan.source.rate_beside(0)
+    made = (within_ns - terms.start_ns) * plan.source.rate_beside(0)
     most = min(terms.pairs - 1, int(made - math.sqrt(max(made, 0))))
     if plan.kept_ns > SECOND:
         most = min(most, int((1 - reserve) * link.qubits))

@@ -13,7 +13,7 @@ _Costs = list[tuple[Booking, float]]
 def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
     """The entry's chance allows for the reserve, but may be low, so its mean time must too."""
     limit = entry.expires - now
-    if limit > NEWCOMER_WAITS_NS:
+    if limit > NEWCOMER_WAITS_NS and (entry.kept_ns or entry.job.starts is None):
         busy_ns = (entry.start_ns + entry.time[0]) / schedule.standing.free
         busy_ns += schedule.bookings.claim(entry.rank, 0.0, now)[0]
         if busy_ns > limit - entry.kept_ns:

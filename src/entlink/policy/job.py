@@ -3,9 +3,10 @@
 from collections.abc import Iterator
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.model.delays import Delays
-from entlink.model.orders import CounterOffer, Terms
+from entlink.model.orders import CounterOffer, Terms, group_of
 from entlink.model.reservation import Reservation
 from entlink.model.time import NEVER
 
@@ -40,7 +41,7 @@ class Job(Struct, eq=False):
     # The policy sets these when it admits the job. A restored job is made with them.
     reservation: Reservation | None = None
     starts: int | None = None
-    """When a standing order's first period starts."""
+    """When a standing order's first period starts, or a set that names its start."""
     share: float = 0.0
     """The part of its periods that a standing order was promised."""
 
@@ -64,6 +65,11 @@ class Job(Struct, eq=False):
     trial: object = None
     """What the `steps` work out."""
 
+    group: str = ""
+    """Legs of one group share this. A later round is needed only if the earlier ones fail."""
+    cost_ns: float = 0.0
+    """What its flow was charged for a set that names its start."""
+
     @property
     def submitted(self) -> int:
         """About when the order was placed."""
@@ -72,4 +78,10 @@ class Job(Struct, eq=False):
     def like(self, terms: Terms, submitted: int) -> "Job":
         """A fresh job of the same flow, for these terms if they were submitted at that time."""
         deadline = submitted + terms.deadline_ns - terms.verdict_margin_ns
-        return Job(self.flow, self.weight, terms, deadline, terms.pairs, self.delays)
+        job = Job(self.flow, self.weight, terms, deadline, terms.pairs, self.delays)
+        return job if terms.start_ms is None else job.timed("", submitted + terms.start_ns)
+
+    def timed(self, name: str, starts: int) -> "Job":
+        """The job of the order of this name, with the start that its terms name."""
+        group = "" if self.terms.round is None else group_of(name)
+        return replace(self, starts=starts, group=group)

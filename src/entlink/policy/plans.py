@@ -57,7 +57,7 @@ NEWCOMER_WAITS_NS = SECOND
 BRIEF_HOLD_NS = 100 * MS
 _EITHER = 0.15
 """The chance that either end is slow, if each is slow one time in ten."""
-_LOW_SETTING = 0.7
+_LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
 _NEGLIGIBLE = 1e-4
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
@@ -139,7 +139,7 @@ class Plan:
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """The risk on an idle link. Lone pairs have all come by the time that a set would."""
-        if not ((recipe := self.recipe) and recipe.keeps_warm):
+        if not ((recipe := self.recipe) and recipe.keeps_warm) or recipe.empties:
             return 1.0
         source, usable_ns, late = self.source, self.usable_ns, 1.0
         if self.pairs <= min(source.qubits, self.grant):
@@ -230,6 +230,10 @@ def plan_for(
     """
     if link.best_fidelity is None:
         return _plan(link, rate, terms, delays, worth)
+    if terms.round is not None:  # A leg's pairs must last for all of its round.
+        length_ns = terms.deadline_ns - terms.verdict_margin_ns - terms.start_ns
+        lasting = link.highest_setting(terms.min_at_delivery(link.decay_ms), length_ns)
+        setting = min(setting or lasting, lasting) or _LEAST_SETTING
     setting, rise = (setting, 0.0) if setting else _fastest(link, rate, terms, delays, worth)
     plan = _plan(link.at(setting), rate, terms, delays, worth, rise)
     plan.setting = setting
@@ -383,6 +387,8 @@ def _plan(
         # Such pairs are too old to test, so a memory that is full of them would hide a noisy link.
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
+    if terms.fresh:  # The set begins once the devices have heard that the station has emptied them.
+        recipe, opening_ns = replace(recipe, empties=True), arming_ns + delays.herald.usual_ns
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     # That counts sets near their end. If a life is few hand-overs long, a usual set is at risk too.
     age_ns = min(_filling(source, at_once)[0], usable_ns * (1 - 1 / at_once))

@@ -8,11 +8,12 @@ from operator import attrgetter
 
 from entlink.model.slot import Warmth
 from entlink.model.time import NEVER, SECOND
+from entlink.policy import starts
 from entlink.policy.bookings import Bookings
 from entlink.policy.duration import NOTHING, Cumulants, plus, risk
 from entlink.policy.entries import Change, Entry, Risk, added_risk, beside
 from entlink.policy.held import HeldQubits
-from entlink.policy.interruptions import shares_halves, waste_to_measuring
+from entlink.policy.interruptions import Interruptions, shares_halves, waste_to_measuring
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
@@ -35,6 +36,8 @@ class Queue:
         self._bookings = bookings
         self.entries: list[Entry] = []
         self.by_job: dict[Job, Entry] = {}
+        self.timed: set[Entry] = set()
+        """The entries of sets that name their start."""
         self.warmth = Warmth()
         self.since = now
         """When the first job in line became the first, or when the queue became empty."""
@@ -73,6 +76,8 @@ class Queue:
         entries, held = self.entries[:position], self.held
         if entries:
             entries[0].time = self._left_of_first(now)
+            if self.timed:
+                starts.retime(entries, now)
         times = list(map(_TIME, entries))
         if now < held.late_until:
             times += [self._lateness(entry, now) for entry in entries]
@@ -97,20 +102,34 @@ class Queue:
         waste_ns = self.waste_ns(*more)
         return [self._bookings.claim(entry.rank, waste_ns, now) for entry in self.entries]
 
+    def claim_on(self, entry: Entry, now: int) -> Cumulants:
+        if not self._bookings.lines:
+            return NOTHING
+        return self._bookings.claim(entry.rank, self.waste_ns(entry.plan), now)
+
+    def turns_at(self, plan: Plan, at: int) -> Interruptions | None:
+        """The standing orders' turns that would interrupt this plan from that time on, if any."""
+        return self._standing.interruptions([plan], at) if self._standing.bookings else None
+
+    def first_awake(self, now: int) -> Entry | None:
+        return next((e for e in self.entries if e.job.starts is None or e.job.starts < now), None)
+
     def forecast(self, job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
         """The job as it would be in the queue, with its risk of not ending in time.
 
         That is with the bookings' claim taken away, and the part `keep` of its time for newcomers.
         """
+        if job.starts is not None:
+            return starts.forecast(self, job, plan, rank, keep, now)
         position, expires = self.position_of(rank), job.deadline - plan.closing_ns
         expires -= plan.others_syncs_ns * bool(self.entries)
         waits, variance, third = self.ahead(position, now)
         waits = max(waits, plan.opening_ns)
-        if position and self.must_wait(plan, position):
+        if is_held_back := position and self.must_wait(plan, position):
             waits = max(waits, self._held_back_until(plan, position) - now) + plan.opening_ns
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
-            holds = sorted(holds + self._slipping(plan, position))
+            holds = sorted(holds + self.slipping(plan, position))
         chance, taken = self._unheard(plan, rank, waits, now)
         if chance > 0.5:
             chance, holds = 0.0, sorted(holds + taken)
@@ -139,6 +158,11 @@ class Queue:
                 late = 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, warm_ns))
+        in_a_gap = False
+        if self.timed and plan.recipe and not (is_held_back or self._standing.bookings):
+            time = plus(own, (plan.arming_ns + taken_ns, 0, 0))
+            sooner = starts.risk_in_a_gap(self, position, time, expires - now, now)
+            in_a_gap, late = sooner < late, min(sooner, late)
         if chance:
             slow = plan.work(job.remaining, sorted(holds + taken)).time
             limit = expires - now - waits - taken_ns
@@ -146,16 +170,29 @@ class Queue:
         if plan.recipe and now + plan.arming_ns >= expires:
             late = 1.0
         is_cramped = bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits
-        state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns
+        state = late, 0.0, waits, job.remaining, is_cramped, 0.0, keep, kept_ns, in_a_gap
         return Entry(job, plan, rank, expires, work, own, *state)
 
-    def must_wait(self, plan: Plan, position: int) -> bool:
-        """Whether a grant must wait until the jobs before `position` have had their last ones."""
+    def must_wait(self, plan: Plan, position: int, own_start: int | None = None) -> bool:
+        """Whether a grant must wait until the jobs before `position` have had their last ones.
+
+        It also waits for a sleeping set, if its qubits would be in that set's way.
+        """
         for entry in self.entries[:position]:
             is_harmless = entry.job.is_suspended and plan.kept_ns <= BRIEF_HOLD_NS
             if entry.ungranted and plan.outlasts_a_pause_of(entry.plan) and not is_harmless:
                 return True
+            if self.timed and entry in self.timed and starts.is_spoilt_by(entry, plan, own_start):
+                return True
         return False
+
+    def granted_at(self, entry: Entry, now: int) -> int:
+        """If a timed set's grant must wait, the soonest that it can be armed. Otherwise 0."""
+        plan, job = entry.plan, entry.job
+        position = self.entries.index(entry) if job in self.by_job else self.position_of(entry.rank)
+        if not self.must_wait(plan, position, job.starts):
+            return 0
+        return max(self._held_back_until(plan, position), now) + plan.arming_ns
 
     def _held_back_until(self, plan: Plan, position: int) -> int:
         """Until when jobs in front that wait for readers or for a noisy link hold the plan back."""
@@ -163,12 +200,19 @@ class Queue:
         ends = [job.deadline for job in jobs if job.is_suspended and plan.kept_ns > BRIEF_HOLD_NS]
         return max([*ends, *(job.returns_by for job in jobs)], default=-NEVER)
 
-    def _slipping(self, plan: Plan, position: int) -> Holds:
-        """The qubits that granted jobs from `position` on may take between the plan's grants."""
+    def slipping(self, plan: Plan, position: int, before: int = NEVER) -> Holds:
+        """The qubits that granted jobs from `position` on may take between the plan's grants.
+
+        For a timed set, they are those that such jobs may take `before` its start.
+        """
         holds = []
         for entry in self.entries[position:]:
             granted, qubits = entry.job.remaining - entry.ungranted, plan.source.qubits
-            if granted > 0 and entry.plan.outlasts_a_pause_of(plan):
+            if before < NEVER:
+                slips = bool(entry.plan.recipe) and (entry.job.starts or 0) < before
+            else:
+                slips = entry.plan.outlasts_a_pause_of(plan)
+            if granted > 0 and slips:
                 holds.append((entry.plan.kept_ns * max(granted / qubits, 1), min(granted, qubits)))
         return holds
 
@@ -188,7 +232,7 @@ class Queue:
         """When the lead will know what the first job took, its rank, the chance and the qubits."""
         first, until = self.entries[0], now + within_ns
         plan, granted = first.plan, first.job.remaining - first.ungranted
-        if plan.recipe is None or granted <= 0:
+        if plan.recipe is None or granted <= 0 or (first.job.starts or 0) > until:
             return 0, 0, 0.0, []
         served_ns, chance = max(now - self.since, 0), 1.0
         filled_ns = self._filled_ns * (now < self.since + within_ns)
@@ -213,6 +257,8 @@ class Queue:
         entries, position = self.entries, self.position_of(new.rank)
         if position == len(entries):
             return []
+        if self.timed:
+            self.ahead(len(entries), now)
         before = self.ahead(position, now)
         after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
         if now < self.held.late_until:
@@ -240,7 +286,10 @@ class Queue:
             limit, claim = entry.expires - now, claims[behind]
             is_long, added = limit > NEWCOMER_WAITS_NS, None
             most_ns = (limit - keep * (limit - NEWCOMER_WAITS_NS)) * standing.free
-            if not (is_long and after[0] + claim[0] > most_ns):
+            if entry.job.starts is not None:
+                if (added := starts.cost_of_passing(self, new, behind, now)) is None:
+                    return None
+            elif not (is_long and after[0] + claim[0] > most_ns) and not entry.in_a_gap:
                 ends = (plus(before, claim), plus(after, claim)) if claim[0] else (before, after)
                 added = added_risk(entry, ends, risks, now)
             kept_ns = entry.kept_ns
@@ -265,6 +314,8 @@ class Queue:
         """What a new standing order costs each job. None if one cannot afford it."""
         if not self.entries:
             return []
+        if any(entry.expires > new.cadence.turn(0, now).wakes for entry in self._untouchable()):
+            return None
         after = self._standing.interruptions(list(map(_PLAN, self.entries)), now, new).risk
         claims = self.claims(now)
         return self._charge(claims, claims, (self._risk(now), after), 0.0, now)
@@ -273,8 +324,15 @@ class Queue:
         """What larger claims cost each job. Bookings may use the part `most` of a job's reserve."""
         if not self.entries:
             return []
-        late = self._risk(now)
-        return self._charge(before, self.claims(now), (late, late), most, now)
+        late, after = self._risk(now), self.claims(now)
+        for position in map(self.entries.index, self._untouchable()) if self.timed else ():
+            if after[position] > before[position]:
+                return None
+        return self._charge(before, after, (late, late), most, now)
+
+    def _untouchable(self) -> list[Entry]:
+        """No claim may delay these entries, as their risk does not follow from sums of times."""
+        return [entry for entry in self.entries if entry.in_a_gap or entry in self.timed]
 
     def _risk(self, now: int, *more: Plan) -> Risk:
         """How to work out an entry's risk, given the turns that will interrupt the queue."""
@@ -293,6 +351,8 @@ class Queue:
         changes, ahead = [], self.ahead(min(len(self.entries), 1), now)
         for position, entry in enumerate(self.entries):
             ahead = plus(ahead, entry.time) if position else ahead
+            if entry.job.starts is not None:
+                continue
             ends = plus(ahead, before[position]), plus(ahead, after[position])
             added, kept_ns, keep = added_risk(entry, ends, risks, now), entry.kept_ns, entry.keep
             if added is None:
@@ -326,9 +386,11 @@ class Queue:
         if new.plan.recipe:
             self._stores_until = now + new.plan.arming_ns + new.plan.herald_ns
         position = self.position_of(new.rank)
+        if job.starts is not None:
+            self.timed.add(new)
         if not position:
-            starts = now + new.plan.opening_ns
-            warm_ns = self._warmth_for(new.plan, starts) if is_warm and not self.entries else 0.0
+            begins = now + new.plan.opening_ns
+            warm_ns = self._warmth_for(new.plan, begins) if is_warm and not self.entries else 0.0
             is_filling = is_warm and self.warmth.cutoff_ns and not self.entries
             filled_ns = max(now - self.since, 0) + self._warm_ns if is_filling else 0.0
             if self.entries:
@@ -336,7 +398,7 @@ class Queue:
                     self._passed = self._about_to_take(new.plan.taking_over_ns, now)
                 self.entries[0].served_ns += now - self.since
                 self.entries[0].time = self.entries[0].work.time
-            self.since, self._warm_ns = starts, warm_ns
+            self.since, self._warm_ns = begins, warm_ns
             self._filled_ns = filled_ns
         self.entries.insert(position, new)
         assert len(self.entries) == len(self.by_job)
@@ -431,6 +493,10 @@ class Queue:
         entries = self.entries
         was_first = entries[0] is entry
         entries.remove(self.by_job.pop(entry.job))
+        if self.timed:
+            self.timed.discard(entry)
+            for each in () if self.timed else entries:
+                each.in_a_gap = False
         # A measured job goes on only once the devices have heard.
         if was_first and (entry.job.remaining or (entries and not entries[0].plan.recipe)):
             self.since, self._warm_ns = now, 0.0
@@ -446,6 +512,8 @@ class Queue:
         Only a brief hold, during which it fills more slowly, lets earlier time count.
         """
         if plan.recipe is None or plan.recipe.warmth != self.warmth or not self.warmth.cutoff_ns:
+            return 0.0
+        if plan.recipe.empties:
             return 0.0
         freed_at, held = self.since, 0
         for hold in self.held.by_half.values():
@@ -501,6 +569,8 @@ class Queue:
     def _needs_of_first(self, now: int) -> Cumulants:
         first = self.entries[0]
         work, served = first.work, float(now - self.since) * (not first.job.is_suspended)
+        if first.job.starts is not None:
+            served, self._warm_ns = min(served, now - first.job.starts), 0.0
         if work.gathering:
             served -= work.shift
             stretch = work.stretch

@@ -17,6 +17,7 @@ from entlink.model.physics import Calibration
 from entlink.model.reservation import Place, Reservation, pack
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy import starts
 from entlink.policy.bookings import BookingLine, Bookings, batch_ns
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
@@ -178,6 +179,8 @@ class Schedule(ABC):
             return
         speed = self.speed(queue.holds(since), now - since) * self.standing.free
         rank = queue.entries[0].rank if queue.entries else NEVER
+        if queue.timed and not queue.first_awake((since + now) // 2):
+            rank = NEVER
         taken_ns = bookings.served((now - since) * speed, rank, now)
         if queue.entries:
             queue.held_up(taken_ns / speed * self.standing.free)
@@ -235,7 +238,9 @@ class Schedule(ABC):
         plan = entry.plan
         assert plan.recipe is not None
         count, queue = min(job.remaining, plan.grant), self.queue
-        if queue.entries[0] is not entry and queue.must_wait(plan, queue.entries.index(entry)):
+        if queue.entries[0] is not entry and queue.must_wait(
+            plan, queue.entries.index(entry), job.starts
+        ):
             count, job.grant_at = 0, NEVER
         elif plan.is_rationed:
             count = self._ration(entry, count, now)
@@ -248,6 +253,8 @@ class Schedule(ABC):
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
             patience_ns = min(recipe.patience_ns, least_patience_ns(plan.source))
             recipe = replace(recipe, patience_ns=patience_ns)
+        if job.starts is not None:
+            return count, Slot(entry.rank, entry.expires, recipe, cadence=starts.cadence(entry))
         return count, Slot(entry.rank, entry.expires, recipe, self.discards)
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
@@ -289,6 +296,8 @@ class Schedule(ABC):
 
     def move_deadline(self, job: Job, deadline: int) -> None:
         """The link's clock has changed. The job keeps its place."""
+        if job.starts is not None and not job.terms.periods:
+            job.starts += deadline - job.deadline
         job.deadline = deadline
 
     def await_readers(self, job: Job, until: int) -> None:

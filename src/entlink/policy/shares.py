@@ -185,6 +185,19 @@ class Shares(metaclass=Slotted):
             self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
         return flow
 
+    def refund(
+        self, job: Job, flow: Flow, cost_ns: float, kept_ns: float, capacity: float, now: int
+    ) -> None:
+        """The flow will not use so much of the time and the hold that its job was charged for."""
+        flow.fade(now)
+        left = math.exp(min(job.submitted - now, 0) / MEMORY_NS) / MEMORY_NS
+        flow.asked = max(flow.asked - left * cost_ns / job.weight, 0)
+        flow.had = max(flow.had - left * cost_ns / job.weight, 0)
+        flow.holding = max(flow.holding - left * kept_ns, 0)
+        self._add(0.0, capacity, now)
+        part = left * min(cost_ns, MEMORY_NS / 20)
+        self._add(-min(part, self._asked, self._lately / _QUICKER), capacity, now)
+
     def refresh(self, capacity: float, now: int) -> None:
         """Bring the shares up to date for a quote. This changes nothing for the next order."""
         every_ns = max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))

@@ -2,7 +2,7 @@
 
 1. The share of its periods that will be served is at least its confidence, with some leeway.
 2. Every other standing order keeps its share, and every queued order its chance. For that its
-   first period may start up to two seconds late.
+   first period may start up to two seconds late, unless the order names its start.
 3. It leaves the reserve, as a booking.
 4. The link has a place for it.
 """
@@ -85,6 +85,8 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if (share := promise(rhythm.risk, terms)) < terms.confidence or rhythm.part > most:
         return _refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
 
+    if job.starts is not None and job.starts < now + rhythm.plan.arming_ns + rhythm.lead_ns:
+        return StandingRuling(Quote(0.0, Reason.OVERLOADED, cause=Cause.DELAY))
     new = standing.booking(job, rhythm, now)
     trial = job.trial
     if not (isinstance(trial, Trial) and trial.holds_for(standing, new)):
@@ -114,7 +116,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
 
     soonest, cause = new.cadence, Cause.DELAY
     latest = job.deadline - _CLOCKS_APART * (soonest.ends - soonest.starts) - terms.period_grace_ns
-    for wait_ms in _WAITS_MS:
+    for wait_ms in _WAITS_MS if job.starts is None else (0,):
         new.cadence = replace(soonest, starts=soonest.starts + wait_ms * MS)
         if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
             break

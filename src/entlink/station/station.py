@@ -58,6 +58,8 @@ class _Open:
     bound: int = 0
     period: int = 0
     """The one after that of a standing order's last set."""
+    has_emptied: bool = False
+    """Whether the memory has been emptied for this grant."""
 
     @property
     def is_complete(self) -> bool:
@@ -325,6 +327,9 @@ class Station:
             if grant.nonce != optics.nonce or (turn and now < turn.opens) or not is_vouched:
                 optics.trigger = None
                 return min(until, expires)
+            if recipe.empties and not first.has_emptied:
+                first.has_emptied = True
+                self._drop(now)
             trigger = Trigger(
                 max(min(recipe.batch, wanted), 1),
                 recipe.patience_ns if recipe.patience_ns < recipe.life_ns else NEVER,
@@ -388,6 +393,8 @@ class Station:
         first.bound += len(halves)
         if turn:
             first.period, limit = turn.period + 1, min(limit, turn.due)
+            if (cadence := first.arm.slot.cadence) and cadence.is_lone_set:
+                turn = None
         self._bound_at = now
         wait_ns = first.arm.hold_ns + self.channels[LEAD].patience_ns
         is_urgent = wait_ns > min(_MOST_UNACKNOWLEDGED_NS, (limit - now) // 2)

@@ -7,13 +7,14 @@ from msgspec import to_builtins
 from entlink.model.orders import Cause, Reason
 from entlink.wire.client_messages import Accept, Event, GetQuote, Order, Request
 
-_LATER_TERMS = "use_within_ms", "period_ms", "periods"
+_LATER_TERMS = "use_within_ms", "period_ms", "periods", "start_ms", "fresh", "round"
 
 
 def is_later(request: Request) -> bool:
     """Whether it shows that its client knows more."""
     if isinstance(request, Order | GetQuote):
-        return any(getattr(request.terms, term) is not None for term in _LATER_TERMS)
+        values = (getattr(request.terms, term) for term in _LATER_TERMS)
+        return any(value is not None and value is not False for value in values)
     return isinstance(request, Accept) and request.max_periods > 0
 
 

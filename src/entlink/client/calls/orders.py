@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from operator import index
 from typing import Any
 
 from msgspec.structs import replace
@@ -57,6 +58,8 @@ def create_keep(
     together: bool = False,
     hold_ms: float = 50,
     use_within_ms: float | None = None,
+    start_ns: int | None = None,
+    fresh: bool = False,
     confidence: float = 0.95,
     id: str | None = None,
 ) -> Steps[Reader[StoredBlock]]:
@@ -64,10 +67,11 @@ def create_keep(
 
     Returns once the order is acknowledged, or raises `Refused`. Start reading it at once.
     With `use_within_ms`, the pairs keep `min_fidelity` for that long after their delivery.
+    A set can wait for `start_ns`, a reading of `now_ns`, and can be made of `fresh` pairs only.
     """
     holding = together, hold_ms, confidence, use_within_ms
-    terms = Terms("keep", pairs, min_fidelity, deadline_ms, *holding)
-    return create(client, peer, receiver, terms, id=id)
+    terms = Terms("keep", pairs, min_fidelity, deadline_ms, *holding, fresh=fresh)
+    return create(client, peer, receiver, terms, id=id, start_ns=start_ns)
 
 
 def create_standing(
@@ -82,10 +86,11 @@ def create_standing(
     periods: int,
     use_within_ms: float | None = None,
     hold_ms: float | None = None,
+    start_ns: int | None = None,
     confidence: float = 0.95,
     id: str | None = None,
 ) -> Steps[Reader[StoredBlock]]:
-    """Order a set of stored pairs in each of `periods` periods, the first of which starts soon.
+    """Order a set of stored pairs in each of `periods` periods, from `start_ns` or from soon.
 
     `confidence` is the least share of the periods that are to be served.
     """
@@ -98,7 +103,7 @@ def create_standing(
         )
     except (TypeError, OverflowError):
         raise InvalidRequest("`period_ms`, `periods` and `use_within_ms` must be numbers") from None
-    return create(client, peer, receiver, terms, id=id)
+    return create(client, peer, receiver, terms, id=id, start_ns=start_ns)
 
 
 def create_measure(
@@ -133,6 +138,7 @@ def create(
     bases: Sequence[Basis] = wire.DEFAULT_BASES,
     id: str | None = None,
     auto_ack: bool = True,
+    start_ns: int | None = None,
 ) -> Steps[Reader[Any]]:
     """Place an order on ready-made terms, such as a counter-offer's.
 
@@ -140,9 +146,11 @@ def create(
     """
     session = client.session
     session.show_life()
-    may_repeat = id is not None
+    may_repeat, now, submitted = id is not None, now_ns(), None
+    if start_ns is not None:
+        terms, submitted = _starting_at(start_ns, terms, now)
     order = session.place(
-        peer, receiver, terms, now_ns(), id=id, bases=bases, may_repeat=may_repeat
+        peer, receiver, terms, now, id=id, bases=bases, submitted=submitted, may_repeat=may_repeat
     )
     reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
     if order.declined:  # A caller that retries at once must still let its other work run.
@@ -160,6 +168,21 @@ def create(
     if order.chance is None and order.outcome:
         raise session.rejection or Unanswered(order.name, order.outcome.reason)
     return reader
+
+
+def _starting_at(start_ns: int, terms: Terms, now: int) -> tuple[Terms, int]:
+    """The terms with this start, and the submission from which it counts.
+
+    The start is in whole milliseconds, so that a link can use one plan for many such orders.
+    """
+    try:
+        wait_ns = max(index(start_ns) - now, 0)
+    except TypeError:
+        raise InvalidRequest("`start_ns` must be a whole number, on the clock `now_ns`") from None
+    start_ms = -(-wait_ns // MS)
+    if terms.periods:
+        terms = replace(terms, deadline_ms=terms.deadline_ms + start_ms - (terms.start_ms or 0))
+    return replace(terms, start_ms=start_ms), now + wait_ns - start_ms * MS
 
 
 def _inherit(

@@ -32,6 +32,7 @@ from entlink.lab.audit.promises.pairs import (
 )
 from entlink.lab.audit.promises.periods import PeriodChecker
 from entlink.lab.audit.promises.progress import ProgressChecker
+from entlink.lab.audit.promises.starts import check_start
 from entlink.lab.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.lab.audit.report import AuditReport, ViolationLog
 from entlink.lab.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
@@ -87,6 +88,7 @@ def audit(
         check_minimum_fidelity(story, findings)
         check_use(story, disruptions, findings)
         check_holds(story, disruptions, findings)
+        check_start(story, disruptions, findings)
         check_outcome(story, disruptions, findings)
         orders.append(order_facts(story, clocks))
         if story.is_standing and story.link in links:

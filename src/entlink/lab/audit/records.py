@@ -126,6 +126,9 @@ class Asked(Struct, frozen=True, omit_defaults=True, gc=False):
     use_within_ms: float | None = None
     period_ms: float | None = None
     periods: int | None = None
+    start_ms: float | None = None
+    fresh: bool = False
+    round: int | None = None
 
 
 class Submitted(_AboutOrder):

@@ -27,6 +27,7 @@ class Kind(StrEnum):
     WRONG_APPLICATION = "wrong_application"
     WRONG_TERMS = "wrong_terms"
     WRONG_PERIOD = "wrong_period"
+    BEFORE_START = "before_start"
     UNREPORTED_PAIR = "unreported_pair"
     VOID_NOT_TOLD = "void_not_told"
     FALSE_VOID = "false_void"

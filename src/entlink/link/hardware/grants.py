@@ -67,7 +67,7 @@ class Grants(metaclass=Slotted):
         self._hardware = hardware
         self._alarms = alarms
         self._round = 0
-        self._has_turns = False  # whether the queue may have a standing order's grant
+        self._has_turns = False  # whether the queue may have a grant with a cadence
         self._takes_turns = False  # and whether its turns change the rule
         self._table = _NO_TABLE
         self._rule = Rule()
@@ -105,7 +105,8 @@ class Grants(metaclass=Slotted):
         terms = order.record.ticket.terms
         self._set_timer = set_timer_for(terms, slot.recipe, self._hardware.emitter_rate)
         self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
-        self._has_turns |= order.standing
+        if order.standing or terms.start_ms is not None:
+            self._has_turns = True
         self._warmth = slot.recipe.warmth
         self._retune(can_wait=True)
 

@@ -23,7 +23,7 @@ from entlink.model.physics import MAX_LOSS
 from entlink.model.refusals import kept_waiting, refusal
 from entlink.model.slot import Warmth
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.policy import limits
+from entlink.policy import limits, starts
 from entlink.policy.job import Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
@@ -306,4 +306,7 @@ class Admissions:
         late_ns = self._end.clock.at_least(now) - placed
         flow = flow_of(ticket.name)
         came = late_ns, stands_for, self._end.clock.at_most(now) if terms.periods else -NEVER
-        return Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, *came)
+        job = Job(flow, ticket.weight, terms, deadline, terms.pairs, delays, *came)
+        if terms.start_ms is None:
+            return job
+        return job.timed(ticket.name, placed + starts.start_ns(self.policy.link, terms))

@@ -209,6 +209,8 @@ class Reservations:
             job = replace(job, starts=record.starts, share=record.chance)
         else:
             job = replace(job, remaining=max(rules.missing(record), 0), made=record.committed)
+            if terms.start_ms is not None:
+                job = job.timed(order.name, order.due - record.span)
         if has_lapsed and not self.are_restored(now):
             self._pacing.defer(order, now)
             return None

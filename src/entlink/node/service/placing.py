@@ -14,6 +14,7 @@ from entlink.model.limits import ANSWER_PATIENCE_NS, MAX_OPEN_PER_APPLICATION, M
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, kept_waiting, refusal
+from entlink.model.time import MS, SECOND
 from entlink.node.connection import ClientConnection
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
@@ -22,6 +23,8 @@ from entlink.wire.peer_messages import Attendance, Request
 from entlink.wire.records import Ticket
 
 _LINK_DOWN = refusal(Reason.LINK_DOWN)
+_STALE_CLOCK_NS = SECOND
+"""In this time, drift can put the bound on the link's clock out by 0.4 ms."""
 
 
 @dataclass(slots=True)
@@ -36,7 +39,7 @@ class _Asked:
     refusal: Quote = _LINK_DOWN
     """What the client was told for want of an answer."""
     is_in_line: bool = False
-    """Whether a follower has yet to send the request."""
+    """Whether this end has yet to put the request to the lead."""
 
 
 def is_same_order(one: Ticket, other: Ticket) -> bool:
@@ -82,6 +85,9 @@ class Placing:
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
                 asked.is_in_line = earlier.is_in_line
+            elif ticket.terms.start_ms is not None and self._has_stale_clock(now):
+                asked.is_in_line = True
+                self._read_clock(request, now)
             elif end.leads:
                 end.role.tell(request, now)
             elif (line := end.host.line).must_wait(flow, ticket.weight, now):
@@ -98,6 +104,30 @@ class Placing:
         return bool(
             asked and (asked.request.holder, asked.request.submitted) == (client, submitted)
         )
+
+    def _has_stale_clock(self, now: int) -> bool:
+        return now - self._end.hardware.station.heard_at > _STALE_CLOCK_NS
+
+    def _read_clock(self, request: Request, now: int) -> None:
+        """A named start follows from the deadline, so that must be exact on the link's clock."""
+        end, station = self._end, self._end.hardware.station
+        station.probe()
+        reading = request, now, end.clock.at_least(now)
+        end.alarms[self._ask_by_the_clock, reading] = now + 2 * station.usual_rtt_ns
+
+    def _ask_by_the_clock(self, reading: tuple[Request, int, int], now: int) -> None:
+        end, (request, since, link_time) = self._end, reading
+        if self._has_stale_clock(now):
+            if now < last_call(request, since):
+                end.hardware.station.probe()
+                end.alarms[self._ask_by_the_clock, reading] = now + max((now - since) // 2, MS)
+                return
+        elif request.clock == end.clock.name:
+            deadline = request.deadline + end.clock.at_least(since) - link_time
+            request = replace(request, deadline=deadline)
+        if (asked := self.asked.get(request.ticket.name)) and asked.is_in_line:
+            asked.request = request
+            self._ask_late(request, self._has_stale_clock(now), now)
 
     def _ask_late(self, request: Request, is_too_late: bool, now: int) -> None:
         name = request.ticket.name

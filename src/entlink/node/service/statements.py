@@ -184,6 +184,8 @@ def _can_have_failed(order: LinkOrder, reason: Reason, holders_now: int, now: in
         return _is_at_deadline(order, holders_now, now)
     if record.both_ends_restarted:  # Old disks may have lost the nodes' own reason.
         return reason is not Reason.FORGOTTEN
+    if reason is Reason.UNMATCHED:
+        return terms.round is not None
     if reason is Reason.HANDOVER_MISSED:
         may_have_missed = order.cursor.through < record.granted or any(record.notes.voided_through)
         return (may_have_missed and not terms.is_resumable) or order.is_spoilt

@@ -31,8 +31,13 @@ def need(link: LinkPhysics, terms: Asked, qubits: int) -> Need:
     """With only `qubits` of the link's. What cannot be done takes all of its time."""
     if terms.periods and terms.period_ms:
         once = structs.replace(terms, deadline_ms=terms.period_ms, period_ms=None, periods=None)
+        once = structs.replace(once, start_ms=None)
         turn_s = min(need(link, once, qubits).work_s, terms.period_ms / 1000)
         return Need(turn_s * terms.periods, math.inf)
+    if terms.start_ms is not None:  # No application is owed one particular time.
+        window_ms = terms.deadline_ms - terms.start_ms
+        at_once = structs.replace(terms, deadline_ms=window_ms, start_ms=None)
+        return Need(need(link, at_once, qubits).work_s, math.inf)
     if link.best_fidelity is not None:
         top = link.setting_for(terms.min_fidelity) or 1
         needs = (need(link.at(top * part), terms, qubits) for part in _PARTS_OF_THE_TOP_SETTING)

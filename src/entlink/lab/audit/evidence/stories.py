@@ -79,6 +79,7 @@ class EndStory(Struct, gc=False):
     last_handed_at: int | None = None
     progress: list[tuple[int, int]] | None = None
     """The time and size of each measured batch."""
+    first_born: int | None = None
     last_born: int | None = None
     fidelity_at_most: float = 1.0
     """The worst stored pair's true fidelity, on the kindest reading of the records."""
@@ -140,6 +141,11 @@ class Story(Struct, gc=False):
     @property
     def fulfilled(self) -> bool:
         return self.verdict is not None and self.verdict.state == "fulfilled"
+
+    @property
+    def was_served(self) -> bool:
+        """Whether the link did its part. A group's leg can then still lack the other legs."""
+        return self.fulfilled or (self.verdict is not None and self.verdict.reason == "unmatched")
 
     @property
     def is_standing(self) -> bool:

@@ -38,7 +38,7 @@ def check_chances(
             findings.violation(Kind.CHANCE_BELOW_CONFIDENCE, detail, story.name)
         if story.is_standing or story.verdict is None or disruptions.withdrawn(story):
             continue
-        trial = _Trial(1 - story.chance, not story.fulfilled, story)
+        trial = _Trial(1 - story.chance, not story.was_served, story)
         start, end = clocks.earliest(story.submitted), clocks.latest(story.verdict.at)
         tallies.all.add(trial.risk, trial.failed)
         if not is_allowed or _was_interrupted(story, start, end, disruptions):

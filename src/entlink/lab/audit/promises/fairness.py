@@ -265,7 +265,7 @@ def _claim(
         story.terms.deadline_ms / 1000,
         seconds(answered),
         seconds(story.open_until),
-        not (story.fulfilled or disruptions.withdrawn(story)),
+        not (story.was_served or disruptions.withdrawn(story)),
         held,
         need(link, story.terms, link.qubits),
         rights.weights(applications(story)[0]),

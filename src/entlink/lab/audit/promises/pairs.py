@@ -96,6 +96,7 @@ class PairChecker:
         assert epoch.origin is not None
         born, physics = epoch.born[seq], epoch.physics(seq)
         end.last_born = epoch.origin + born
+        end.first_born = end.first_born or end.last_born
         youngest, oldest = self._clocks.elapsed(end.last_born, at)
         if oldest < 0:
             self._report(Kind.PAIR_NEVER_MADE, story, epoch, seq, "was delivered before its birth")

@@ -11,6 +11,7 @@ from entlink.lab.audit.evidence.links import MS
 from entlink.lab.audit.evidence.stories import EndStory, PeriodReport, Story
 from entlink.lab.audit.evidence.truth import SEQ_BITS
 from entlink.lab.audit.promises.chances import SIGNIFICANCE, binomial_tail
+from entlink.lab.audit.promises.starts import named_start
 from entlink.lab.audit.report import Doubt, Kind, PeriodFacts, ViolationLog
 
 DRIFT = 1e-3
@@ -122,6 +123,8 @@ class PeriodChecker:
         shortest, longest = self._period_ns * (1 - DRIFT), self._period_ns * (1 + DRIFT)
         soonest = float(clocks.earliest(story.submitted))
         latest = clocks.latest(story.deadline) - self._periods * shortest
+        if (named := named_start(story, self._disruptions)) is not None:
+            soonest, latest = named[0], min(latest, named[1])
         fast, slow = soonest, latest  # the same, were the link's clock as fast or slow as can be
         for period, born, delivered in sorted(self._timed_sets()):
             if delivered - period * shortest < fast or born - (period + 1) * longest > slow:

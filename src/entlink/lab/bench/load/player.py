@@ -241,4 +241,7 @@ def _known(terms: Terms) -> tuple[Terms, records.Asked]:
         terms.use_within_ms,
         terms.period_ms,
         terms.periods,
+        terms.start_ms,
+        terms.fresh,
+        terms.round,
     )

@@ -26,6 +26,7 @@ from entlink.lab.virtual.search.noise import with_noise
 from entlink.lab.virtual.search.overdue import with_overdue_order
 from entlink.lab.virtual.search.programs import with_programs
 from entlink.lab.virtual.search.standing import with_standing
+from entlink.lab.virtual.search.starts import with_starts
 from entlink.lab.virtual.search.strikes import (
     LOSES_DISK,
     both_disks_lost,
@@ -183,6 +184,11 @@ def draw_programs_case(seed: int) -> Case:
     return _with_enough_retention(with_programs(rng, case, PERFECT_DECAY_MS))
 
 
+def draw_starts_case(seed: int) -> Case:
+    case = _perhaps_standing(_draw_plain_case, 2 * STANDING_CHANCE, seed)
+    return _with_enough_retention(with_starts(Random(f"starts/{seed}"), case))
+
+
 def _perhaps_patient(draw: Callable[[int], Case], seed: int) -> Case:
     case, is_patient = draw(seed), Random(f"patience/{seed}").random() < 0.5
     return replace(case, timing=replace(case.timing, patient_clients=is_patient))
@@ -204,7 +210,8 @@ _DRAWS: dict[str, Callable[[int], Case]] = {
     "archives": draw_archives_case,
 }
 DRAWS: dict[str, Callable[[int], Case]] = {
-    name: partial(_perhaps_patient, draw) for name, draw in _DRAWS.items()
+    name: partial(_perhaps_patient, draw)
+    for name, draw in (_DRAWS | {"starts": draw_starts_case}).items()
 }
 
 

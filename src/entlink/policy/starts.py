@@ -1,0 +1,231 @@
+"""Sets that name their start. Such a *timed* set is in the queue by its deadline, like any order.
+
+It sleeps until its start, and the link serves the orders behind it meanwhile. So it ends one
+gathering after its start or after the orders in front, whichever is later. Its entry's `time`
+includes that sleep, which lets the queue add up times as it does for other entries.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
+
+from entlink.model.cadence import Cadence
+from entlink.model.orders import Terms
+from entlink.model.physics import Calibration
+from entlink.model.slot import HANDOVER_LIMIT_NS
+from entlink.model.time import MS
+from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
+from entlink.policy.entries import Entry
+from entlink.policy.job import Job
+from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan
+from entlink.policy.service import Holds, Work
+
+if TYPE_CHECKING:
+    from entlink.policy.queue import Queue
+
+_STRATA = (0.85, 0.3), (0.55, 0.3), (0.3, 0.2), (0.13, 0.12), (0.045, 0.06), (0.007, 0.02)
+"""Six points stand for a random time. Each has the chance of a longer time, and its own weight."""
+_NEGLIGIBLE = 1e-5
+_LEAST_ALLOWANCE, _ALLOWANCE = 0.001, 0.02
+_GAPS_TRIED = 3
+
+
+def start_ns(link: Calibration, terms: Terms) -> int:
+    """A leg starts later than it asks if its pairs would not last until its round's end."""
+    if terms.round is None:
+        return terms.start_ns
+    life_ns = max(link.at(0).life_ns(terms.min_at_delivery(link.decay_ms)), 0)
+    return max(terms.start_ns, terms.deadline_ns - terms.verdict_margin_ns - life_ns)
+
+
+def allowance(entry: Entry) -> float:
+    """The risk that later orders may add to a timed set. A group pays it on every link."""
+    return _LEAST_ALLOWANCE + _ALLOWANCE * min(entry.risk, 1 - entry.risk)
+
+
+def cost_ns(job: Job, plan: Plan) -> float:
+    """The link time that a timed set asks for. It cannot take more than its window to gather."""
+    held_ns = plan.kept_ns * plan.pairs / plan.source.qubits
+    return min(plan.alone.time[0], max(job.deadline - _start(job), 0)) + held_ns
+
+
+def cadence(entry: Entry) -> Cadence:
+    """A timed set has one turn, as a standing order of one period would."""
+    opens = _start(entry.job)
+    window_ns = max(entry.expires - opens, 1)
+    return Cadence(opens, window_ns, 1, 0, _lead_ns(entry.plan), window_ns, HANDOVER_LIMIT_NS, True)
+
+
+def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
+    """As `Queue.forecast`, for a timed set."""
+    position, expires = queue.position_of(rank), job.deadline - plan.closing_ns
+    ahead, begins = queue.ahead(position, now), max(_start(job), now)
+    in_front = queue.entries[:position]
+    holds = _holds(queue, in_front, "", max(begins, now + ahead[0]), now)
+    work = plan.work(job.remaining, sorted(holds + queue.slipping(plan, position, begins)))
+    kept_ns = keep * max(expires - begins - NEWCOMER_WAITS_NS, 0)
+    entry = Entry(job, plan, rank, expires, work, work.time, keep=keep, kept_ns=kept_ns)
+    entry.start_ns, entry.counted = ahead[0], job.remaining
+    entry.time = _time(entry, in_front, now)
+    entry.risk = _risk(queue, entry, in_front, position, now)
+    return entry
+
+
+def retime(entries: Sequence[Entry], now: int) -> None:
+    """Bring the times of the timed sets up to date. The queue does that for its first entry."""
+    for position, entry in enumerate(entries):
+        if position and entry.job.starts is not None:
+            entry.time = _time(entry, entries[:position], now)
+
+
+def cost_of_passing(queue: "Queue", new: Entry, behind: int, now: int) -> float | None:
+    """The risk that `new` adds to the timed set at `behind`. None if that cannot afford it."""
+    entries, position = queue.entries, queue.position_of(new.rank)
+    entry, passed = entries[behind], entries[position:behind]
+    before = _risk(queue, entry, entries[:behind], behind + 1, now)
+    after = _risk(queue, entry, [*entries[:position], new, *passed], behind + 1, now)
+    return max(after - before, 0) if after - before <= max(entry.allowance, 0) else None
+
+
+def risk_in_a_gap(queue: "Queue", position: int, own: Cumulants, limit: int, now: int) -> float:
+    """The least risk that a job is not done before some timed set in front of it wakes."""
+    in_front, late = queue.entries[:position], 1.0
+    wakings = {each: _wakes(each) - now for each in in_front if each.job.starts is not None}
+    for gap_ns in sorted({min(ns, limit) for ns in wakings.values() if ns > 0})[:_GAPS_TRIED]:
+        awake = [each for each in in_front if wakings.get(each, 0) < gap_ns]
+        ahead = NOTHING
+        for each in awake:
+            if each in wakings:
+                ahead = plus(_at_least(ahead, _start(each.job) - now), each.work.time)
+            else:
+                ahead = plus(ahead, each.time)
+        late = min(late, risk(*plus(ahead, own), gap_ns))
+    return late
+
+
+def is_spoilt_by(entry: Entry, plan: Plan, starts: int | None) -> bool:
+    """Whether the qubits that a job behind takes while this set sleeps would cost the set much."""
+    if plan.recipe is None or (starts is not None and starts >= _start(entry.job)):
+        return False
+    held, limit = plan.fullest(plan.pairs, plan.alone), entry.expires - _start(entry.job)
+    beside = entry.plan.work(entry.plan.pairs, held)
+    harm = _late(entry.plan, beside, limit) - _late(entry.plan, entry.plan.alone, limit)
+    chance = 1.0  # that the job still holds its qubits at the set's start
+    if plan.is_set and starts is None:
+        chance = min(plan.kept_ns / plan.alone.time[0] / 2, 1)
+    return harm * chance > allowance(entry)
+
+
+def _start(job: Job) -> int:
+    assert job.starts is not None
+    return job.starts
+
+
+def _lead_ns(plan: Plan) -> int:
+    """The ends change their devices' rule this long before the start."""
+    return MS + plan.herald_ns
+
+
+def _wakes(entry: Entry) -> int:
+    return _start(entry.job) - _lead_ns(entry.plan)
+
+
+def _over_at(entry: Entry) -> int:
+    """The entry takes none of the link's time after this."""
+    return entry.expires if entry.plan.recipe else entry.job.deadline + entry.plan.opening_ns
+
+
+def _sum(entries: Sequence[Entry]) -> Cumulants:
+    total = NOTHING
+    for entry in entries:
+        total = plus(total, entry.time)
+    return total
+
+
+def _in_the_way(entry: Entry, in_front: Sequence[Entry]) -> Sequence[Entry]:
+    """Those in front, without the last ones if they are over before the entry's start."""
+    count = len(in_front)
+    while count and _over_at(in_front[count - 1]) <= _start(entry.job):
+        count -= 1
+    return in_front[:count]
+
+
+def _points(time: Cumulants, least_ns: float) -> Iterator[tuple[float, float]]:
+    """The later of a random time and `least_ns`, as a few values with their chances."""
+    later = risk(*time, least_ns)
+    yield least_ns, 1 - later
+    for part, weight in _STRATA if later > _NEGLIGIBLE else ((0.5, 1.0),) * (later > 0):
+        yield max(quantile(*time, later * part), least_ns), later * weight
+
+
+def _cumulants(points: list[tuple[float, float]]) -> Cumulants:
+    mean = sum([ns * chance for ns, chance in points])
+    variance = sum([(ns - mean) ** 2 * chance for ns, chance in points])
+    return mean, variance, sum([(ns - mean) ** 3 * chance for ns, chance in points])
+
+
+def _at_least(time: Cumulants, least_ns: float) -> Cumulants:
+    return _cumulants(list(_points(time, least_ns)))
+
+
+def _time(entry: Entry, in_front: Sequence[Entry], now: int) -> Cumulants:
+    """How much later the link is free with the entry than without it."""
+    in_the_way = _in_the_way(entry, in_front)
+    end = plus(_at_least(_sum(in_the_way), _start(entry.job) - now), entry.work.time)
+    most_ns = max(map(_over_at, (entry, *in_the_way))) - now
+    if risk(*end, most_ns) > _STRATA[-1][0]:
+        end = _cumulants([(min(ns, most_ns), chance) for ns, chance in _points(end, 0)])
+    mean, variance, third = (max(a - b, 0) for a, b in zip(end, _sum(in_front), strict=True))
+    return mean, variance, third
+
+
+def _holds(queue: "Queue", in_front: Sequence[Entry], group: str, at: float, now: int) -> Holds:
+    """The qubits that are held at that time, if the earlier rounds of this `group` have failed."""
+    holds, ends = queue.holds(at), float(now)
+    for each in in_front:
+        ends += each.time[0]
+        freed_by = math.inf
+        if group and each.job.group == group:
+            freed_by = each.job.deadline + each.plan.arming_ns + each.plan.closing_ns
+        for kept_ns, count in each.work.leaves:
+            if (free_at := min(min(ends, _over_at(each)) + kept_ns, freed_by)) > at:
+                holds.append((free_at - at, count))
+    return holds
+
+
+def _late(plan: Plan, work: Work, limit: float) -> float:
+    """Nobody knows how full the memory will be, unless the station empties it."""
+    assert work.gathering is not None and plan.recipe is not None
+    limit = (limit - work.shift) / work.stretch
+    late = work.gathering.risk(limit)
+    return late if plan.recipe.empties else max(late, work.gathering.risk(limit, 0, math.inf))
+
+
+def _risk(queue: "Queue", entry: Entry, in_front: Sequence[Entry], behind: int, now: int) -> float:
+    """The entry's risk after those `in_front`, and before the queue's entries from `behind` on."""
+    job, plan, in_the_way = entry.job, entry.plan, _in_the_way(entry, in_front)
+    is_new, ahead = job not in queue.by_job, _sum(in_the_way)
+    least_ns = max(_start(job) - now, plan.opening_ns * is_new)
+    most_ns = max(map(_over_at, in_the_way), default=now) - now
+    if is_new and now + plan.arming_ns >= entry.expires:
+        return 1.0
+    if (is_new or entry.ungranted) and (until := queue.granted_at(entry, now)):
+        least_ns, most_ns = max(least_ns, until - now), most_ns + plan.regrant_ns
+        ahead = plus(ahead, (plan.regrant_ns, 0, 0))
+    slipping = queue.slipping(plan, behind, _start(job))
+    prompt, delayed = (
+        plan.work(plan.pairs, sorted(_holds(queue, in_front, job.group, at, now) + slipping))
+        for at in (now + max(least_ns, ahead[0]), now + (ahead[0] or least_ns))
+    )
+    claim, late = queue.claim_on(entry, now), 0.0
+    for waits_ns, chance in _points(ahead, least_ns):
+        work = delayed if waits_ns > least_ns else prompt
+        begins = now + int(max(min(waits_ns, most_ns), least_ns))
+        limit = entry.expires - begins - entry.kept_ns
+        own = _late(plan, work, limit - claim[0])
+        if turns := queue.turns_at(plan, begins):
+            own = max(own, turns.risk(*plus(work.time, claim), limit))
+        elif claim[1]:
+            own = max(own, risk(*plus(work.time, claim), limit))
+        late += chance * own
+    return min(late, 1.0)
