@@ -132,3 +132,12 @@ Each of eighteen ran with 9 to 39 other streams of luck.
 | Three seeds and two mixes | They fail in no life, and hardly did before. They are ordinary tests, though they show no fix. |
 | A link that turns slow while idle | It passed only because a quicker order now meets that deadline. It fails in every life at 130 to 190 ms, so it has such a deadline. |
 | The other ten | Nine still fail in some lives, and the cause of `removal` 9111077 remains. They stay expected failures, and no known issue was removed. |
+
+## Two later changes
+
+Someone who had written neither checked them against the promises.
+
+| Change | Finding |
+|---|---|
+| The audit allows `history_lost` for an order that [a second old disk brings back](bugs/second-old-disk.md). | The allowance is sound: the order has one outcome, and the nodes' disks are those of a run in which it was served. It was wider than its reason, since a second *empty* or damaged disk also earned it, and those bring nothing back. The later loss must now be a `rollback` or a `move_back`. |
+| test_rate_meter.py lets 2 of 100 seeds miss a fall to 0.75 of the rate, where none of 12 could. | Accepted. The meter misses in 3 of 1,500 seeds, two of which are among the 100, so any further miss fails the test. With other luck it catches a meter that misses 5% in 88% of cases, where the old test did in 46%. It is weaker only below about 1.3%. The promise is for half the rate within 2 s, and that test is unchanged. |

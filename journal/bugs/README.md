@@ -647,3 +647,6 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A kill tore the example driver's file](torn-example-table.md)
 - [An order that a second old disk brought back was called forgotten](second-old-disk.md)
 - [A paused node misjudges a new connection's deadlines (open)](stale-greeting.md)
+- [`fulfilled` hid pairs that a measured order had replaced](fulfilled-hides-replaced-pairs.md)
+- [A dead receiver took its successor's outcome with it](dead-receiver-takes-outcome.md)
+- [The audit blamed the link for three waits that the promises allow](audit-blames-the-link.md)

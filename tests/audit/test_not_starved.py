@@ -205,6 +205,20 @@ def test_one_that_moves_must_also_keep_its_pace(run, each, trouble, found):
     assert run.found() == found
 
 
+@pytest.mark.parametrize(
+    ("set_s", "batches", "found"), [(1.5, 3, set()), (0.5, 3, {"starved"}), (1.5, 2, {"starved"})]
+)
+def test_one_that_is_fulfilled_may_first_wait_for_an_earlier_set(run, set_s, batches, found):
+    earlier = run.submit(SECOND, structs.replace(SENSING, deadline_ms=5000))
+    run.store(at := int((1 + set_s) * SECOND), earlier, 2)
+    run.end(at + MS, earlier)
+    name = run.submit(SECOND, structs.replace(KEY, pairs=3000, deadline_ms=6000))
+    for batch in range(batches):
+        run.measure(3700 * MS + batch * SECOND, name, 1000)
+    run.end(6900 * MS, name, *(() if batches == 3 else ("failed", "deadline")))
+    assert run.found() == found
+
+
 def test_but_not_until_it_fails(run):
     name = run.submit(SECOND, structs.replace(KEY, pairs=1000, deadline_ms=20_000))
     run.end(21 * SECOND - MS, name, "failed", "deadline")

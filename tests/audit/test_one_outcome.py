@@ -338,6 +338,19 @@ def test_an_order_that_a_second_old_disk_brings_back_before_its_acknowledgement(
     assert run.found() == found
 
 
+@pytest.mark.parametrize(
+    ("losses", "found"),
+    [(("wipe", "rollback"), set()), (("rollback", "wipe"), {"order_forgotten"})],
+)
+def test_an_empty_disk_brings_no_order_back(run, losses, found):
+    run.failed_order(reason="history_lost")
+    run.change(r.Acknowledged, t=SECOND + 60 * MS)
+    run.fault("kill", "a", 1.01, 1.02)
+    for action, at_s in zip(losses, (1.02, 1.04), strict=True):
+        run.fault(action, "b", at_s, at_s + 0.01)
+    assert run.found() == found
+
+
 def test_a_running_order_that_a_look_up_does_not_know(run):
     name = run.key_order()
     run.history.append(r.LookedUp(2 * SECOND, "a", "x", name, 2 * SECOND, "unknown"))

@@ -175,6 +175,25 @@ def test_a_void_for_a_pair_that_the_other_end_has(run):
     assert run.found() == {"false_void"}
 
 
+@pytest.mark.parametrize(
+    ("was_lost", "old_disks", "at_s", "is_false"),
+    [(True, "ab", 4, False), (False, "ab", 4, True), (True, "b", 4, True), (True, "ab", 1.5, True)],
+)
+def test_a_true_void_may_be_undone_only_by_two_later_old_disks(
+    run, was_lost, old_disks, at_s, is_false
+):
+    name, pair = run.submit(SECOND, KEY), pair_id(PREFIX, 1)
+    run.measure(2 * SECOND, name, 1)
+    batch, about = run.find(r.Measured, "b"), ("b", "x", name)
+    first = r.Lost(batch.t, *about, PREFIX, batch.seqs, batch.bells) if was_lost else batch
+    again = r.Resumed(5 * SECOND, *about, 0), structs.replace(batch, t=5 * SECOND)
+    run.swap(batch, first, r.Killed(3 * SECOND, "b", "x"), *again)
+    run.history.append(r.Void(2 * SECOND + MS, "a", "x", name, pair, pair))
+    for node in old_disks:
+        run.fault("rollback", node, at_s, at_s + 0.1)
+    assert ("false_void" in run.found()) == is_false
+
+
 @pytest.mark.parametrize("in_doubt", [False, True])
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_only_a_void_in_doubt_may_be_untrue_and_only_after_a_fault(run, in_doubt, is_killed):

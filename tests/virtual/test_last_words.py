@@ -161,6 +161,18 @@ def test_nothing_is_kept_for_a_receiver_that_is_dead():
     assert not kept(cluster, "b")
 
 
+def test_a_successor_hears_the_outcome_of_an_order_whose_pairs_were_all_saved():
+    cluster = forgetful()
+    order = cluster.app("a").order("b", key(20))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    die_for_good(cluster, "b")
+    cluster.run(FORGOTTEN_S)
+    heir = cluster.app("b").second_client(lambda _: None)
+    resumed = heir.session.resume(Cursor(order.name, "a", 20, opened=order.opened), heir.now())
+    heir.nudge()
+    assert run_to_end(cluster, resumed) == ["fulfilled"]
+
+
 def test_what_is_kept_is_bounded_and_the_rest_is_said_to_be_forgotten(monkeypatch):
     monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
     cluster = forgetful(lifelines=False)

@@ -10,11 +10,7 @@ SEEDS = {
     ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
     ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
-    ("closing", 18015847): "the audit wants an outcome for a receiver past the retention time",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
-    ("turmoil", 71031028): "the audit blames the link for sets that a late receiver loses",
-    ("archives", 74005096): "a standing order that overstays its holds misses periods",
-    ("turmoil", 83300569): "the audit forbids the pairs of a void that two old disks have lost",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
     ("archives", 74004378): "a link refuses orders for a delay that has ended",
     ("archives", 76001651): "a node that was paused admits a standing order too late for it",
@@ -32,6 +28,10 @@ def test_a_seed_breaks_no_promise(draw, seed):
     assert run_seed(seed, draw).failures == []
 
 
+def test_a_void_that_two_old_disks_forget_breaks_no_promise():
+    assert run_seed(91501282, "turmoil", split=True).failures == []
+
+
 def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
     assert run_seed(72140328, "turmoil", split=True).failures == []
 
@@ -43,6 +43,8 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
         *[("standing", 9135787), ("standing", 52002717)],
         *[("turmoil", 8400485), ("turmoil", 12005685)],
         *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784), ("mixed", 83300144)],
+        *[("closing", 18015847), ("forgetful", 83000248), ("mixed", 77000382)],
+        *[("turmoil", 71031028), ("turmoil", 83300569), ("archives", 74005096)],
     ],
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):
@@ -50,6 +52,6 @@ def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):
 
 
 @pytest.mark.xfail(reason="the cause is not known", raises=AssertionError)
-@pytest.mark.parametrize("seed", [91501282, 91500692], ids=["false_void", "slow_recovery"])
+@pytest.mark.parametrize("seed", [91500692], ids=["slow_recovery"])
 def test_a_seed_with_workers_breaks_no_promise(seed):
     assert run_seed(seed, "turmoil", split=True).failures == []

@@ -99,9 +99,12 @@ class OwedReports:
             self._asked[untold, who] = Check(connection, connection.probe(now)), list(records)
 
     def _drop_if_dead(self, untold: UntoldOrders, who: Client, records: dict[int, Record]) -> None:
-        """A later client is still owed the pairs that the dead one had not acknowledged."""
         end, last = self._end, next(reversed(records.values()))
         side = LinkOrder.at(end.host.node, last).side
         if end.host.is_alive(last.seat(side).lifeline) is False:
-            saved = [r.opened for r in records.values() if r.cursors[side].through >= r.committed]
-            untold.drop(who, saved)
+            untold.drop(who, [r.opened for r in records.values() if not _is_inherited(r, side)])
+
+
+def _is_inherited(record: Record, side: int) -> bool:
+    """A later client is owed the pairs that were not acknowledged, and any order it can resume."""
+    return record.ticket.terms.is_resumable or record.cursors[side].through < record.committed

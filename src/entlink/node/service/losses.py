@@ -26,6 +26,17 @@ def in_doubt(order: LinkOrder, voids: Runs) -> Runs:
     return voids and overlapping(voids, order.record.notes.in_doubt[1 - order.side])
 
 
+def is_fulfilled_as_recorded(record: Record) -> bool:
+    """Whether the order is fulfilled, and by the very pairs that the record counts.
+
+    A measured order replaces its lost pairs. If two old disks are from before its seal, its verdict
+    says nothing about the pairs that they list.
+    """
+    if record.verdict is None or record.verdict.state != "fulfilled":
+        return False
+    return record.ticket.terms.mode == "keep" or (record.ended and record.failure is None)
+
+
 def may_be_anothers(order: LinkOrder, client: str, start: int, end: int) -> bool:
     """Whether an earlier client at this end may have been sent some of these pairs."""
     return not _is_only_client(order, client) and _perhaps_sent(order, start, end) != NO_SPAN
@@ -79,9 +90,8 @@ def _is_only_client(order: LinkOrder, client: str) -> bool:
 
 
 def _is_whole(record: Record) -> bool:
-    """Whether the order is fulfilled, for which both applications had to report every pair."""
-    is_fulfilled = record.verdict is not None and record.verdict.state == "fulfilled"
-    return is_fulfilled and not record.ticket.terms.periods
+    """Whether both applications have reported every pair, and the record has all their losses."""
+    return is_fulfilled_as_recorded(record) and not record.ticket.terms.periods
 
 
 def _is_gone(end: End, order: LinkOrder) -> bool:

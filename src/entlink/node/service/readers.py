@@ -223,7 +223,7 @@ class Readers(metaclass=Slotted):
                 if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                     self._conclude(order, reader)
             if record.verdict:
-                more = is_open and record.verdict.state != "fulfilled"
+                more = is_open and not losses.is_fulfilled_as_recorded(record)
                 _say_whether_more_may_follow(order, reader, more)
         if not is_open:
             if not (record.verdict or record.failure):  # The peer has forgotten how it ended.

@@ -9,7 +9,7 @@ from entlink.lab.audit.evidence import faults
 from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
 from entlink.lab.audit.evidence.faults import LOSES_DISK, STOPS_NODE
 from entlink.lab.audit.evidence.history import Application, History
-from entlink.lab.audit.evidence.links import SECOND, link_between
+from entlink.lab.audit.evidence.links import MS, SECOND, link_between
 from entlink.lab.audit.evidence.noticing import after_seeing
 from entlink.lab.audit.evidence.spells import Interval, Spells
 from entlink.lab.audit.evidence.stories import EndStory, Story
@@ -21,6 +21,8 @@ RECOVERY_NS = 2 * SECOND
 """How long after its end a fault may still keep a link from serving."""
 SETTLE_NS = 3 * SECOND
 """The undisturbed time before the run's end in which news must have reached the other end."""
+UNNOTICED_KILL_NS = SECOND // 10
+"""A node may give an order to a client that has been dead for so long."""
 BRIEF_SHARE = 0.02
 """Applications that stand still for less of some time hardly change what happens in it."""
 
@@ -210,10 +212,26 @@ class Disruptions:
             returns = [self.clocks.latest(each.at) for each in reports if each.is_resumption]
             for kill in self._history.kills.get(who, ()):
                 at = self.clocks.earliest(kill)
-                if self.clocks.elapsed(story.submitted, kill)[1] >= 0:
+                if (after_ns := self.clocks.elapsed(story.submitted, kill)[1]) >= 0:
                     spells.append((at, min((t for t in returns if t >= at), default=FOREVER)))
+                elif after_ns > -UNNOTICED_KILL_NS and reports and reports[0].is_resumption:
+                    spells.append((at, returns[0]))  # The order went to the dead client.
         idle = (spell for spells in self.idleness(story) for spell in spells)
         return Spells([*((a, b + RECOVERY_NS) for a, b in spells), *idle])
+
+    def overstays(self, story: Story) -> Spells:
+        """When an application had halves past its hold, which its node could not yet take back.
+
+        The other application may have got their partners later, and has `use_within_ms` for them.
+        """
+        assert story.terms is not None
+        hold_ns, use_ns = int(story.terms.hold_ms * MS), int((story.terms.use_within_ms or 0) * MS)
+        return Spells(
+            self._widened((at + hold_ns, min(reset_at, at + hold_ns + use_ns)))
+            for end in story.ends
+            for _, at, reset_at in end.resets or ()
+            if use_ns and reset_at > at + hold_ns
+        )
 
     def clock_upset_at(self, story: Story) -> int:
         """When, in an order's life, the link got a new clock or an application's was slewed."""
@@ -259,9 +277,17 @@ class Disruptions:
             self.ended - span_ns, self.ended
         )
 
+    def loss_forgotten(self, story: Story, end: EndStory, key: int) -> bool:
+        """Whether an earlier client reported the pair lost, and both disks were lost after that."""
+        lost_at = self._history.given_up.get((story.name, end.node, key))
+        return lost_at is not None and self._disks_lost(story, lost_at)
+
     def history_lost(self, story: Story) -> bool:
-        """Whether, since the order, one end lost its disk before the other had caught up."""
-        since = self.clocks.earliest(story.submitted)
+        return self._disks_lost(story, story.submitted)
+
+    def _disks_lost(self, story: Story, stamp: int) -> bool:
+        """Whether, since that stamp, one end lost its disk before the other had caught up."""
+        since = self.clocks.earliest(stamp)
         blocked = self._on_link(story.link, faults.holds_up_news)
         a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
         losses = list(product(a, b))
@@ -283,12 +309,15 @@ class Disruptions:
         assert story.acknowledged_at is not None
         since, by = self.clocks.earliest(story.submitted), self.clocks.latest(story.acknowledged_at)
 
-        def count(node: str, actions: Collection[str]) -> int:
-            return sum(since <= start <= by for start, _ in self._spells_of(node, actions))
+        def starts(node: str, actions: Collection[str]) -> list[int]:
+            return [start for start, _ in self._spells_of(node, actions) if since <= start <= by]
+
+        def brings_back(node: str) -> bool:
+            lost_at = min(starts(node, LOSES_DISK), default=FOREVER)
+            return any(start > lost_at for start in starts(node, ("rollback", "move_back")))
 
         ends = story.link.split(":")
-        both_stopped = all(count(node, STOPS_NODE) for node in ends)
-        return both_stopped and any(count(node, LOSES_DISK) > 1 for node in ends)
+        return all(starts(node, STOPS_NODE) for node in ends) and any(map(brings_back, ends))
 
     def both_restarted(self, story: Story) -> bool:
         """Whether, since the order, each end has lost what it had not yet synced."""

@@ -34,6 +34,8 @@ class History:
         self.actions: set[str] = set()
         """Of the faults on record so far."""
         self.not_reading: dict[Application, list[Interval]] = {}
+        self.given_up: dict[tuple[str, str, int], int] = {}
+        """By order, node and pair: when a client reported a loss that its successor lacks."""
         self.sharing: list[tuple[int, records.Sharing]] = []
         self.started: int | None = None
         self.ended: int | None = None
@@ -188,6 +190,9 @@ class History:
         unsaved, lost = set(end.reported[saved:]), end.lost or set()
         end.unsaved = (unsaved - lost).union(end.unsaved or ())
         end.lost = lost - unsaved
+        for key in lost & unsaved:
+            assert end.last_lost_at is not None
+            self.given_up.setdefault((record.order, end.node, key), end.last_lost_at)
         del end.reported[saved:]
         end.last_reported = "", -1
         if end.reported:

@@ -1,7 +1,5 @@
 """Promise 1: the two ends of an order report the same pairs."""
 
-from functools import partial
-
 from entlink.lab.audit.evidence.disruptions import Disruptions
 from entlink.lab.audit.evidence.stories import EndStory, Story
 from entlink.lab.audit.evidence.truth import MEASURED, STORED, pair_id
@@ -91,7 +89,11 @@ def _check_voids(
 
     # A void that is not marked in doubt must be true. One that is marked needs a cause.
     has_cause = disruptions.unheard((there.node, there.app), story)
-    is_false = partial(is_void, counts_doubt=not has_cause)
+
+    def is_false(key: int) -> bool:
+        is_voided = is_void(key, counts_doubt=not has_cause)
+        return is_voided and not disruptions.loss_forgotten(story, there, key)
+
     if here.voids and (false := min(filter(is_false, there.kept()), default=None)) is not None:
         detail = f"{here.node} was told that {link.pair_id(false)} is void, but {there.node} has it"
         findings.violation(Kind.FALSE_VOID, detail, story.name)

@@ -169,6 +169,15 @@ class PeriodChecker:
                 int(latest + (period + 1) * period_ns * (1 + DRIFT) + HAND_OVER_NS),
             )
         ]
+        overstays = self._disruptions.overstays(story)
+        calm = [
+            period
+            for period in calm
+            if period in shared
+            or not overstays.touch(
+                int(soonest + (period - 0.5) * period_ns), int(latest + (period + 1) * period_ns)
+            )
+        ]
         missed, risk = sum(period not in shared for period in calm), 1 - story.chance
         if (p := binomial_tail(len(calm), risk, missed)) < SIGNIFICANCE:
             detail = (

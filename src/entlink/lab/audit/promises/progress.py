@@ -26,6 +26,8 @@ BOOKING_NS = 5 * SECOND
 """A measured order with a later deadline keeps an even pace,"""
 MOST_BEHIND_NS, MOST_BEHIND, LUCK_SIGMAS = 9 * SECOND, 0.4, 6
 """but for so long or this part of its time, which includes the open batch, and for its luck."""
+USUAL_WAIT_NS = SECOND
+"""That includes a wait of this length for the order in front."""
 AMPLE = 4
 """An order was given up needlessly if the link had this many times the time that it needed."""
 
@@ -122,7 +124,8 @@ class ProgressChecker:
         last = min(disruptions.ended, *map(clocks.earliest, over))
         spells = (*disruptions.unsteady(story), *disruptions.absences(story))
         last = min([last, *(a for a, b in spells if b >= start and b - a >= BRIEF_STALL_NS)])
-        allowed_ns, got = min(MOST_BEHIND_NS, MOST_BEHIND * deadline_ns), 0
+        waited_ns = self._wait_behind_set(start) if story.fulfilled else 0
+        allowed_ns, got = min(MOST_BEHIND_NS, MOST_BEHIND * deadline_ns + waited_ns), 0
         batches = [(clocks.earliest(at), size) for at, size in story.requester.progress or ()]
         for at, size in (*batches, (last, 0)):
             due = terms.pairs * (min(at, last) - start - allowed_ns) / deadline_ns
@@ -131,6 +134,17 @@ class ProgressChecker:
                 return f"{got} pairs after {after_s:.1f} s, where its pace gives over {due:.0f}"
             got += size
         return ""
+
+    def _wait_behind_set(self, start: int) -> int:
+        """For how long one earlier set went on gathering, beyond the usual wait for a turn."""
+        clocks = self._clocks
+        ends = (
+            clocks.latest(other.open_until)
+            for other in self._admitted
+            if other.terms and other.terms.together and other.terms.mode == "keep"
+            if not other.is_standing and clocks.earliest(other.submitted) <= start
+        )
+        return max(max(ends, default=0) - start - USUAL_WAIT_NS, 0)
 
     def _link_was_idle(self, story: Story, start: int, end: int) -> bool:
         """Whether the other orders left most of the link's time unused."""
