@@ -646,7 +646,9 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [`1,500` was read as 1 where its row had no note](spilt-number-fills-empty-note.md)
 - [A kill tore the example driver's file](torn-example-table.md)
 - [An order that a second old disk brought back was called forgotten](second-old-disk.md)
-- [A paused node misjudges a new connection's deadlines (open)](stale-greeting.md)
+- [A paused node misjudged a new connection's deadlines](stale-greeting.md)
+- [Ctrl-C lost a blocking client's verdict](interrupt-loses-verdict.md)
+- [A holder forgot which request had made an order](put-away-forgets-request.md)
 - [`fulfilled` hid pairs that a measured order had replaced](fulfilled-hides-replaced-pairs.md)
 - [A dead receiver took its successor's outcome with it](dead-receiver-takes-outcome.md)
 - [The audit blamed the link for three waits that the promises allow](audit-blames-the-link.md)

@@ -11,6 +11,3 @@ A blocking client was safe, as it closes itself at exit.
 **Fix.** The task writes the waiting lines when it is cancelled.
 
 **Test.** tests/client/test_writing.py.
-
-**What is left.** Ctrl-C can strike after a blocking call has taken lines from the outbox, and before it has written them. That lost a verdict in 6 of 220 interrupts that
-were aimed into such calls, and `close` returned each of the six as unrecorded. It is a [known issue](../../docs/known-issues.md#outcomes-that-are-late-or-uncertain).

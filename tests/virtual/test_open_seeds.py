@@ -13,7 +13,6 @@ SEEDS = {
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
     ("archives", 74004378): "a link refuses orders for a delay that has ended",
-    ("archives", 76001651): "a node that was paused admits a standing order too late for it",
 }
 
 
@@ -40,7 +39,7 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
     ("draw", "seed"),
     [
         *[("lifecycle", 8240), ("mixed", 9100080), ("moves", 31881), ("overdue", 51001380)],
-        *[("standing", 9135787), ("standing", 52002717)],
+        *[("standing", 9135787), ("standing", 52002717), ("archives", 76001651)],
         *[("turmoil", 8400485), ("turmoil", 12005685)],
         *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784), ("mixed", 83300144)],
         *[("closing", 18015847), ("forgetful", 83000248), ("mixed", 77000382)],
