@@ -50,7 +50,7 @@ COMMANDS = {
         "upgrade": "switch all hosts together to the installed release",
         "rotate": "replace all secrets, in three phases",
         "reload": "make this machine's processes read the files again",
-        "drain": "make a node refuse new orders, and wait for its stored ones",
+        "drain": "take a node or a link out of service, once its stored orders are over",
         "restart": "drain a node and restart it",
         "stop": "drain a node, stop it, and keep it stopped",
         "start": "let a stopped node run again",

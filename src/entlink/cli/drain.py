@@ -1,24 +1,33 @@
-"""Make a node refuse new orders, and wait until it has no stored order open.
+"""Make a node or a link refuse new orders, and wait until it has no stored order open.
 
-Measured and standing orders are not waited for: they carry on after a restart. A restart ends the
-draining, unless it was asked for with --keep.
+entlink drain n0007
+entlink drain n0007:n0012
+entlink drain n0007:n0012 --undo
+
+A drained node goes on serving its measured and standing orders. A restart ends its drain, unless
+that was asked for with --keep.
+
+A drained link stops its attempts. Its measured orders wait, and its standing orders miss their
+periods. It stays drained until --undo, and its nodes' other links serve on.
 """
 
 import argparse
 
-from entlink.cli import steering
+from entlink.cli import link_drain, steering
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    steering.add_node_options(parser)
+    steering.add_node_options(parser, "NODE|A:B")
     how = parser.add_mutually_exclusive_group()
     how.add_argument("--keep", action="store_true", help="across restarts; on its own machine")
     how.add_argument("--undo", action="store_true", help="admit orders again")
 
 
 def run(args: argparse.Namespace) -> int:
+    if ":" in args.node:
+        return link_drain.run(args, args.node)
     if args.keep:
         files.write(steering.own_layout(args).hold(args.node, "drained"), b"", files.PRIVATE)
     elif args.undo:

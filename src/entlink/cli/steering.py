@@ -34,8 +34,8 @@ HEARD_WITHIN_S = 5
 UNHEARD = ("away", "interrupted")
 
 
-def add_node_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("node")
+def add_node_options(parser: argparse.ArgumentParser, metavar: str = "node") -> None:
+    parser.add_argument("node", metavar=metavar)
     add_directory(parser)
     parser.add_argument(
         "--timeout",

@@ -11,6 +11,7 @@ from entlink.hardware import device
 from entlink.link.alarms import Alarms
 from entlink.link.archive_copy import ArchiveCopy
 from entlink.link.capacity import Excess
+from entlink.link.drain import LinkDrain
 from entlink.link.far_holds import FarHolds
 from entlink.link.hardware.channels import Hardware
 from entlink.link.hardware.commands import Commands
@@ -113,6 +114,8 @@ class End(metaclass=Slotted):
             overstays=self._on_overstay,
         )
         self.far_holds = FarHolds(self.qubits, self.peer)
+        parts = self.replica, self.peer, self.hardware, self.qubits, self.alarms
+        self.drain = LinkDrain(*parts, self._on_drain, count=config.drains, leads=self.leads)
         self.operations = Operations(
             self.qubits,
             self._commands,
@@ -163,6 +166,7 @@ class End(metaclass=Slotted):
             peer.DiskState: self.disks.peer_says,
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
+            records.Drains: lambda drains, now: self.drain.hear(drains.count, now),
             peer.Echo: self.peer_word.peer_says,
             peer.RecallPart: self.archive_copy.lend_part,
             peer.RecallName: self.archive_copy.lend_name,
@@ -191,6 +195,7 @@ class End(metaclass=Slotted):
             self.role.new_calibration(old.calibration)
         if config.calibration != old.calibration or parties != old.parties:
             self.follow_sessions(now)
+        self.drain.hear(config.drains, now)
 
     def greeted(self, channel: Channel, greeting: bytes, now: int) -> None:
         session = channel.session
@@ -261,9 +266,13 @@ class End(metaclass=Slotted):
 
     def objection(self, terms: Terms, now: int) -> Quote | None:
         """The refusal that the link's trouble earns these terms."""
-        if (reason := self.trouble(now, terms.deadline_ns)) is Reason.OVERLOADED:
+        if (reason := self.trouble(now, terms.deadline_ns)) is None:
+            return None
+        if self.drain.is_on and reason is not Reason.NO_SUCH_LINK:
+            return refusal(Reason.DRAINING)  # Any other trouble may be the planned work itself.
+        if reason is Reason.OVERLOADED:
             return replace(refusal(reason), cause=self.cause_of_delay(now))
-        return refusal(reason) if reason else None
+        return refusal(reason)
 
     def cause_of_delay(self, now: int) -> Cause:
         """A stall and a brief cut look alike, and `delay` is true of both."""
@@ -303,7 +312,9 @@ class End(metaclass=Slotted):
         if self.host.log.trouble:
             return Reason.DISK_TROUBLE
         trouble = self.hardware.trouble(now)
-        return Reason.DRAINING if self.host.draining and trouble in NO_FAULT else trouble
+        if (self.host.draining or self.drain.refuses) and trouble in NO_FAULT:
+            return Reason.DRAINING
+        return trouble
 
     def follow_sessions(self, now: int) -> None:
         """Any new session ends the epoch, as a herald or a command may have gone with the old."""
@@ -313,6 +324,7 @@ class End(metaclass=Slotted):
         self._sessions = to_peer.session, to_station.agreed, to_device.agreed
         self.grants.end_epoch()
         if old_peer != to_peer.session:
+            self.drain.tell_peer()  # The peer so hears of a drain before it has caught up.
             self.replica.restart(now)
             self.disks.new_session()
             self.ration.new_session()
@@ -473,6 +485,10 @@ class End(metaclass=Slotted):
         self.role.tell(peer.Overstay(hold.order.name, first, count, for_ns), now)
 
     # The peer
+
+    def _on_drain(self, now: int) -> None:
+        self.far_holds.ask_again()
+        self.role.new_condition(now)
 
     def _ask_for_damaged_orders(self) -> None:
         """Start a new session, whose catch-up asks the peer for the orders that were damaged."""

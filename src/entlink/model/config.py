@@ -24,6 +24,11 @@ _NOWHERE = "", 0
 _NO_HARDWARE = Calibration(1, 1, km=0, attempt_hz=1, success_prob=1, fidelity=0.75, decay_ms=1)
 
 
+def is_drained(drains: int) -> bool:
+    """Whether a link is out of service, after so many drains and their reversals."""
+    return drains % 2 == 1
+
+
 class LinkEnd(Struct, frozen=True):
     """A link as one of its nodes sees it."""
 
@@ -42,6 +47,8 @@ class LinkEnd(Struct, frozen=True):
     removals: int = 0
     """How often the link has been removed. No order outlives a change of this."""
     parties: LinkParties = LinkParties()
+    drains: int = 0
+    """How often an operator has drained the link, or has undone that."""
 
     @classmethod
     def removed(

@@ -12,6 +12,7 @@ from entlink.client.aio import AsyncClient
 from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError, EntlinkError
+from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
@@ -33,6 +34,7 @@ class NodeProbe:
     """One connection to one node. After a failure it stays closed until the next question."""
 
     def __init__(self, layout: Layout, node: str, timeout_s: float) -> None:
+        self.node = node
         self._credential = layout.credential(node, OPERATOR)
         self._stopped = layout.hold(node, "stopped")
         self._timeout_s = timeout_s
@@ -45,6 +47,9 @@ class NodeProbe:
 
     async def look_up(self, order: str) -> Status | NoAnswer:
         return await self._ask(lambda client: client.look_up(order))
+
+    async def drain_link(self, peer: str, drains: int) -> NoAnswer | None:
+        return await self._ask(lambda c: c.drain(is_drained(drains), peer=peer, drains=drains))
 
     async def try_processor(self) -> NoAnswer | None:
         """Run programs that do nothing."""

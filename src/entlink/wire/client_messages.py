@@ -279,6 +279,10 @@ class Drain(_Question, omit_defaults=True):
     draining: bool = True
     pause: bool = False
     """The drain also holds measured orders back."""
+    peer: Name | None = None
+    """Drain only the link to this neighbour, at both its ends and across restarts."""
+    drains: Annotated[int, Meta(ge=0, le=1 << 30)] | None = None
+    """The link's count of drains and reversals, with this one. A late request then does nothing."""
 
 
 Request = (
@@ -645,6 +649,10 @@ class LinkReport(Struct):
     """How often the link has been removed. Each time it is added again, it has a new station."""
     is_copying_archive: bool = False
     """This end started with an empty disk, and serves before it has the link's finished orders."""
+    drains: int = 0
+    """How often the link has been drained, or that undone. It is drained while this is odd."""
+    rests: bool = False
+    """The drained link has no stored order left, and makes no attempts."""
 
 
 class Report(_Event):
@@ -664,6 +672,8 @@ class Report(_Event):
     removed_links: list[LinkReport] = []
     """Those with refusals or failures."""
     workers: int = 1
+    silent_workers: list[int] = []
+    """These have not answered in time, so their links are left out."""
 
 
 Event = (

@@ -8,6 +8,7 @@ from entlink.model.orders import Quote, Reason
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.wire.records import (
+    Drains,
     Fact,
     Forgotten,
     Granted,
@@ -307,6 +308,7 @@ PeerMessage = (
     | QubitsHeld
     | Echo
     | Strain
+    | Drains
     | Notice
     | FromLead
 )

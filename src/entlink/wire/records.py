@@ -252,6 +252,14 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     """With a loss: the fidelity that test pairs showed."""
     after_loss: bool = False
     """Finished orders are lost, as an end had yet to copy them. So a new history begins."""
+    rests: bool = False
+    """The link is drained, so its devices make no attempts, and its open orders wait."""
+
+
+class Drains(Struct, frozen=True, array_like=True, tag=28):
+    """The highest count of the link's drains and their reversals that an end has heard."""
+
+    count: int = 0
 
 
 class Found(Struct, frozen=True, array_like=True, tag=15):

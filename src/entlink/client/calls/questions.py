@@ -69,12 +69,23 @@ def inspect(client: BaseClient, /, peer: str | None = None) -> Steps[wire.Report
     return ask(client, wire.Inspect, wire.Report, peer=peer)
 
 
-def drain(client: BaseClient, /, draining: bool = True, *, pause: bool = False) -> Steps[None]:
+def drain(
+    client: BaseClient,
+    /,
+    draining: bool = True,
+    *,
+    pause: bool = False,
+    peer: str | None = None,
+    drains: int | None = None,
+) -> Steps[None]:
     """For operators: make the node refuse new orders, or stop refusing them.
 
-    With `pause`, its measured orders get no pairs either.
+    With `pause`, its measured orders get no pairs either. With `peer`, only that link is drained,
+    at both its ends and across restarts. `drains` numbers such a request, as `entlink drain` does.
     """
-    yield from ask(client, wire.Drain, wire.Ok, draining=draining, pause=pause)
+    yield from ask(
+        client, wire.Drain, wire.Ok, draining=draining, pause=pause, peer=peer, drains=drains
+    )
 
 
 def _name_of(client: BaseClient, order: str | BaseOrder[Any]) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
@@ -16,6 +17,8 @@ from entlink.lab.virtual.network import TAMPERING, VirtualNetwork
 from entlink.lab.virtual.node import IO_STEPS, NodeProcess
 from entlink.lab.virtual.process import Process, Step
 from entlink.lab.virtual.station import StationProcess
+from entlink.model.config import is_drained
+from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 from entlink.simulator.midpoint import HardwareConditions
@@ -30,7 +33,7 @@ NODE_ACTIONS = NODE_KILLS | {
     "drain", "rot", "read_error",
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station", "move_station"})
-STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy"}
+STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy", "drain_link"}
 PROCESSOR_ACTIONS = frozenset({"kill_processor", "pause_processor"})
 """The audit is not told of these, so they excuse nothing that befalls an order."""
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
@@ -38,6 +41,9 @@ CLOSES, DETACHES = 1, 2
 """As the value of `kill_app`: the application exits in good order."""
 REBOOTS, IS_PAUSED, RUNS_ON = range(3)
 """As the value of a move: what the former host does until the fault ends."""
+
+LEAD_ONLY, FOLLOWER_ONLY = 1, 2
+"""As the value of `drain_link`: the only end that gets the new files."""
 
 Heal = Callable[[], object]
 
@@ -85,6 +91,8 @@ class VirtualInjector:
         self._record = record
         self._old_disks: dict[tuple[Fault, str], Snapshot] = {}
         self._full_disks: Counter[MemoryDisk] = Counter()
+        self._link_drains: Counter[str] = Counter()  # those in force
+        self._drain_counts: Counter[str] = Counter()
         self._awaiting_cue: list[tuple[Moment, Callable[[], object]]] = []
         self.start_ns = 0
         """When the faults' times count from."""
@@ -250,6 +258,12 @@ class VirtualInjector:
                 return victim.impair(HardwareConditions(brightness=fault.value))
             case "noisy", StationProcess():
                 return victim.impair(HardwareConditions(fidelity_loss=fault.value))
+            case "drain_link", StationProcess():
+                ends = victim.name.split(":")
+                self._drain_link(
+                    victim.name, 1, [ends[round(fault.value) - 1]] if fault.value else ends
+                )
+                return partial(self._drain_link, victim.name, -1, ends)
             case "slew", NodeProcess():
                 there = [a for a in self._applications.values() if a.credential.node == victim.name]
                 for process in (victim, *there):
@@ -289,6 +303,20 @@ class VirtualInjector:
     def _drain(self, node: str, draining: bool) -> None:
         operator = self._operator(node)
         operator.post(lambda: operator.player.ask(wire.Drain, None, draining=draining))
+
+    def _drain_link(self, link: str, change: int, told: list[str]) -> None:
+        self._link_drains[link] += change
+        self._drain_counts[link] += is_drained(self._drain_counts[link]) != bool(
+            self._link_drains[link]
+        )
+        for node in map(self._nodes.__getitem__, told):
+            ends = tuple(
+                replace(end, drains=self._drain_counts[link])
+                if link_name(node.name, end.peer) == link
+                else end
+                for end in node.config.links
+            )
+            node.reload(replace(node.config, links=ends))
 
     def _fill_disk(self, node: NodeProcess, change: int) -> None:
         self._full_disks[node.disk] += change

@@ -32,6 +32,7 @@ from entlink.wire.records import (
     STAMP_BITS,
     Acked,
     Change,
+    Drains,
     Epoch,
     Forgotten,
     Found,
@@ -79,6 +80,7 @@ class Book(metaclass=Slotted):
         self.lacks = Lacks()
         self.removed = Removed()
         self.paired = Paired()
+        self.drains = Drains()
         self.untold = UntoldOrders(node)
         self.untold_copies = UntoldOrders(node)
         """Those that were copied late are kept apart, or they would crowd out newer ones."""
@@ -204,6 +206,8 @@ class Book(metaclass=Slotted):
                 self.removed = entry
             case Paired():
                 self.paired = entry
+            case Drains():
+                self.drains = entry
             case Found(number):
                 if self.found is None or number >= self.found.number:
                     self.found = entry
@@ -240,6 +244,8 @@ class Book(metaclass=Slotted):
             yield self.removed
         if self.paired != Paired():
             yield self.paired
+        if self.drains.count:
+            yield self.drains
         yield from map(Untold, (*self.untold_copies, *self.untold))
         for order in self.open.values():
             yield OrderOpened(order.record)

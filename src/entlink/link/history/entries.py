@@ -6,7 +6,7 @@ Entries are stored by position, so a release that changes one needs a new disk f
 from msgspec import Struct
 
 from entlink.model.time import NEVER
-from entlink.wire.records import Fact, Forgotten, Marks, Record, Uncopied
+from entlink.wire.records import Drains, Fact, Forgotten, Marks, Record, Uncopied
 
 
 class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -69,5 +69,6 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-)
+    | Drains
+)  # fmt: skip
 """The log stores each entry with the name of its link."""

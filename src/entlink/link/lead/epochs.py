@@ -3,6 +3,7 @@
 Every new session, with the follower or between either end and the hardware, starts an epoch. So
 within one, the station's numbering is unbroken and no herald or command has been lost. A change
 in the fidelity that test pairs show starts one too, so that every open order is planned for it.
+A drained link rests in an epoch of its own, so its orders later carry on as after any outage.
 
 An epoch opens only once both disks have every earlier decision. So an old disk cannot show a later
 epoch than its peer's, and yet lack an order that was acknowledged.
@@ -24,6 +25,9 @@ from entlink.wire.records import STAMP_BITS, Epoch, Grant
 _FIRST_COUNTS = 1 << (STAMP_BITS - 2)
 """An epoch's stamps start at a random count, as its number repeats if both disks are lost."""
 _LAST_COUNT = 1 << (STAMP_BITS - 1)
+_LAST_BATCHES_NS = 500 * MS
+"""A drained link rests no sooner, so that the measured pairs on their way reach their orders."""
+_LOOK_AGAIN_NS = 50 * MS
 _LABELS = bytes(byte & 3 for byte in range(256))
 
 
@@ -33,21 +37,39 @@ class Epochs:
         self.current: Epoch | None = None
         self.active = False
         """The lead decides only in an epoch that is safe, so a stamp is never used twice."""
-        self.findings = Findings(end, self._found_otherwise)
+        self.findings = Findings(end, self._wind_down)
         self._end = end
         self._random = Random(end.host.random_bytes(8))
         self._hardware = (0, 0, 0)  # the generations when the epoch was opened
         self._served = (0, 0, 0)  # the generations of the last epoch that a new loss ended
         self._stamp = self._seq = 0
         self._is_winding_down = False
+        self._is_rest_due = False
 
     def restart(self) -> None:
         """The session with the follower has changed."""
         self.follower, self.active, self.current = Condition(0, None), False, None
         self._is_winding_down, self._served = False, (0, 0, 0)
 
-    def _found_otherwise(self, now: int) -> None:
-        """The fidelity has changed. Stop binding, and let bound pairs reach both ends first."""
+    def _rest_if_idle(self, _: None, now: int) -> None:
+        if self.current is None or self.current.rests or not self._end.drain.is_on:
+            return
+        if self._may_rest():
+            self._is_rest_due = True
+            self._end.drain.note_rest(True)
+            self._wind_down(now)
+        else:
+            self._end.alarms[self._rest_if_idle, None] = now + _LOOK_AGAIN_NS
+
+    def _may_rest(self) -> bool:
+        """Whether the link is drained, and has only orders that can wait."""
+        records = (order.record for order in self._end.book.open.values())
+        return self._end.drain.is_on and all(
+            r.ended or r.ticket.terms.is_resumable for r in records
+        )
+
+    def _wind_down(self, now: int) -> None:
+        """The epoch must end. Stop binding, and let bound pairs reach both ends first."""
         if self.active and all(self._hardware) and not self._is_winding_down:
             self._is_winding_down, self._served = True, self._hardware
             self._end.fences.wind_down()
@@ -75,21 +97,29 @@ class Epochs:
         end = self._end
         catch_up = end.replica.catch_up
         hardware = self._generations()
+        if not end.drain.is_on:
+            end.alarms.pop((self._rest_if_idle, None), None)
+        elif not end.drain.rests:
+            end.alarms.setdefault((self._rest_if_idle, None), now + _LAST_BATCHES_NS)
         end.epoch_is_due = self.current is None or (
             (hardware != self._hardware and all(hardware))
+            or self._is_rest_due
+            or (self.current.rests and not end.drain.is_on)
             or self._stamp - (self.current.number << STAMP_BITS) > _LAST_COUNT
         )
         if not (end.epoch_is_due and catch_up and catch_up.done):
             return
         if self.current and (end.replica.awaits_peer or self._is_winding_down or not self.active):
             return
-        end.epoch_is_due = False
+        end.epoch_is_due = self._is_rest_due = False
         self.findings.recall(now)
         self.findings.save(now)
         is_first = end.replica.state is not SERVING
         self.current = self._new(cold=catch_up.cold and is_first)
         if catch_up.has_lost_archive and is_first:
             self.current = replace(self.current, after_loss=True)
+        if self._may_rest():
+            self.current = replace(self.current, rests=True)
         self._stamp = (self.current.number << STAMP_BITS) + self.current.nonce % _FIRST_COUNTS
         self._hardware, self.active, self._seq = self._generations(), False, 1
         end.grants.end_epoch()

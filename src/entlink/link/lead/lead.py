@@ -247,6 +247,8 @@ class Lead(metaclass=Slotted):
                 reservations.streams(job, now)
             return
         if order.standing:
+            if end.drain.rests:
+                return
             self._standing.regranting(order, job)
         if planned := reservations.grant(order, job, now):
             count, slot = planned
@@ -355,8 +357,14 @@ class Lead(metaclass=Slotted):
         self._follow_pauses(now)
 
     def _follow_pauses(self, now: int) -> None:
-        """An end that is about to move must be left with no outcomes that only its disk has."""
-        if self._is_paused != (self._end.host.pauses or self._epochs.follower.pauses):
+        """Measured orders wait while the link is drained, and while an end is about to move.
+
+        That end must be left with no outcomes that only its disk has.
+        """
+        end = self._end
+        if self._is_paused != (
+            end.drain.refuses or end.host.pauses or self._epochs.follower.pauses
+        ):
             self._is_paused = not self._is_paused
             for order in list(self._end.book.open.values()):
                 self.advance(order, now)

@@ -3,6 +3,7 @@
 import logging
 
 from entlink.link.host import Host
+from entlink.model.config import is_drained
 from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.clients import Clients
@@ -25,10 +26,28 @@ class Console:
     def handle(self, connection: ClientConnection, request: Inspect | Drain, now: int) -> None:
         if not self._clients.is_operator(connection):
             connection.send(Error("denied", "only an operator may ask this", request.ref))
+        elif isinstance(request, Drain) and request.peer:
+            self._drain_link(connection, request, request.peer, now)
         elif isinstance(request, Drain):
             connection.send(self._drain(request, now))
         else:
             connection.send(self._report(request, now))
+
+    def _drain_link(
+        self, connection: ClientConnection, request: Drain, peer: str, now: int
+    ) -> None:
+        """The answer waits until the disk has the drain."""
+        link, count = self._links.to(peer), request.drains
+        if link is None or link.end.is_removed:
+            connection.send(Error("invalid", f"this node has no link to {peer}", request.ref))
+        elif count is not None and is_drained(count) != request.draining:
+            why = "`drains` must be odd for a drain, and even for its reverse"
+            connection.send(Error("invalid", why, request.ref))
+        else:
+            drain = link.end.drain
+            own = drain.count + (drain.is_on != request.draining)
+            drain.hear(own if count is None else count, now)
+            self._host.log.once_synced(lambda: connection.send(Ok(request.ref)))
 
     def _drain(self, request: Drain, now: int) -> Ok | Error:
         host = self._host
@@ -53,10 +72,9 @@ class Console:
                 for link in links
             ]
 
-        if self._host.draining:  # Their reports ask the peers.
-            self._links.stirred |= dict.fromkeys(self._links.present)
         for link in self._links.present:
-            if reports.probe_quiet_hardware(link, now):
+            asks_peer = self._host.draining or link.end.drain.is_on
+            if reports.probe_quiet_hardware(link, now) or asks_peer:
                 self._links.stirred[link] = None
         return Report(
             request.ref,

@@ -57,7 +57,10 @@ class Ordering:
             # The peer could not be asked whether this is a repeat.
             link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now, submitted)
         elif is_new and (quote := link.end.objection(ticket.terms, now)):
-            link.tally.refuse(connection, ticket, quote, now, submitted)
+            # A drain hides that the link is down, and the peer may have admitted an earlier try.
+            is_cut = quote.reason is Reason.DRAINING and link.end.trouble(now) is Reason.LINK_DOWN
+            is_unsure = is_cut and not connection.is_first_with(name, submitted)
+            link.tally.refuse(connection, ticket, quote, now, submitted, is_given_up=is_unsure)
         elif is_new and (quote := link.end.ration.objection(ticket, now, withheld)):
             stands_ns = link.end.ration.refuses_for_ns(quote, now)
             link.tally.refuse(connection, ticket, quote, now, submitted, stands_ns=stands_ns)

@@ -101,6 +101,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         has_whole_history=end.replica.has_merged and end.book.is_whole,
         is_copying_archive=end.book.lacks.uncopied is not None,
         awaits_operator=end.replica.awaits_operator,
+        drains=end.drain.count,
+        rests=end.drain.rests and not end.grants.generation,
     )
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND
@@ -109,9 +111,10 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         report.unsaved_outcomes = sum(
             max(o.record.committed - o.cursor.through, 0) for o in measured
         )
-    if end.host.draining and stored:
+    is_draining = end.host.draining or end.drain.is_on
+    if is_draining and stored:
         end.far_holds.expect_more(max(map(hold_ns_of, stored.values())), now)
-    elif end.host.draining:
+    elif is_draining:
         report.far_qubits, report.far_standing_qubits = end.far_holds.count(now)
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
         recent = [

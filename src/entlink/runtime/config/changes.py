@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from entlink.model.config import is_drained
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
 from entlink.model.processor import ProcessorSettings
@@ -256,6 +257,14 @@ def vouch_for(layout: Layout, links: Iterable[str]) -> None:
         _save(layout, network, left)
 
 
+def drain_link(layout: Layout, link: str, draining: bool, at_least: int) -> int:
+    """Drain a link or undo that. Returns its count of both, which its ends have `at_least`."""
+    with _editing(layout) as (network, left):
+        count = _count_drain(network, network.link_named(link), draining, at_least)
+        _save(layout, network, left)
+    return count
+
+
 def follow_moves(layout: Layout) -> None:
     """Renumber the exported parts whose hosts were edited by hand, before any process starts."""
     if exists(layout.whereabouts):
@@ -357,6 +366,14 @@ def _move(network: Network, part: str, host: str) -> None:
 def _remove_link(network: Network, link: str) -> None:
     _remove_unused(network, network.links.pop(link))
     network.removals[link] = network.removals.get(link, 0) + 1
+    _count_drain(network, link, False)  # If it is added again, it serves.
+
+
+def _count_drain(network: Network, link: str, draining: bool, at_least: int = 0) -> int:
+    count = max(network.drains.get(link, 0), at_least)
+    if count := count + (is_drained(count) != draining):
+        network.drains[link] = count
+    return count
 
 
 def _remove_unused(network: Network, former: LinkEntry) -> None:

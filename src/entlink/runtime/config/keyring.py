@@ -117,6 +117,7 @@ def node_config(
             not entry.devices and station.host == network.nodes[name].host,
             network.removals.get(link, 0),
             link_parties(network, link, name),
+            network.drains.get(link, 0),
         )
         links.append(end)
     applications = {

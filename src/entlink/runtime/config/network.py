@@ -158,6 +158,8 @@ class NetworkSettings(files.Versioned, kw_only=True):
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
     removals: dict[str, Count] = {}  # noqa: RUF012
     """How often each link has been removed. By this a node that was down, or is restored, knows."""
+    drains: dict[str, Count] = {}  # noqa: RUF012
+    """How often each link has been drained, or that undone. It is drained while this is odd."""
     incarnations: dict[str, Count] = {}  # noqa: RUF012
     """Of each part that has changed hosts. A number outlasts its part, as the name may return."""
     takeover: Takeover | None = None

@@ -137,7 +137,10 @@ def encode_network(network: Network) -> bytes:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
-        if field in ("devices", "processors", "id", "removals", "incarnations") and not value:
+        if (
+            field in ("devices", "processors", "id", "removals", "drains", "incarnations")
+            and not value
+        ):
             continue  # An earlier release can then read the file.
         if field in ("takeover", "hosts", "arrivals", "revision") and not network.takeover:
             continue

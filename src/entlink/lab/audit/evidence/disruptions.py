@@ -122,6 +122,13 @@ class Disruptions:
         """When an end, the station or an application did not run, or the loss was over 1%."""
         return self._on_link(link, faults.is_outage)
 
+    def drains(self, link: str) -> Iterator[Interval]:
+        """When an operator had drained the link, and nothing kept the news from its parts."""
+        blocked = self._on_link(link, faults.holds_up_news)
+        for fault, spell in self._faults_on(link):
+            if faults.drains_link(fault):
+                yield from blocked.gaps(*spell)
+
     def unnoticed(self, link: str, *, hardware: bool) -> Spells:
         """When the hardware, or else the delays, had changed too recently to be known."""
         if (key := (link, hardware)) not in self._unnoticed:
@@ -458,7 +465,7 @@ def applications(story: Story) -> tuple[Application, Application]:
 
 
 def _stops_service(fault: Fault) -> bool:
-    return faults.is_outage(fault) or faults.holds_up_news(fault) or fault.action == "dark"
+    return faults.holds_up_news(fault) or fault.action == "dark" or faults.drains_link(fault)
 
 
 def _scope(target: str) -> str:

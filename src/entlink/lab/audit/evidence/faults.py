@@ -20,7 +20,7 @@ _SLOWS = frozenset({"delay", "reorder", "disk_slow"})
 _LONG_DELAY_MS = 100
 UPSETS_CLOCKS = _LOSES_DEVICES | {"slew"}
 OFF_CALIBRATION = frozenset({"dark", "dim", "noisy"})
-_REFUSES_ORDERS = frozenset({"drain", "stop_accepting"})
+_REFUSES_ORDERS = frozenset({"drain", "drain_link", "stop_accepting"})
 
 # The yardstick for noticing a change. A smaller change takes longer by its square, and a slower
 # link in proportion.
@@ -54,7 +54,7 @@ def hides_hardware(fault: Fault) -> bool:
     if fault.action in ("loss", "device_loss"):
         return fault.value >= 1
     stops_a_part = fault.action in _STOPS_A_PART - _STOPS_AN_APPLICATION
-    return stops_a_part or fault.action in ("cut", "dark")
+    return stops_a_part or fault.action in ("cut", "dark", "drain_link")
 
 
 def forgets_count(fault: Fault) -> bool:
@@ -75,6 +75,10 @@ def upsets_devices(fault: Fault) -> bool:
     A node's successor resets them when it starts, which can be long before its move is over.
     """
     return fault.action in _LOSES_DEVICES | _MOVES_NODE
+
+
+def drains_link(fault: Fault) -> bool:
+    return fault.action == "drain_link"
 
 
 def removes_link(fault: Fault) -> bool:
@@ -127,6 +131,8 @@ def retesting_ns(fault: Fault, pairs_per_s: float) -> int:
 
 def lingers_ns(fault: Fault, link: LinkPhysics) -> int:
     """How long after its end the service may still take the link to be as the fault made it."""
+    if drains_link(fault):  # The link has had no test pairs.
+        return round(_RETESTING_PAIRS / link.pairs_per_s * SECOND)
     if fault.action != "noisy":
         return 0
     return max(round(notice_ns(fault, link) * _RECOVERY_NOTICE), _LEAST_FIDELITY_NOTICE_NS)

@@ -1,0 +1,104 @@
+"""Whether an operator has taken this link out of service.
+
+    serving -> draining -> resting -> serving
+
+The operator's commands are counted, and an odd count means that the link is drained. An end hears
+counts from its network file, its operator, its disk and its peer, and follows the highest. So one
+of them is enough, and an old one undoes nothing.
+"""
+
+import logging
+from collections.abc import Callable
+
+from entlink.hardware.device import Begin
+from entlink.link.alarms import Alarms
+from entlink.link.hardware.channels import Hardware
+from entlink.link.hardware.qubits import Qubits
+from entlink.link.history import deadlines
+from entlink.link.history.replica import Replica
+from entlink.model.config import is_drained
+from entlink.model.slot import HANDOVER_LIMIT_NS
+from entlink.model.slotted import Slotted
+from entlink.model.time import MS
+from entlink.wire.channel import Channel
+from entlink.wire.records import Drains
+
+_log = logging.getLogger("entlink.link")
+_LOOK_EVERY_NS = 250 * MS
+
+
+class LinkDrain(metaclass=Slotted):
+    def __init__(
+        self,
+        replica: Replica,
+        peer: Channel,
+        hardware: Hardware,
+        qubits: Qubits,
+        alarms: Alarms,
+        changed: Callable[[int], None],
+        *,
+        count: int,
+        leads: bool,
+    ) -> None:
+        self.count = count
+        self.is_on = is_drained(count)
+        self.rests = False
+        """Whether this end has stopped serving, which only a new epoch undoes."""
+        self.refuses = self.is_on
+        """Whether new orders are refused. That lasts until the rest is over."""
+        self._nonce = 1 + leads
+        self._replica = replica
+        self._peer = peer
+        self._hardware = hardware
+        self._qubits = qubits
+        self._alarms = alarms
+        self._changed = changed
+
+    def hear(self, count: int, now: int) -> None:
+        book = self._replica.book
+        is_news = (count := max(count, book.drains.count)) > self.count
+        if count > book.drains.count:
+            self._replica.save(Drains(count), urgent=True)
+        if is_news:
+            was_on, self.count, self.is_on = self.is_on, count, is_drained(count)
+            if was_on != self.is_on:
+                _log.info("%s is %s", book.link, "drained" if self.is_on else "no longer drained")
+            self.note_rest(self.rests)
+            self.tell_peer()
+            self._changed(now)
+        if self.is_on:
+            self._alarms.setdefault((self._rest_if_alone, None), now + _LOOK_EVERY_NS)
+
+    def tell_peer(self) -> None:
+        if self.count:
+            self._peer.send(Drains(self.count))
+
+    def note_rest(self, rests: bool) -> None:
+        self.rests, self.refuses = rests, rests or self.is_on
+
+    def stop_attempts(self) -> None:
+        """The device forgets its rule. The ends' nonces differ, so the station asks for no test."""
+        book, device = self._replica.book, self._hardware.device
+        if device.agreed:
+            device.send(Begin(book.epoch, self._nonce, self._qubits.held(), HANDOVER_LIMIT_NS))
+
+    def _rest_if_alone(self, _: None, now: int) -> None:
+        """No epoch can open without the peer. Its return brings a new session, and so an epoch."""
+        if self.rests or not self.is_on:
+            return
+        is_alone = not self._peer.session or self._peer.is_silent(now)
+        if is_alone and self._hardware.device.agreed and not self._has_stored_orders(now):
+            if self._peer.session:
+                self._peer.reset()
+            self.note_rest(True)
+            self.stop_attempts()
+        else:
+            self._peer.probe()
+            self._alarms[self._rest_if_alone, None] = now + _LOOK_EVERY_NS
+
+    def _has_stored_orders(self, now: int) -> bool:
+        return any(
+            not (order.record.ended or order.record.ticket.terms.is_resumable)
+            and now < deadlines.passed_at(order)
+            for order in self._replica.book.open.values()
+        )

@@ -1,0 +1,185 @@
+"""A drained link finishes its stored orders, rests, and later carries on with the others."""
+
+import pytest
+
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Timing
+from entlink.model.orders import Reason, Terms
+from entlink.wire import client_messages as wire
+from tests.support.virtual import (
+    ONE_PAIR,
+    audited,
+    delivered,
+    key,
+    link,
+    occupied,
+    recorded,
+    run_to_end,
+)
+
+either_end = pytest.mark.parametrize("node", ["a", "b"])
+
+
+def other(node):
+    return "b" if node == "a" else "a"
+
+
+def drain(cluster, node, draining=True, **more):
+    return cluster.operator(node).ask(wire.Drain, draining=draining, peer=other(node), **more)
+
+
+def undo(cluster, node, since):
+    """The audit is told of the drain too."""
+    drain(cluster, node, False)
+    cluster.history.append(records.Fault(since, cluster.loop.now, "drain_link", "a:b"))
+
+
+def refusals(cluster, nodes="ab"):
+    orders = [cluster.app(node).order(other(node), ONE_PAIR) for node in nodes]
+    run_to_end(cluster, *orders)
+    return {order.declined and order.declined.reason for order in orders}
+
+
+def attempts_in(cluster, seconds):
+    """As the successes that they should bring."""
+
+    def so_far():
+        midpoint = cluster.stations["a:b"].midpoint
+        occupied(cluster)  # This brings the simulator up to the present.
+        return midpoint._nature.attempts(midpoint._now)[0]
+
+    before = so_far()
+    cluster.run(seconds)
+    return so_far() - before
+
+
+@either_end
+@pytest.mark.parametrize("workers", [1, 3])
+def test_stored_orders_finish_and_measured_ones_wait_while_other_links_serve(node, workers):
+    links = [link(decay_ms=1e5), link("a", "c"), link("b", "c")]
+    cluster = Cluster(links, timing=Timing(workers=workers))
+    measured = cluster.app("a").order("b", key(3000, deadline_ms=900_000))
+    cluster.run(1)
+    stored = cluster.app("b").order("a", Terms("keep", 400, 0.9, 20_000, hold_ms=1))
+    cluster.run_until(lambda: delivered(cluster, "a", stored))
+    assert isinstance(drain(cluster, node), wire.Ok)
+    since = cluster.loop.now
+    cluster.run(0.01)
+    assert refusals(cluster) == {Reason.DRAINING}
+    assert run_to_end(cluster, stored) == ["fulfilled"]
+    cluster.run(1)
+    had = len(delivered(cluster, "a", measured))
+    assert attempts_in(cluster, 400) == 0  # By then the link's test pairs are too old.
+    assert len(delivered(cluster, "a", measured)) == had < 3000
+    beside = [cluster.app(each).order("c", ONE_PAIR) for each in "ab"]
+    assert run_to_end(cluster, *beside) == ["fulfilled"] * 2
+    undo(cluster, other(node), since)
+    assert run_to_end(cluster, measured) == ["fulfilled"]
+    assert refusals(cluster) == {None}
+    assert attempts_in(cluster, 20) > 0
+    assert not recorded(cluster, records.Lost)
+    audited(cluster)
+
+
+def test_a_held_qubit_outlasts_the_drain_and_its_reverse():
+    cluster = Cluster([link(decay_ms=1e6)])
+    cluster.app("b").habits = cluster.app("a").habits = Habits(hoard=1)
+    run_to_end(cluster, cluster.app("a").order("b", Terms("keep", 2, 0.8, 1000, hold_ms=6000)))
+    for draining in True, False:
+        drain(cluster, "a", draining)
+        cluster.run(2)
+        (report,) = cluster.inspect("b").links
+        assert (report.rests, report.held_qubits) == (draining, 2)
+    audited(cluster)
+
+
+def test_a_standing_order_misses_the_periods_of_the_drain_and_has_the_rest():
+    cluster = Cluster([link()])
+    order = cluster.app("b").order("a", Terms.standing(1, 0.9, 200, 50, hold_ms=5))
+    cluster.run(2)
+    drain(cluster, "a")
+    since = cluster.loop.now
+    cluster.run(1)
+    had = len(delivered(cluster, "b"))
+    assert attempts_in(cluster, 3) == 0
+    undo(cluster, "a", since)
+    run_to_end(cluster, order)
+    assert 10 <= had <= 14
+    assert 19 <= len(delivered(cluster, "b")) - had <= 21
+    audited(cluster)
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [("power_cut", "a"), ("power_cut", "b")],
+        [("wipe", "a"), ("kill", "b")],
+        [("wipe", "b")],
+        [("move", "a")],
+        [("move", "b")],
+        [("kill_station", "a:b")],
+    ],
+)
+def test_a_drain_that_no_file_has_outlasts(faults):
+    cluster = Cluster([link()], checkpoint_bytes=1)
+    drain(cluster, "a")
+    cluster.run(20)
+    for action, target in faults:
+        cluster.inject(action, target, for_s=0.5)
+    cluster.run(3)
+    assert refusals(cluster) == {Reason.DRAINING}
+    assert attempts_in(cluster, 20) == 0
+    drain(cluster, "b", False)
+    cluster.run(0.1)
+    assert refusals(cluster) == {None}
+
+
+@either_end
+@pytest.mark.parametrize("action", ["kill", "pause"])
+def test_an_end_that_is_down_hears_of_the_drain_before_it_serves(node, action):
+    cluster = Cluster([link()])
+    cluster.inject(action, other(node), for_s=30)
+    drain(cluster, node)
+    cluster.run(2)
+    assert refusals(cluster, node) == {Reason.DRAINING}
+    assert attempts_in(cluster, 27.9) == 0
+    orders = []
+    for _ in range(200):
+        orders.append(cluster.app(other(node)).order(node, ONE_PAIR))
+        cluster.run(0.01)
+    run_to_end(cluster, *orders)
+    assert all(order.chance is None for order in orders)
+    assert orders[-1].declined.reason is Reason.DRAINING
+
+
+@either_end
+def test_an_end_that_was_down_for_the_reverse_does_not_drain_the_link_again(node):
+    cluster = Cluster([link()])
+    drain(cluster, node)
+    cluster.run(1)
+    cluster.inject("kill", node, for_s=1)
+    drain(cluster, other(node), False)
+    cluster.run(3)
+    assert refusals(cluster) == {None}
+
+
+@pytest.mark.parametrize("action", ["dark", "cut", "kill_station"])
+def test_work_on_a_drained_link_does_not_change_the_reason(action):
+    cluster = Cluster([link()])
+    drain(cluster, "a")
+    cluster.run(1)
+    cluster.inject(action, "a:b", for_s=30)
+    cluster.run(15)
+    assert refusals(cluster) == {Reason.DRAINING}
+
+
+def test_a_late_or_senseless_request_changes_nothing():
+    cluster = Cluster([link()])
+    drain(cluster, "a", False, drains=2)
+    assert isinstance(drain(cluster, "b", drains=1), wire.Ok)
+    assert drain(cluster, "a", drains=4).code == "invalid"
+    assert cluster.operator("a").ask(wire.Drain, peer="c").code == "invalid"
+    assert cluster.app("a").ask(wire.Drain, peer="b").code == "denied"
+    assert refusals(cluster) == {None}
