@@ -26,7 +26,7 @@ def asked(terms):
     return r.Asked(**structs.asdict(terms))
 
 
-def audited(scenario, serve, reason="overloaded", cause=None, settings=()):
+def audited(scenario, serve, reason="overloaded", cause=None, settings=(), answer_ms=1):
     """`serve` says how long an order takes, or None to refuse it."""
     history = [r.Header(r.VERSION, "host"), r.RunStarted(0), r.RunEnded(10**6 * SECOND), *settings]
     for row, order in enumerate(scenario.orders):
@@ -38,8 +38,8 @@ def audited(scenario, serve, reason="overloaded", cause=None, settings=()):
         if (takes_s := serve(order)) is None:
             history.append(r.Refused(t + MS, *who, reason, 0.5, cause=cause))
             continue
-        done = t + MS + round(takes_s * SECOND)
-        history.append(r.Acknowledged(t + MS, *who, 0.99))
+        done = t + answer_ms * MS + round(takes_s * SECOND)
+        history.append(r.Acknowledged(t + answer_ms * MS, *who, 0.99))
         if order.mode == "keep":
             seqs, count = [*range(row << 10, (row << 10) + order.pairs)], order.pairs
             history.append(
@@ -158,6 +158,23 @@ def test_modest_applications_that_all_order_at_once_cannot_all_be_served():
 )
 def test_what_the_hardware_can_barely_serve_is_not_owed(link, terms):
     assert denied(poisson({"modest": 1}, terms, link), admitting(modest=0)) == []
+
+
+@pytest.mark.parametrize(
+    ("answer_ms", "deadline_ms", "is_found"), [(1, 150, True), (12, 150, False), (12, 300, True)]
+)
+def test_a_disk_that_is_always_slow_excuses_only_the_orders_that_it_rules_out(
+    answer_ms, deadline_ms, is_found
+):
+    scenario = poisson({"modest": 1}, Terms("measure", 10, 0.9, deadline_ms))
+    assert bool(denied(scenario, admitting(modest=0.2), answer_ms=answer_ms)) == is_found
+
+
+@pytest.mark.parametrize(("per_s", "is_found"), [(4, False), (12, True)])
+def test_only_an_application_within_its_share_may_be_in_the_way(per_s, is_found):
+    terms = Terms("measure", 12, 0.9, 150)
+    scenario = poisson({"other": per_s, "modest": 1}, terms, seconds=1000)
+    assert bool(denied(scenario, first_come_first_served(0.1, places=1))) == is_found
 
 
 def test_no_order_of_fleeting_is_owed():

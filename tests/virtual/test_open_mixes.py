@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.policy import mixes
 from benchmarks.policy.lines import violations_of
 
 SEEDS = {
@@ -28,3 +29,9 @@ def test_a_mix_with_unruly_applications_keeps_its_promises(seed):
 @pytest.mark.parametrize("seed", [261427, 261924])
 def test_a_mix_that_once_failed_keeps_its_promises(seed):
     assert violations_of(seed, unruly=True) == []
+
+
+@pytest.mark.parametrize("seed", [9028, 9175])
+def test_the_audit_owes_no_order_that_a_slow_disk_or_a_fair_share_rules_out(seed):
+    scenario, timing, *_ = mixes.draw(seed)
+    assert mixes.play(scenario, "entlink", timing).violations == []

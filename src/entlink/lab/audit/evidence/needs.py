@@ -13,6 +13,7 @@ from entlink.lab.audit.records import Asked
 SOFTWARE_S = 0.010
 FIBRE_S_PER_KM = 4 * 5e-6
 """An answer and a hand-over are each allowed `SOFTWARE_S` and two round trips."""
+SAVES_OF_A_MEASURED_ORDER = 4
 MAX_RISK = 0.05
 
 _PARTS_OF_THE_TOP_SETTING = 0.9, 0.7, 0.5, 0.25
@@ -66,6 +67,16 @@ def need(link: LinkPhysics, terms: Asked, qubits: int) -> Need:
     while miss > risk:
         risk, sure_s = risk / miss, sure_s + usable_s
     return Need(min(work_s, never.work_s), sure_s + fill.time_for(risk))
+
+
+def slow_disks_s(terms: Asked, quick_answer_s: float) -> float:
+    """What disks that are always slow add to `sure_s`. Every acknowledgement waits for a sync.
+
+    A save may have to wait for the sync before its own, so it is allowed two quick answers.
+    """
+    if terms.mode == "keep":
+        return max(2 * quick_answer_s - SOFTWARE_S, 0)
+    return max(SAVES_OF_A_MEASURED_ORDER * (2 * quick_answer_s - SOFTWARE_S), 0)
 
 
 class _Gamma(NamedTuple):

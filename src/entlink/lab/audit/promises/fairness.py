@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.history import Application
 from entlink.lab.audit.evidence.links import SECOND, LinkPhysics
-from entlink.lab.audit.evidence.needs import Need, need
+from entlink.lab.audit.evidence.needs import Need, need, slow_disks_s
 from entlink.lab.audit.evidence.sharing import Entitlements
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.promises.chances import SIGNIFICANCE, binomial_tail
@@ -41,6 +41,8 @@ SHORT_OF_CPU = "cpu"
 """The records cannot show whether it is true, but they show who was let in instead."""
 CPU_SPAN_S, CPU_FACTOR = 3.0, 2
 """It is no excuse if another got so many times the orders that this one asked for, that near."""
+FLOOD_SPAN_S, FLOOD_FACTOR = 3.0, 2
+"""That near, an application floods if it gets over its share, or asks for so many times that."""
 
 
 @dataclass(slots=True)
@@ -63,6 +65,8 @@ class _Claim:
     modest: bool = False
     is_first: bool = False
     """Of the modest orders."""
+    is_entitled: bool | None = None
+    """Whether its application was no flood at that time. It is worked out only if needed."""
 
     @property
     def admitted(self) -> bool:
@@ -116,13 +120,29 @@ def check_fairness(
         findings.violation(Kind.SHARE_DENIED, detail, link=link)
 
 
+def _near(claim: _Claim, claims: Sequence[_Claim], span_s: float) -> Sequence[_Claim]:
+    first, last = (
+        bisect(claims, claim.at + s, key=lambda each: each.at) for s in (-span_s, span_s)
+    )
+    return claims[first:last]
+
+
+def _is_entitled(claim: _Claim, claims: Sequence[_Claim], weight: float) -> bool:
+    """An application that uses just its share has bunches too, which are not modest."""
+    if claim.is_entitled is None:
+        own = [each for each in _near(claim, claims, FLOOD_SPAN_S) if each.who == claim.who]
+        share_s = min(claim.weights[0] / weight, LIGHT) * (own[-1].at - own[0].at)
+        claim.is_entitled = (
+            sum(each.need.work_s for each in own) <= FLOOD_FACTOR * share_s
+            and sum(each.need.work_s for each in own if each.admitted) <= share_s
+        )
+    return claim.is_entitled
+
+
 def _is_passed(claim: _Claim, claims: Sequence[_Claim]) -> bool:
     """Whether the machine served a heavier user of the link meanwhile."""
-    first, last = (
-        bisect(claims, claim.at + s, key=lambda each: each.at) for s in (-CPU_SPAN_S, CPU_SPAN_S)
-    )
     asked, got = 0.0, defaultdict[Application, float](float)
-    for each in claims[first:last]:
+    for each in _near(claim, claims, CPU_SPAN_S):
         if each.who == claim.who:
             asked += 1 / each.weights[0]
         elif each.admitted:
@@ -149,11 +169,15 @@ def _owed(link: LinkPhysics, reserve: float, claims: Sequence[_Claim]) -> Iterat
     floods_later = _floods_later(claims, weight)
     admitted = _Backlog()
     active: list[_Claim] = []
+    answers_s = sorted(claim.answered - claim.at for claim in claims if claim.admitted)
+    quick_s = answers_s[len(answers_s) // 4] if answers_s else 0.0
     for index, claim in enumerate(claims):
         assert claim.story.terms is not None
         active = [each for each in active if max(each.counts_until, each.held[1]) > claim.at]
         queue = [each for each in active if each.admitted and each.open_until > claim.at]
         claim.need = need(link, claim.story.terms, _free_qubits(link, reserve, claim, active))
+        if disks_s := slow_disks_s(claim.story.terms, quick_s):
+            claim.need = Need(claim.need.work_s, claim.need.sure_s + disks_s)
         left = _left(claim, queue, reserve)
         share = _share(claim, queue, weight, left)
         within_share = asked[claim.who].has_room(claim, share) and not floods_later[index]
@@ -166,6 +190,7 @@ def _owed(link: LinkPhysics, reserve: float, claims: Sequence[_Claim]) -> Iterat
         if claim.modest:
             ahead = [each for each in active if each.modest and each.counts_until > claim.at]
             claim.is_first = not ahead
+            ahead += [e for e in queue if not e.modest and _is_entitled(e, claims, weight)]
             if _fits_behind(claim, [*ahead, *_racing(claims, index)], queue, reserve):
                 yield claim
         asked[claim.who].work_s += claim.need.work_s
