@@ -11,6 +11,7 @@ from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
+from tests.virtual import test_full_machine as full_machine
 
 HASTY_PAIR = Terms("keep", 1, 0.9, 300, hold_ms=5)
 IDLE_TIMERS_S = 4
@@ -175,3 +176,16 @@ def test_an_idle_node_forgets_a_short_spell_within_a_second(node, for_s):
     cluster.nodes[node].cpus = None
     cluster.run(1)
     assert not load.strain.waits.slow_ns
+
+
+@pytest.mark.parametrize(("turn_ms", "per_s"), [(5, 0), (30, 0), (1, 40), (30, 40)])
+@pytest.mark.parametrize("for_s", [2, 6, 20])
+def test_soon_after_a_machine_was_full_each_link_admits_its_first_order(turn_ms, per_s, for_s):
+    links = full_machine.LINKS[:4]
+    cluster = Cluster(links, seed=1)
+    cpus = cluster.confine(1, turn_ms * MS)
+    full_machine.offer(cluster, per_s, for_s, links)
+    cpus.turn_ns = MS // 50
+    cluster.run(1.2)
+    orders = [cluster.app(each.a).order(each.b, full_machine.FOUR_PAIRS) for each in links]
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * len(links)

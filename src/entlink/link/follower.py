@@ -35,6 +35,7 @@ class Follower:
         self._timed_at = -NEVER
         self._lags: dict[str, Lag] = {}
         self._unheard: dict[int, peer.Freed] = {}  # by first half, those that the lead may lack
+        end.ration.on_calm = end.herald_delays.doubt
 
     def handlers(self) -> dict[type, Handler]:
         end = self._end
@@ -139,7 +140,7 @@ class Follower:
             told |= news
             end.peer.send(replace(timing, lags=news), pace)
         if end.hardware.device.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
-            pause_ns = RETIME_EVERY_NS + end.peer.budget.idle_pause_ns
+            pause_ns = RETIME_EVERY_NS + load.rest_ns(end.peer.budget.idle_pause_ns)
             end.alarms.setdefault((self._retime_device, None), now + pause_ns)
 
     def _retime_device(self, _: None, now: int) -> None:

@@ -16,13 +16,16 @@ from entlink.wire.peer_messages import Strain
 
 CALM = Strain()
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
-_CALM_REVIEW_EVERY_NS = 500 * MS
+_PUNCTUAL_NS, _CALM_REVIEW_EVERY_NS = MS // 3, 500 * MS
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
 _MANY_NODES, _MOST_FLOWS = 128, 16_384
 _LONG_WAIT_NS, _PROBES, _LATE_PROBES, _PROBE_EVERY_NS = 10 * MS, 12, 3, 50 * MS
 _IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
 """The probes of many idle nodes would by themselves keep their machine late."""
+_REST_PER_NODE_NS, _REST_PER_WAIT = 12 * MS, 4
+"""Rests of this length, for each node on a core, leave that core nearly idle."""
+_LOOK_AGAIN_NS = 150 * MS
 _SHORT_SPELL_NS = 3 * SECOND
 _WAITS_PER_SYNC, _BUSY_SYNC_NS = 4, 250 * MS
 _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
@@ -34,6 +37,10 @@ class Load(metaclass=Slotted):
         self.strain = CALM
         self.began_at = 0
         """When the node's gap last rose from 0."""
+        self.calmed_at = -NEVER
+        """When a spell of late timers last ended."""
+        self.on_calm: list[Callable[[int], None]] = []
+        """These are called then, to measure again the delays that it swelled."""
         self.announce: Callable[[], None] = lambda: None
         """This is called when the node's waits have changed, so that every peer hears of that."""
         self.probe_at = NEVER
@@ -43,17 +50,19 @@ class Load(metaclass=Slotted):
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
         self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._machine: Capacity | None = None
-        self._handed_at = self._calm_until = self._probing_since = 0
+        self._handed_at = self._calm_until = self._probing_since = self._punctual_timers = 0
         self._capacities = {self._own: 1.0}  # with the weight of this node's timers in each
         self._spent_ns, self._asked_at = 0, -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
         self._probes = deque[int](maxlen=_PROBES)
         self._lately_ns, self._heavy_until = 0.0, -NEVER
         self._timed_at, self._is_excused = 0, False
+        self._was_late, self._late_since, self._nodes_per_core = False, 0, 1.0
 
     def share(self, machine: Machine) -> None:
         """One node's timers say little of a machine, so nodes that share cores share a capacity."""
         if machine.cores < 1:
+            self._nodes_per_core = 1 / machine.cores
             aims = CROWDED_MACHINE if machine.is_crowded else MACHINE
             self._machine = shared = Capacity(aims, machine.cores * machine.nodes, machine.cells)
             self._capacities = {self._own: 1.0, shared: min(4 / min(machine.nodes, _MANY_NODES), 1)}
@@ -63,7 +72,12 @@ class Load(metaclass=Slotted):
         self._is_excused = True
         if cpu_ns >= _HEAVY_STEP_NS:
             self._lately_ns, self._heavy_until = _MOST_COUNTED_NS, now + _HEAVY_FOR_NS
-            self._restate(self.strain.gap_ns, self.strain.waits)
+            self._follow_spell(now)
+
+    def rest_ns(self, wanted_ns: int) -> int:
+        """A pause between measurements hides a spell's end, so it is only as long as helps."""
+        crowd_ns = int(_REST_PER_NODE_NS * self._nodes_per_core)
+        return min(wanted_ns, max(crowd_ns, _REST_PER_WAIT * self.strain.waits.slow_ns))
 
     def sync_excuse_ns(self, now: int) -> int:
         """How much of a sync's time may have been spent waiting for a CPU, and not for the disk."""
@@ -74,21 +88,24 @@ class Load(metaclass=Slotted):
     def timer_ran(self, late_ns: int, now: int) -> None:
         if self._is_excused:
             self._is_excused, late_ns = False, 0
-        weight, self._timed_at = min((now - self._timed_at) / _SMOOTHING_NS, 0.25), now
-        counted_ns = min(late_ns, _MOST_COUNTED_NS)
+        spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
+        weight = min(spans, 0.25)
         if now >= self._calm_until and self.review(now):
             self._calm_until = now + _CALM_REVIEW_EVERY_NS
             for capacity, part in self._capacities.items():
                 capacity.timer_ran(late_ns, weight * part)
                 if not capacity.is_calm(now):
                     self._calm_until = 0
-        self._lately_ns += (counted_ns - self._lately_ns) * weight / _LATELY
-        if (self._lately_ns > _NOTICEABLY_LATE_NS) != self.strain.was_late:
-            self._restate(self.strain.gap_ns, self.strain.waits)
+        self._punctual_timers = (self._punctual_timers + 1) * (late_ns < _PUNCTUAL_NS)
+        if self._punctual_timers > 2:  # A node with few timers forgets as quickly as a busy one.
+            weight = min(spans, 0.8 * _LATELY)
+        self._lately_ns += (min(late_ns, _MOST_COUNTED_NS) - self._lately_ns) * weight / _LATELY
         if _HEAVY_STEP_NS <= late_ns < _HEAVY_SYNC_NS:
             self._heavy_until = now + _HEAVY_FOR_NS
         if now >= self.probe_at or (late_ns >= _LONG_WAIT_NS and not self._probes):
             self._probe(late_ns, now)
+        if self._was_late or self._lately_ns > _NOTICEABLY_LATE_NS:
+            self._follow_spell(now)
 
     def handed_over(self, path: Excess, delay_ns: int, now: int) -> None:
         """A station or an application that waits for the machine's CPUs shows only in this."""
@@ -146,6 +163,23 @@ class Load(metaclass=Slotted):
         for capacity in self._capacities if self._spent_ns else ():
             capacity.begin()
 
+    def _follow_spell(self, now: int) -> None:
+        """A late node sets a timer if it has none, unless nobody has needed it for long."""
+        if (is_late := self._lately_ns > _PUNCTUAL_NS) != self._was_late:
+            self._was_late, self._late_since = is_late, now
+            self._restate(self.strain.gap_ns, self.strain.waits)
+            if not is_late:
+                self._calm(now)
+        if is_late and now - max(self._asked_at, self._late_since) < _IDLE_AFTER_NS:
+            look_at = now + max(self.rest_ns(_IDLE_PROBE_EVERY_NS), _LOOK_AGAIN_NS)
+            self.probe_at = self.probe_at if self._probes else look_at
+
+    def _calm(self, now: int) -> None:
+        self.calmed_at = now
+        for retime in self.on_calm:
+            retime(now)
+        self.announce()
+
     def _probe(self, late_ns: int, now: int) -> None:
         if not self._probes:
             self._probing_since = now
@@ -157,11 +191,13 @@ class Load(metaclass=Slotted):
         # The pause grows with the spell, so that the end of a short one is soon noticed.
         spell_ns = now - self._probing_since if is_idle else 0
         idle_ns = min(max(spell_ns // 10, (spell_ns - _SHORT_SPELL_NS) // 2), _IDLE_PROBE_EVERY_NS)
-        pause_ns = max(idle_ns, _PROBE_EVERY_NS)
+        pause_ns = max(self.rest_ns(2 * idle_ns) // 2, _PROBE_EVERY_NS)
         self.probe_at = now + pause_ns if self._probes else NEVER
         if (waits := self._waits()) != self.strain.waits:
             self._restate(self.strain.gap_ns, waits)
             self.announce()
+            if not waits.slow_ns:
+                self._calm(now)
 
     def _waits(self) -> Delay:
         """One or two late probes may have been pauses. A wobble changes nothing."""
@@ -175,4 +211,4 @@ class Load(metaclass=Slotted):
         return Delay(coarse(usual_ns), coarse(1.15 * slow_ns))
 
     def _restate(self, gap_ns: int, waits: Delay) -> None:
-        self.strain = Strain(gap_ns, waits, self._lately_ns > _NOTICEABLY_LATE_NS)
+        self.strain = Strain(gap_ns, waits, self._was_late)

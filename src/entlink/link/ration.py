@@ -4,6 +4,7 @@ An order is refused at its requester's own node, before any planning or message.
 order equally often for its weight, so those that ask most are refused first.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from zlib import crc32
 
@@ -13,7 +14,7 @@ from entlink.link.load import CALM, Load
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import too_busy
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Strain
 from entlink.wire.records import Ticket
@@ -43,6 +44,9 @@ class Ration:
     def __init__(self, load: Load, peer: Channel) -> None:
         self.theirs = self._told = CALM
         self._heard_at = self._theirs_until = self._since = self._watched_until = 0
+        self.calmed_at = -NEVER
+        """When either end's last spell of lateness ended. The delays that it swelled are void."""
+        self.on_calm: Callable[[int], None] = lambda _: None
         self._load = load
         self._peer = peer
         self._flows: dict[str, _Flow] = {}  # of this node's applications
@@ -60,9 +64,11 @@ class Ration:
         self.tell()
 
     def tell(self) -> None:
-        """Long waits are worth a datagram. All else waits for the link's next order."""
-        if self._load.strain.waits != self._told.waits:
+        """Long waits and a spell's end are worth a datagram. All else waits for the next order."""
+        if self._load.strain.waits != self._told.waits or _calms(self._told, self._load.strain):
             self._send(Pace.TWICE)
+        if self._load.calmed_at > self.calmed_at:
+            self._calm(self._load.calmed_at)
 
     def order_came(self, now: int) -> None:
         if self.theirs.gap_ns and now > self._theirs_until:
@@ -72,6 +78,8 @@ class Ration:
 
     def peer_says(self, strain: Strain, now: int) -> None:
         """A gap lapses unless it is renewed, so a busy node never has to tell all of its peers."""
+        if _calms(self.theirs, strain):
+            self._calm(now)
         self.theirs, self._heard_at = CALM if strain == CALM else strain, now
         self._theirs_until = now + min(2 * strain.gap_ns + _HEAD_START_NS, _LONGEST_LEASE_NS)
 
@@ -123,9 +131,17 @@ class Ration:
         refused, flow.refused = flow.refused, 0
         return 1 + refused
 
+    def _calm(self, at: int) -> None:
+        self.calmed_at = at
+        self.on_calm(at)
+
     def _end_their_gap(self) -> None:
         self.peer_says(replace(self.theirs, gap_ns=0), 0)
 
     def _send(self, pace: Pace) -> None:
         self._told = self._load.strain
         self._peer.send(self._told, pace)
+
+
+def _calms(old: Strain, new: Strain) -> bool:
+    return old.was_late > new.was_late or old.waits.slow_ns > 0 == new.waits.slow_ns

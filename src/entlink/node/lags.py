@@ -13,7 +13,7 @@ from entlink.model.delays import ONE_WAY, Delay, Lag, Samples, coarse
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.node.connection import ClientConnection
 
-_QUICK_NS = 800 * US
+_QUICK_NS, _SWOLLEN_NS = 800 * US, 4 * MS
 _CREDIBLE_NS = 20 * MS
 """One ping alone is believed only up to this."""
 _UNREAD_NS = 100 * MS
@@ -69,6 +69,7 @@ class Lags:
         self._load = load
         self._apps: dict[str, _LagSamples] = {}
         self._pinging: dict[ClientConnection, _Pinging] = {}
+        load.on_calm.append(self._retime_the_slow)
 
     def opened(self, connection: ClientConnection, now: int) -> None:
         if not (self.shared and self.shared.is_timed_elsewhere(connection, now)):
@@ -143,6 +144,12 @@ class Lags:
                 pinging.sent_at, pinging.next_at = now, NEVER
                 connection.ping(now)
         self.wake_at = min([pinging.next_at for pinging in self._pinging.values()], default=NEVER)
+
+    def _retime_the_slow(self, now: int) -> None:
+        """An application may have seemed slow only because its machine was short of CPU."""
+        for app, lag in self.by_app.items():
+            if lag.taking.slow_ns > _SWOLLEN_NS:
+                self.retime(app, now)
 
     def _weigh(self, app: str, pinging: _Pinging, now: int) -> int:
         round_trip_ns = min(now - (pinging.sent_at or now), pinging.last_ns)

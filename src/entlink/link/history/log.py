@@ -59,6 +59,7 @@ class SharedLog(metaclass=Slotted):
         self.saves = Saves()
         self._urgent_since = self._waited_ns = self._told_saves_ns = 0
         self._times, self._load = load.syncs, load
+        load.on_calm.append(self._retime)
         self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first sync only times the disk.
         self._began_at: int | None = None
@@ -192,7 +193,7 @@ class SharedLog(metaclass=Slotted):
         if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
             if took_ns < _DELAYS_ORDERS_NS:  # The sync may only have waited for a CPU.
-                idle_ns += self.budget.idle_pause_ns
+                idle_ns += self._load.rest_ns(self.budget.idle_pause_ns)
             self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
@@ -209,6 +210,10 @@ class SharedLog(metaclass=Slotted):
             return self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
+
+    def _retime(self, now: int) -> None:
+        if self._times.delay.slow_ns > _SLOW_SYNC_NS:
+            self._sync_at = min(self._sync_at, now)
 
     def _saves_are_news(self) -> bool:
         """Whether every link must hear. A link with measured orders hears smaller changes too."""

@@ -30,6 +30,7 @@ class Timings:
         self._heard_at = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
         self._grace_ns = self._retime_at = 0
+        end.ration.on_calm = lambda now: self._retime_channels(None, now)
 
     def restart(self) -> None:
         self._follower, self._lags = FollowerTiming(), {}
@@ -58,9 +59,10 @@ class Timings:
         device_ns = end.hardware.device.usual_rtt_ns
         if max(peer_ns, station_ns, device_ns) > SLOW_ROUND_TRIP_NS:
             end.alarms.setdefault((self._retime_channels, None), now + RETIME_EVERY_NS)
-        is_recent = now - self._heard_at < MEMORY_NS
+        since = max(now - MEMORY_NS, end.ration.calmed_at)
+        is_recent = self._heard_at > since
         queueing_ns = max(end.host.line.arming_ns(now), follower.queueing_ns * is_recent)
-        if now - end.herald_delays.at < MEMORY_NS:
+        if end.herald_delays.at > since:
             herald = slower(end.herald_delays.delay, follower.heralds)
         else:
             # What the follower last said still counts, as far as its distance explains it.
@@ -142,5 +144,5 @@ class Timings:
         for channel in self._end.channels:
             if channel.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
                 channel.probe()
-                pause_ns = RETIME_EVERY_NS + channel.budget.idle_pause_ns
-                self._end.alarms[self._retime_channels, None] = now + pause_ns
+                pause_ns = self._end.host.load.rest_ns(channel.budget.idle_pause_ns)
+                self._end.alarms[self._retime_channels, None] = now + RETIME_EVERY_NS + pause_ns
