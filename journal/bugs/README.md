@@ -652,3 +652,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [`fulfilled` hid pairs that a measured order had replaced](fulfilled-hides-replaced-pairs.md)
 - [A dead receiver took its successor's outcome with it](dead-receiver-takes-outcome.md)
 - [The audit blamed the link for three waits that the promises allow](audit-blames-the-link.md)
+- [Delays outlived a full machine](delays-outlive-a-full-machine.md)
+- [The audit owed orders that no link could serve](audit-owed-too-much.md)

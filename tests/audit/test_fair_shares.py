@@ -170,8 +170,9 @@ def test_a_disk_that_is_always_slow_excuses_only_the_orders_that_it_rules_out(
     assert bool(denied(scenario, admitting(modest=0.2), answer_ms=answer_ms)) == is_found
 
 
-@pytest.mark.parametrize(("per_s", "is_found"), [(4, False), (12, True)])
+@pytest.mark.parametrize(("per_s", "is_found"), [(4, False), (24, True)])
 def test_only_an_application_within_its_share_may_be_in_the_way(per_s, is_found):
+    """Each application orders from both ends, so its share is 8 orders a second."""
     terms = Terms("measure", 12, 0.9, 150)
     scenario = poisson({"other": per_s, "modest": 1}, terms, seconds=1000)
     assert bool(denied(scenario, first_come_first_served(0.1, places=1))) == is_found
