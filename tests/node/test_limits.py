@@ -180,7 +180,7 @@ def test_a_client_cannot_make_a_record_grow_without_end(cluster, client):
 
 
 def test_a_star_in_a_pattern_means_what_it_does_in_a_shell():
-    connection = ClientConnection(1, {}, 0)
+    connection = ClientConnection(1, {}, 0, 0)
     words = ["".join(letters) for n in range(1, 6) for letters in product("ab*", repeat=n)]
     texts = [word for word in words if "*" not in word]
     for pattern in words:
