@@ -12,7 +12,7 @@ SEEDS = {
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
-    ("archives", 74004378): "a link refuses orders for a delay that has ended",
+    ("mixed", 7400520): "after a restart of all its parts, a link's first tests take a second",
 }
 
 
@@ -44,13 +44,14 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
         *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784), ("mixed", 83300144)],
         *[("closing", 18015847), ("forgetful", 83000248), ("mixed", 77000382)],
         *[("turmoil", 71031028), ("turmoil", 83300569), ("archives", 74005096)],
+        *[("archives", 74004378), ("mixed", 7400286), ("mixed", 7200272)],
     ],
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):
     assert run_seed(seed, draw).failures == []
 
 
-@pytest.mark.xfail(reason="the cause is not known", raises=AssertionError)
+@pytest.mark.xfail(reason="all its parts restart, and tests take a second", raises=AssertionError)
 @pytest.mark.parametrize("seed", [91500692], ids=["slow_recovery"])
 def test_a_seed_with_workers_breaks_no_promise(seed):
     assert run_seed(seed, "turmoil", split=True).failures == []

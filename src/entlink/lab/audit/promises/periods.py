@@ -173,8 +173,7 @@ class PeriodChecker:
         calm = [
             period
             for period in calm
-            if period in shared
-            or not overstays.touch(
+            if not overstays.touch(
                 int(soonest + (period - 0.5) * period_ns), int(latest + (period + 1) * period_ns)
             )
         ]

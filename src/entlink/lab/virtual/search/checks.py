@@ -23,6 +23,7 @@ from entlink.model.names import flow_of, link_name, link_of, order_name, origin_
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.runs import covers
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.policy.lobby import LONGEST_WAIT_NS
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 from entlink.wire import client_messages as wire
 
@@ -67,10 +68,13 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
     ways += [(b, a) for a, b in ways]
     probes = [cluster.app(node, PROBE).order(peer, PROBE_TERMS) for node, peer in ways]
     loop.run_until(loop.now + PROBE_ANSWER_NS)
+    is_admitted = [probe.chance is not None for probe in probes]
+    if any(probe.chance is None and not probe.declined for probe in probes):
+        loop.run_until(loop.now + LONGEST_WAIT_NS)  # A busy link holds its refusal back so long.
     retests_s = [_retesting_s(cluster, *asked) for asked in zip(ways, probes, strict=True)]
     may_wait = [_was_busy(probe) or s > 0 for probe, s in zip(probes, retests_s, strict=True)]
-    for probe, waits in zip(probes, may_wait, strict=True):
-        if probe.chance is None and not waits:
+    for probe, in_time, waits in zip(probes, is_admitted, may_wait, strict=True):
+        if not (in_time or waits):
             yield Failure("slow_recovery", f"{probe.name}: {probe.declined or 'no answer'}")
     cluster.run_until(lambda: all(probe.is_over for probe in probes))
     yield from _unfulfilled([probe for probe in probes if probe.chance is not None])
