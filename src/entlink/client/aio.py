@@ -5,7 +5,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, Concatenate, ParamSpec, Self
 
-from entlink.client.calls import orders, qubits, questions, voids
+from entlink.client.calls import groups, orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import AsyncProgram
 from entlink.client.connection import Connection
@@ -75,11 +75,13 @@ class AsyncClient(BaseClient):
     create_keep = _order_method(orders.create_keep)
     create_standing = _order_method(orders.create_standing)
     create_measure = _order_method(orders.create_measure)
+    create_group = _method(groups.create_group)
     resume = _order_method(orders.resume)
     accept = _method(orders.accept)
     receive = _order_method(orders.receive)
     receive_keep = _order_method(orders.receive_keep)
     receive_measure = _order_method(orders.receive_measure)
+    receive_group = _method(groups.receive_group)
     operate = _method(qubits.operate)
     measure = _method(qubits.measure)
     rotate = _method(qubits.rotate)

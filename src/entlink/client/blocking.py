@@ -16,7 +16,7 @@ from contextlib import suppress
 from typing import Concatenate, ParamSpec, Self
 from weakref import WeakSet
 
-from entlink.client.calls import orders, qubits, questions, voids
+from entlink.client.calls import groups, orders, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import Program
 from entlink.client.connection import LINGER_S, Connection
@@ -100,11 +100,13 @@ class Client(BaseClient):
     create_keep = _order_method(orders.create_keep)
     create_standing = _order_method(orders.create_standing)
     create_measure = _order_method(orders.create_measure)
+    create_group = _method(groups.create_group)
     resume = _order_method(orders.resume)
     accept = _method(orders.accept)
     receive = _order_method(orders.receive)
     receive_keep = _order_method(orders.receive_keep)
     receive_measure = _order_method(orders.receive_measure)
+    receive_group = _method(groups.receive_group)
     operate = _method(qubits.operate)
     measure = _method(qubits.measure)
     rotate = _method(qubits.rotate)

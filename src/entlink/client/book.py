@@ -6,13 +6,14 @@ from collections.abc import Iterator
 
 from entlink.client.backlog import ReconnectBacklog
 from entlink.client.failures import HeardFailures
+from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
 from entlink.client.past import MAX_PAST, Past
 from entlink.client.stages import DETACHED, ENDED, NEW, Awaits
 from entlink.client.standing import SetStream, StandingOrder
 from entlink.client.stream import PairStream
-from entlink.model.orders import Reason
+from entlink.model.orders import Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER, SECOND
 
@@ -24,6 +25,10 @@ MAX_FINISHED = 256
 """Finished orders that are remembered, because a restarted node may repeat their pairs."""
 MAX_VOIDABLE = 16_384
 """Those that may yet hear of a void. Past this, one that its node has closed goes first."""
+
+
+def kind_of(terms: Terms) -> type[LiveOrder]:
+    return StandingOrder if terms.periods else LiveOrder if terms.round is None else Leg
 
 
 class OrderBook:
@@ -88,8 +93,8 @@ class OrderBook:
             if is_recent and (order.may_be_voided or not is_fulfilled):
                 yield order
 
-    def add(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
-        order = self._new(name, peer, is_requester, is_standing)
+    def add(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
+        order = self._new(name, peer, is_requester, kind)
         if name in self.known:
             for earlier in (self.unrecorded, self.finished, self.voidable):
                 earlier.pop(name, None)
@@ -126,8 +131,8 @@ class OrderBook:
         past = self.past.get(name)
         if past is None or (past.opened != opened and past.submitted_ns is None):
             return None
-        is_own, is_standing = name.startswith(f"{self._owner}/"), past.terms.periods is not None
-        order = self.known[name] = self._new(name, past.peer, is_own, is_standing)
+        is_own = name.startswith(f"{self._owner}/")
+        order = self.known[name] = self._new(name, past.peer, is_own, kind_of(past.terms))
         order.restore(past)
         self._finish(order)
         return order
@@ -164,13 +169,13 @@ class OrderBook:
             yield order
             self.set_timers()
 
-    def _new(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
+    def _new(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
         self._last_claim += 1
         known, end = (name, peer, is_requester), (is_requester, self._owner)
         out, clock, claim = self._out, self._clock, self._last_claim
-        if is_standing:
+        if kind is StandingOrder:
             return StandingOrder(*known, SetStream(*end), clock, _out=out, claim=claim)
-        return LiveOrder(*known, PairStream(*end), clock, _out=out, claim=claim)
+        return kind(*known, PairStream(*end), clock, _out=out, claim=claim)
 
     def _awaits_status(self, order: LiveOrder) -> bool:
         is_asking = order.awaits is Awaits.STATUS and order.stage is ENDED

@@ -71,8 +71,10 @@ class ProtocolError(EntlinkError):
 class Refused(EntlinkError):
     """The order was not admitted. `quote` says why, when to retry, and what would be."""
 
-    def __init__(self, order: str, quote: Quote) -> None:
+    def __init__(self, order: str, quote: Quote, peer: str | None = None) -> None:
         super().__init__(order, quote)
+        self.peer = peer
+        """For a group, the neighbour whose link gave the reason, if one did."""
         self.order = order
         self.quote = quote
         self.reason = quote.reason
@@ -80,7 +82,21 @@ class Refused(EntlinkError):
 
     def __str__(self) -> str:
         cause = f"cause: {self.quote.cause}, " if self.quote.cause else ""
-        return f"{self.order} was refused: {self.reason} ({cause}chance {self.quote.chance:.3g})"
+        reason = f"{self.reason} on the link to {self.peer}" if self.peer else self.reason
+        return f"{self.order} was refused: {reason} ({cause}chance {self.quote.chance:.3g})"
+
+
+class GroupFailed(EntlinkError):
+    """A group was admitted with this `chance`, but none of its rounds succeeded."""
+
+    def __init__(self, group: str, reason: Reason, chance: float) -> None:
+        super().__init__(group, reason, chance)
+        self.group = group
+        self.reason = reason
+        self.chance = chance
+
+    def __str__(self) -> str:
+        return f"{self.group} failed: {self.reason} (its chance was {self.chance:.3g})"
 
 
 class Unanswered(EntlinkError):

@@ -11,6 +11,7 @@ from entlink.client.errors import (
     CredentialError,
     Denied,
     EntlinkError,
+    GroupFailed,
     HeldElsewhere,
     InvalidRequest,
     NodeBusy,
@@ -23,6 +24,7 @@ from entlink.client.errors import (
     Unanswered,
 )
 from entlink.client.events import Outcome
+from entlink.client.groups.gathering import Group
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms
@@ -33,7 +35,8 @@ from entlink.wire.client_messages import Measurement, Neighbour, Rotation, Statu
 __all__ = [
     "AsyncClient", "AsyncOrder", "AsyncProgram", "Basis", "Bell", "Block", "BlockingOrder",
     "Calibration", "Cause", "Client", "ClientClosed", "CounterOffer", "Credential",
-    "CredentialError", "Cursor", "Denied", "EntlinkError", "HeldElsewhere", "InvalidRequest",
+    "CredentialError", "Cursor", "Denied", "EntlinkError", "Group", "GroupFailed",
+    "HeldElsewhere", "InvalidRequest",
     "Lost", "MeasuredBlock", "MeasuredPair", "Measurement", "Neighbour", "NoOrder", "NodeBusy",
     "NodeUnreachable", "NotFound", "Outcome", "OverLimit", "Program", "ProtocolError", "Qubit",
     "QubitGone", "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair",

@@ -11,7 +11,7 @@ from typing import Any
 
 from entlink.client import events
 from entlink.client.blocks import Block
-from entlink.client.book import MIN_FOLLOW_NS, OrderBook
+from entlink.client.book import MIN_FOLLOW_NS, OrderBook, kind_of
 from entlink.client.codec import LineReader, OrderChecker, check
 from entlink.client.credential import Credential
 from entlink.client.errors import (
@@ -30,6 +30,7 @@ from entlink.client.outbox import Outbox
 from entlink.client.questions import Question as Question
 from entlink.client.questions import Questions
 from entlink.client.stages import HEIR, READER
+from entlink.client.standing import StandingOrder
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Reports, Unrecorded
 from entlink.model.names import order_name, origin_of
@@ -86,6 +87,7 @@ class Session:
         self._reader = LineReader()
         self._checker = OrderChecker()
         self._orders = OrderBook(self._out, self.owner, clock)
+        self.review = self._orders.review
         self._leavings = Leavings(self._out)
         self._reports = Reports(self._out, self._orders, self.owner, client_id)
         self._has_given_up = False
@@ -267,7 +269,7 @@ class Session:
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:
             raise InvalidRequest(f"this client has already placed {name}")
-        order = self._open(name, peer, True, terms.periods is not None)
+        order = self._open(name, peer, True, kind_of(terms))
         if peer in self._holdback and (quote := self._holdback.objection(request, may_repeat)):
             order.withhold(request, quote, now)
         else:
@@ -291,7 +293,8 @@ class Session:
         if cursor.order in self._orders.open or self.is_recording(cursor.order):
             raise InvalidRequest(f"this client already has {cursor.order}")
         own = cursor.order.startswith(self._own_prefix)
-        order = self._open(cursor.order, cursor.peer, own, cursor.period is not None)
+        kind = LiveOrder if cursor.period is None else StandingOrder
+        order = self._open(cursor.order, cursor.peer, own, kind)
         order.resume_from(cursor, if_gone, report_gap, now)
         return order
 
@@ -403,7 +406,7 @@ class Session:
         return order
 
     def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
-        name, is_standing = incoming.order, incoming.terms.periods is not None
+        name = incoming.order
         order = self._orders.known.get(name) or self._orders.restore(name, incoming.opened)
         if order and (order.opened == incoming.opened or not (order.opened or order.is_over)):
             if not (order.is_over or order.resuming):
@@ -414,7 +417,7 @@ class Session:
             order.end("unconfirmed", Reason.FORGOTTEN, now)
             self._orders.review(order)
         self._leavings.discard(name)
-        order = self._orders.add(name, incoming.peer, False, is_standing)
+        order = self._orders.add(name, incoming.peer, False, kind_of(incoming.terms))
         order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
 
@@ -449,11 +452,11 @@ class Session:
 
     # Shared steps
 
-    def _open(self, name: str, peer: str, is_requester: bool, is_standing: bool) -> LiveOrder:
+    def _open(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
         self._leavings.discard(name)
-        return self._orders.add(name, peer, is_requester, is_standing)
+        return self._orders.add(name, peer, is_requester, kind)
 
     def _let_go(self, order: LiveOrder, now: int, *, is_unseen: bool = False) -> None:
         """A receiver whose `resume` had no answer has not had the order, and may be offered it."""

@@ -39,7 +39,7 @@ class BaseClient(ABC):
         self._session: Session | None = None
         self._answers: dict[int, events.Answer | None] = {}
         self._incoming: deque[ClientOrder] = deque(maxlen=MAX_UNRECEIVED)
-        self._accepting = False
+        self._accepting = self._receives_groups = False
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
         self._waiters: dict[object, list[Callable[[], object]]] = {}

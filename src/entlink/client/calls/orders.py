@@ -333,6 +333,8 @@ def receive(
     give_up_at = NEVER if timeout_s is None else after(timeout_s)
     while True:
         for order in client._incoming:
+            if client._receives_groups and order.terms.round is not None:
+                continue
             if mode in (None, order.terms.mode):
                 client._incoming.remove(order)
                 return Reader(client.session, order, auto_ack=auto_ack)

@@ -1,6 +1,6 @@
 """The shipped client in a virtual process, with a player for its application."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 from typing import Any
 
@@ -11,6 +11,7 @@ from entlink.client.session import Question, Session
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.bench.load.player import LIMITS
+from entlink.lab.virtual.groups import VirtualGroup
 from entlink.lab.virtual.loop import TRUE_CLOCK, SystemClock, VirtualLoop
 from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.player import Habits, Notebook, QuirkyPlayer
@@ -48,6 +49,8 @@ class ApplicationProcess(Process):
         self._record = record
         self._stream: VirtualStream | None = None
         self.notebook = Notebook()
+        self.groups: list[VirtualGroup] = []
+        self._open_groups: list[VirtualGroup] = []
         self._forecasts: list[records.Submitted | records.NotReading] = []
         """Its records that say when its clock will show some time."""
         if not timing.steady_clients:
@@ -66,6 +69,14 @@ class ApplicationProcess(Process):
         order = self.player.place(peer, terms, **options)
         self.nudge()
         return order
+
+    def group(self, peers: Sequence[str], terms: Terms) -> VirtualGroup:
+        """Order a group now, with the applications of this name at the `peers`."""
+        group = VirtualGroup(self, self.session, self.player, f"g{len(self.groups)}", peers, terms)
+        self.groups.append(group)
+        self._open_groups.append(group)
+        self.nudge()
+        return group
 
     def cancel(self, order: ClientOrder) -> None:
         self.post(self.player.cancel, order)
@@ -156,6 +167,7 @@ class ApplicationProcess(Process):
         self._record(record)
 
     def _die(self) -> None:
+        self._open_groups.clear()
         if self.session.closed:
             self.notebook.unrecorded += self.session.unrecorded(self.now())
         self._node.living_clients.discard(self.session.client_id)
@@ -194,10 +206,11 @@ class ApplicationProcess(Process):
             session.advance(now)
         if now >= player.wake_at:
             player.advance()
-        while event := session.next_event():
-            player.handle(event)
-            if self.on_event:
-                self.on_event(event)
+        self._handle_events()
+        for group in self._open_groups:
+            group.advance()
+            self._handle_events()
+        self._open_groups = [group for group in self._open_groups if group.result is None]
         if (data := session.data_to_send()) and (stream := self._stream):
             yield Step.DECIDED
             self._note_lines("->", data)
@@ -207,7 +220,16 @@ class ApplicationProcess(Process):
                 data = data[sent:]
                 yield Step.SENDING
             stream.write(self, data)
-        self._sleep_until(min(session.wake_at, player.wake_at))
+        groups_at = (group.wake_at for group in self._open_groups)
+        self._sleep_until(min(session.wake_at, player.wake_at, *groups_at))
+
+    def _handle_events(self) -> None:
+        while event := self.session.next_event():
+            self.player.handle(event)
+            for group in self._open_groups:
+                group.hear(event)
+            if self.on_event:
+                self.on_event(event)
 
     def _note_lines(self, direction: str, data: bytes) -> None:
         if self.loop.trace:

@@ -12,6 +12,7 @@ from msgspec import Struct, structs
 
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock
+from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Question, Session
 from entlink.client.stream import Cursor
@@ -21,7 +22,7 @@ from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.bench.load.player import Player
 from entlink.lab.virtual import computing
 from entlink.lab.virtual.computing import basis_for
-from entlink.model.orders import Terms
+from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import NEVER, US
 from entlink.wire import client_messages as wire
@@ -135,6 +136,12 @@ class QuirkyPlayer(Player):
         id = id or f"o{self._notebook.orders_placed}"
         return self._place(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
 
+    def note_leg(self, leg: ClientOrder) -> None:
+        """A group has placed this order. No successor will place it again."""
+        assert leg.submitted_ns is not None
+        self._open[leg.name] = leg
+        self._record_submission(leg, self._app, leg.terms, leg.submitted_ns)
+
     def cancel(self, order: ClientOrder) -> None:
         now = self._clock()
         self._record(records.Cancelled(*self._about(order.name, now)))
@@ -194,6 +201,8 @@ class QuirkyPlayer(Player):
     def handle(self, event: events.Event) -> None:
         if isinstance(event, events.PairsVoided):
             self._notebook.voids.append((event.order.name, event.positions))
+        elif isinstance(event, events.OrderEnded) and _is_cancelled_by_its_group(event):
+            self._record(records.Cancelled(*self._about(event.order.name, event.at_ns)))
         if isinstance(event, events.Answered) and event.ref in self._on_answer:
             self._on_answer.pop(event.ref)(event.answer)
         elif isinstance(event, events.PairsReady) and not self._session.closed:
@@ -212,11 +221,16 @@ class QuirkyPlayer(Player):
         )
         self._open[order.name] = order
         self._notebook.open[order.name] = placed
+        self._record_submission(order, receiver, terms, submitted)
+        return order
+
+    def _record_submission(
+        self, order: ClientOrder, receiver: str, terms: Terms, submitted: int
+    ) -> None:
         asked = records.Asked(**structs.asdict(terms))
         deadline_at = self._true_time(submitted + terms.deadline_ns)
         about = self._about(order.name, submitted)
-        self._record(records.Submitted(*about, peer, receiver, asked, None, deadline_at))
-        return order
+        self._record(records.Submitted(*about, order.peer, receiver, asked, None, deadline_at))
 
     def _follow(self, order: ClientOrder) -> None:
         super()._follow(order)
@@ -311,3 +325,8 @@ class QuirkyPlayer(Player):
 
     def _does(self, chance: float) -> bool:
         return chance > 0 and self._rng.random() < chance
+
+
+def _is_cancelled_by_its_group(ended: events.OrderEnded) -> bool:
+    order = ended.order
+    return isinstance(order, Leg) and order.holding and ended.outcome.reason is Reason.CANCELLED

@@ -1,0 +1,84 @@
+"""The calls that order and receive groups."""
+
+import secrets
+from collections.abc import Sequence
+from contextlib import closing
+from functools import partial
+
+from entlink.client.calls.base import BaseClient
+from entlink.client.calls.waiting import after
+from entlink.client.errors import InvalidRequest, NoOrder
+from entlink.client.groups.gathering import Gathering, Group
+from entlink.client.leg import Leg
+from entlink.client.reader import Steps
+from entlink.model.orders import Terms
+from entlink.model.time import NEVER
+from entlink.system.clock import now_ns
+
+
+def create_group(
+    client: BaseClient,
+    /,
+    receivers: Sequence[tuple[str, str]],
+    *,
+    pairs: int,
+    min_fidelity: float,
+    deadline_ms: float,
+    hold_ms: float = 20,
+    use_within_ms: float | None = None,
+    confidence: float = 0.95,
+) -> Steps[Group]:
+    """Get a set of `pairs` with each `(peer, receiver)`, all above `min_fidelity` at one instant.
+
+    Raises `Refused` if the chance of that is below `confidence`, and otherwise may raise
+    `GroupFailed` by the deadline. Either way no qubit stays held.
+    """
+    terms = Terms(
+        "keep", pairs, min_fidelity, deadline_ms, True, hold_ms, confidence, use_within_ms
+    )
+    session, id = client.session, f"group-{secrets.token_hex(8)}"
+    session.show_life()
+    with closing(Gathering(session, now_ns, client._answers, id, receivers, terms).run()) as steps:
+        while True:
+            try:
+                subjects, until = next(steps)
+            except StopIteration as stop:
+                group: Group = stop.value
+                return group
+            yield from _news_of_any(client, subjects, until)
+
+
+def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> Steps[Group]:
+    """This end's set of the next group that succeeds. The sets of other rounds are released.
+
+    Raises `NoOrder` after `timeout_s`. From the first call on, `receive` passes over groups' legs.
+    """
+    session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
+    client._receives_groups = True
+    session.hurry(now_ns())
+    while True:
+        legs = [order for order in client._incoming if isinstance(order, Leg)]
+        for leg in legs:
+            while leg.has_blocks and session.take(leg, now_ns()) is not None:
+                pass
+            if leg.outcome:
+                client._incoming.remove(leg)
+                if leg.outcome.fulfilled and leg.block:
+                    return Group.of([leg], None)
+        session.ensure_open()
+        if not client._accepting and all(leg.outcome for leg in legs):
+            raise InvalidRequest("no order can come in: call `accept` first")
+        if now_ns() >= give_up_at:
+            raise NoOrder(f"no group succeeded in {timeout_s} s")
+        yield from _news_of_any(client, [client, *legs], give_up_at)
+
+
+def _news_of_any(client: BaseClient, subjects: Sequence[object], until: int) -> Steps[None]:
+    wake = partial(client._wake, waiter := object())
+    for subject in subjects:
+        client._waiters.setdefault(subject, []).append(wake)
+    try:
+        yield waiter, until
+    finally:
+        for subject in subjects:
+            client._stop_waiting(subject, wake)

@@ -1,0 +1,258 @@
+"""One group at its requester: book every round, state the chance, and take the first whole round.
+
+The nodes know only the legs. A leg's outcome tells its receiver whether the round counted.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from entlink.client.blocks import DECAY_PER_NS, StoredBlock
+from entlink.client.codec import check
+from entlink.client.errors import GroupFailed, InvalidRequest, Refused, Unanswered
+from entlink.client.groups import rounds
+from entlink.client.groups.asking import Answers, Asker, GroupSteps
+from entlink.client.groups.offers import OfferSearch
+from entlink.client.leg import Leg
+from entlink.client.session import Session
+from entlink.model.orders import Cause, Quote, Reason, Terms, group_of
+from entlink.model.physics import Calibration
+from entlink.model.time import MS
+from entlink.wire import client_messages as wire
+
+MAX_LINKS = 64
+_DISMISS_AFTER_NS = 10 * MS
+"""Rounds that are left over are cancelled this much later, after the first work on the sets."""
+_BUSY = 0.9
+"""A round met busy links if it has less than this part of its chance on free ones."""
+_IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
+_MAY_HAVE_OFFERS = *_IMPOSSIBLE, Reason.HOPELESS, Reason.OVERLOADED
+
+
+class Group(Struct, frozen=True):
+    """The sets of the round that counted. A receiver has only its own."""
+
+    name: str
+    """`node/application/id` of the requester. It is the same at every end."""
+    round: int
+    blocks: tuple[StoredBlock, ...]
+    """The requester's are in the order of its receivers."""
+    good_until_ns: int
+    """Until then, all these pairs are held and have at least the group's fidelity."""
+    chance: float | None
+    """The chance with which the group was admitted. A receiver's is None."""
+
+    @classmethod
+    def of(cls, legs: Sequence[Leg], chance: float | None) -> "Group":
+        terms, blocks = legs[0].terms, tuple(leg.block for leg in legs if leg.block)
+        assert len(blocks) == len(legs) and terms.round is not None
+        good_until = min(_good_until(block, terms) for block in blocks)
+        return cls(group_of(legs[0].name), terms.round, blocks, good_until, chance)
+
+
+class Gathering:
+    def __init__(
+        self,
+        session: Session,
+        clock: Callable[[], int],
+        answers: Answers,
+        id: str,
+        receivers: Sequence[tuple[str, str]],
+        terms: Terms,
+    ) -> None:
+        """`terms` are those of one link's set, with the group's deadline and confidence."""
+        self.name = session.name_of(id)
+        self.legs: list[Leg] = []
+        self.chance: float | None = None
+        """It is set once the group is admitted."""
+        self._session = session
+        self._clock = clock
+        self._asker = Asker(session, clock, answers)
+        self._id = id
+        self._submitted = now = clock()
+        self._receivers = _by_peer(receivers)
+        for peer, receiver in self._receivers.items():
+            terms = check(wire.Order(id, peer, receiver, terms, now, now=now)).terms
+        self._terms = terms
+        self._answer_by = now + terms.deadline_ns - terms.unanswered_margin_ns
+        self._links: dict[str, Calibration] = {}
+        self._rounds: list[list[Leg]] = []
+        self._probes: list[int] = []  # the refs of the quotes for a leg on each link, when free
+
+    def run(self) -> GroupSteps[Group]:
+        """However this ends, it leaves no order open, and no qubit held but the result's."""
+        try:
+            yield from self._learn_links()
+            self._book()
+            return (yield from self._gather())
+        except BaseException:
+            self._abandon(self.legs)
+            raise
+        finally:
+            self._asker.close()
+
+    def _learn_links(self) -> GroupSteps[None]:
+        ref = self._asker.ask(wire.GetLinks)
+        yield from self._asker.wait([ref], self._answer_by)
+        if not isinstance(answer := self._asker.answer(ref), wire.Links):
+            raise Unanswered(self.name, Reason.NODE_UNREACHABLE)
+        known = {link.peer: link.calibration for link in answer.links}
+        if missing := [peer for peer in self._receivers if peer not in known]:
+            raise Refused(self.name, Quote(0.0, Reason.NO_SUCH_LINK), missing[0])
+        self._links = {peer: known[peer] for peer in self._receivers}
+
+    def _book(self) -> None:
+        life_ms = rounds.life_ms(self._links.values(), self._terms)
+        first, *later = rounds.timetable(self._terms, life_ms, len(self._links))
+        self._place(first)
+        self._probes = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(first))
+        for terms in later:
+            self._place(terms)
+
+    def _place(self, terms: Terms) -> None:
+        for number, (peer, receiver) in enumerate(self._receivers.items()):
+            id, now = f"{self._id}.{terms.round}-{number}", self._clock()
+            leg = self._session.place(peer, receiver, terms, now, id=id, submitted=self._submitted)
+            assert isinstance(leg, Leg)
+            self.legs.append(leg)
+        self._rounds.append(self.legs[-len(self._receivers) :])
+
+    def _gather(self) -> GroupSteps[Group]:
+        while True:
+            self._session.ensure_open()
+            self._tend_legs()
+            probes = self._asker.unanswered(self._probes) if self.chance is None else []
+            if self.chance is None:
+                yield from self._judge(bool(probes) or any(leg.is_unanswered for leg in self.legs))
+            if self.chance is not None and (group := self._count_a_round()):
+                return group
+            running = [leg for leg in self.legs if not leg.is_over]
+            if self.chance is not None and not running:
+                raise GroupFailed(self.name, self._reason_for_failing(), self.chance)
+            times = [leg.fail_at for leg in running] + [self._answer_by] * (self.chance is None)
+            yield [*running, *probes], max(min(times), self._clock() + MS)
+
+    def _tend_legs(self) -> None:
+        """Take the sets that have come, and give up the rounds that have lost a leg.
+
+        A round that fails after its start runs out, so that no leg's bad luck is hidden.
+        """
+        for legs in self._rounds:
+            for leg in legs:
+                while leg.has_blocks and self._session.take(leg, self._clock()) is not None:
+                    pass
+            if ended := [leg for leg in legs if leg.is_over]:
+                has_begun = self._clock() >= self._submitted + legs[0].terms.start_ns
+                if not has_begun or any(leg.chance is None for leg in ended):
+                    self._abandon(legs)
+
+    def _count_a_round(self) -> Group | None:
+        for legs in filter(_is_whole, self._rounds):
+            group, now = Group.of(legs, self.chance), self._clock()
+            is_good = now + (self._terms.use_within_ms or 0) * MS < group.good_until_ns
+            if is_good and now < self._submitted + legs[0].terms.deadline_ns:
+                for leg in legs:
+                    leg.count(now)
+                    self._session.review(leg)
+                self._dismiss_the_rest(now)
+                return group
+        return None
+
+    def _dismiss_the_rest(self, now: int) -> None:
+        self._abandon([leg for leg in self.legs if leg.is_unanswered or leg.block])
+        for leg in self.legs:
+            if not leg.is_over:
+                leg.dismiss(min(now + _DISMISS_AFTER_NS, self._submitted + leg.terms.start_ns))
+                self._session.review(leg)
+
+    def _abandon(self, legs: Sequence[Leg]) -> None:
+        for leg in legs:
+            if not leg.is_over:
+                self._session.abandon(leg, self._clock())
+
+    def _reason_for_failing(self) -> Reason:
+        """The reason of the last leg that failed by itself."""
+        ends = [leg.outcome for leg in self.legs if leg.outcome and leg.chance is not None]
+        reasons = [end.reason for end in sorted(ends, key=lambda end: -end.at_ns) if end.reason]
+        if own := [r for r in reasons if r not in (Reason.UNMATCHED, Reason.CANCELLED)]:
+            return own[0]
+        return Reason.DEADLINE if Reason.UNMATCHED in reasons else Reason.CANCELLED
+
+    # Admission
+
+    def _judge(self, awaits_answers: bool) -> GroupSteps[None]:
+        """Admit or refuse the group, once the links have answered. A whole round cannot wait."""
+        is_final = not awaits_answers or self._clock() >= self._answer_by
+        if not (is_final or any(map(_is_whole, self._rounds))):
+            return
+        chances, if_free = [_chance(legs) for legs in self._rounds], self._chance_if_free()
+        chance = rounds.chance_of(chances, if_free)
+        if chance >= self._terms.confidence and chance > 0:
+            self.chance = chance
+        elif is_final:
+            raise (yield from self._refusal(chances, if_free, chance))
+
+    def _chance_if_free(self) -> float:
+        return math.prod(quote.chance for quote in self._asker.quotes(self._probes))
+
+    def _refusal(
+        self, chances: list[float], if_free: float, chance: float
+    ) -> GroupSteps[Refused | Unanswered]:
+        terms = self._terms
+        is_unanswered = any(leg.chance is None and not leg.declined for leg in self.legs)
+        self._abandon(self.legs)
+        busy = [legs for legs, p in zip(self._rounds, chances, strict=True) if p < _BUSY * if_free]
+        free_ms = max([(legs[0].terms.start_ms or 0) + 1 for legs in busy], default=0)
+        is_hopeless = rounds.chance_of([if_free] * len(chances), if_free) < terms.confidence
+        if objection := self._objection(is_hopeless):
+            peer, quote = objection
+        elif is_unanswered or self._asker.unanswered(self._probes):
+            return Unanswered(self.name, Reason.DEADLINE)
+        elif is_hopeless or busy == self._rounds[1:][-1:]:  # The last round may be a short one.
+            peer, quote = None, Quote(0.0, Reason.HOPELESS)
+        else:
+            peer, quote = None, Quote(0.0, Reason.OVERLOADED, free_ms, cause=Cause.QUEUE)
+        quote = replace(quote, chance=chance, counter_offers=())
+        if quote.reason in _MAY_HAVE_OFFERS:
+            search = OfferSearch(self._asker, self._links, free_ms, self._answer_by)
+            quote = replace(quote, counter_offers=(yield from search.offers(terms, chance)))
+        return Refused(self.name, quote, peer)
+
+    def _objection(self, is_hopeless: bool) -> tuple[str, Quote] | None:
+        """The first link that refused a leg and its answer, unless the group had no hope anyway."""
+        for leg in self.legs:
+            if isinstance(quote := leg.declined, Quote):
+                is_about_luck = quote.reason in (Reason.HOPELESS, Reason.OVERLOADED)
+                if not (is_about_luck and is_hopeless and self._chance_if_free()):
+                    return leg.peer, quote
+        return None
+
+
+def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
+    try:
+        listed = list(receivers)
+        by_peer = dict(listed)
+    except (TypeError, ValueError):
+        listed, by_peer = [], {}
+    if not 0 < len(by_peer) <= MAX_LINKS or any(isinstance(each, str) for each in listed):
+        raise InvalidRequest(f"a group needs 1 to {MAX_LINKS} pairs of a peer and its receiver")
+    if len(by_peer) < len(listed):
+        raise InvalidRequest("a group can have only one set on each link")
+    return by_peer
+
+
+def _is_whole(legs: Sequence[Leg]) -> bool:
+    return all(leg.is_complete and not leg.is_over for leg in legs)
+
+
+def _chance(legs: Sequence[Leg]) -> float:
+    return math.prod(0.0 if leg.is_over else leg.chance or 0.0 for leg in legs)
+
+
+def _good_until(block: StoredBlock, terms: Terms) -> int:
+    if terms.min_fidelity <= 0.25:
+        return block.at_ns + terms.hold_ns
+    decays = math.log((terms.min_fidelity - 0.25) / (min(block.fidelities) - 0.25))
+    return block.at_ns + min(int(decays * block.decay_ms / DECAY_PER_NS), terms.hold_ns)

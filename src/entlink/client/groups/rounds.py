@@ -1,0 +1,92 @@
+"""When a group's rounds are, and what chance they have together.
+
+A round is a fresh set on each link, with the same start. It is no longer than a pair's life, so
+the sets are all good at once if every link delivers.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from entlink.model.orders import MAX_HOLD_MS, MAX_START_MS, Terms
+from entlink.model.physics import Calibration
+from entlink.model.time import MS
+
+MAX_ROUNDS = 16
+"""However full a link's queue is, it has about so many places for an application."""
+MOST_CONFIDENT = 0.999
+_FIRST_START_MS, _FIRST_START_MS_PER_LINK = 3, 0.5
+"""The links need this long to admit the first round."""
+_GAP_MS = 3
+"""The receivers need this long to hear that a round has failed, and to release its sets."""
+
+
+def life_ms(links: Iterable[Calibration], terms: Terms) -> float:
+    """For how long a new pair can be delivered, on the link where that is shortest.
+
+    A tunable link is taken to make pairs halfway between its best and the least that will do.
+    """
+    lives_ns = []
+    for link in links:
+        least = terms.min_at_delivery(link.decay_ms)
+        setting = link.highest_setting(least) / 2 if link.best_fidelity else 1.0
+        lives_ns.append(link.at(setting).life_ns(least))
+    return max(min(min(lives_ns) / MS, MAX_HOLD_MS - terms.hold_ms), 1)
+
+
+def timetable(terms: Terms, life_ms: float, links: int) -> list[Terms]:
+    """The terms of each round's legs. The rounds are spread evenly until the group's deadline."""
+    last_ms = terms.deadline_ms - terms.verdict_margin_ns / MS
+    first_ms = min(_FIRST_START_MS + _FIRST_START_MS_PER_LINK * links, last_ms / 2)
+    step_ms = life_ms + _GAP_MS
+    count = max(round((last_ms - first_ms) / step_ms), 1)  # The last may be half as long.
+    most = min(int((MAX_START_MS - first_ms) / step_ms) + 1, MAX_ROUNDS)
+    if 1 < count <= most:
+        step_ms = max((min(last_ms - life_ms, MAX_START_MS) - first_ms) / (count - 1), step_ms)
+    starts_ms = (round(first_ms + n * step_ms, 1) for n in range(min(count, most)))
+    return [_leg(terms, n, at, min(at + life_ms, last_ms)) for n, at in enumerate(starts_ms)]
+
+
+def deadline_for(rounds: int, life_ms: float, links: int) -> float:
+    """The least deadline that has room for so many whole rounds."""
+    first_ms = _FIRST_START_MS + _FIRST_START_MS_PER_LINK * links
+    return math.ceil(_with_margin(first_ms + rounds * (life_ms + _GAP_MS)))
+
+
+def chance_of(rounds: Sequence[float], if_free: float) -> float:
+    """The chance that some round succeeds. `if_free` is a round's chance on links that are free.
+
+    Fresh rounds have independent luck. But an order that holds up one round may hold up the next
+    too, so whatever a round's chance lacks of `if_free` is taken to strike all rounds together.
+    """
+    if_free = max(if_free, *rounds, 0.0)
+    likeliest_first = enumerate(sorted(rounds, reverse=True))
+    return min(sum([each * (1 - if_free) ** n for n, each in likeliest_first], 0.0), MOST_CONFIDENT)
+
+
+def on_a_free_link(leg: Terms) -> Terms:
+    """Such a leg as late as can be, when the link has finished nearly all its present orders."""
+    length_ms = leg.deadline_ms - leg.verdict_margin_ns / MS - (leg.start_ms or 0)
+    return replace(leg, start_ms=MAX_START_MS, deadline_ms=_with_margin(MAX_START_MS + length_ms))
+
+
+def _leg(terms: Terms, number: int, start_ms: float, end_ms: float) -> Terms:
+    """A leg holds its set until the round's end, and then for the group's hold."""
+    return replace(
+        terms,
+        deadline_ms=min(_with_margin(end_ms), terms.deadline_ms),
+        hold_ms=min(math.ceil(end_ms - start_ms + terms.hold_ms), MAX_HOLD_MS),
+        confidence=0.0,
+        start_ms=start_ms,
+        fresh=True,
+        round=number,
+    )
+
+
+def _with_margin(end_ms: float) -> float:
+    """The deadline of an order whose holder gives up at this time."""
+    deadline_ms = end_ms
+    for _ in range(3):
+        deadline_ms = end_ms + Terms("keep", 1, 0, deadline_ms).verdict_margin_ns / MS
+    return round(deadline_ms, 2)

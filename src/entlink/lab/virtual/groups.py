@@ -1,0 +1,56 @@
+"""Runs the client library's groups in an application of the virtual cluster."""
+
+from collections.abc import Sequence
+
+from entlink.client import events
+from entlink.client.errors import EntlinkError
+from entlink.client.groups.asking import Answers
+from entlink.client.groups.gathering import Gathering, Group
+from entlink.client.session import Session
+from entlink.lab.virtual.player import QuirkyPlayer
+from entlink.lab.virtual.process import Process
+from entlink.model.orders import Terms
+from entlink.model.time import NEVER
+
+
+class VirtualGroup:
+    """It shows what becomes of a group as the cluster runs. Its times are true ones."""
+
+    def __init__(
+        self,
+        host: Process,
+        session: Session,
+        player: QuirkyPlayer,
+        id: str,
+        peers: Sequence[str],
+        terms: Terms,
+    ) -> None:
+        self.terms = terms
+        self.result: Group | EntlinkError | None = None
+        self.began_at = host.loop.now
+        self.ended_at = self.good_until = NEVER
+        self.wake_at = NEVER
+        """This one is on the application's clock."""
+        self._answers: Answers = {}
+        receivers = [(peer, session.credential.app) for peer in peers]
+        self.gathering = Gathering(session, host.now, self._answers, id, receivers, terms)
+        self._steps = self.gathering.run()
+        self._host = host
+        self._player = player
+        self._noted = 0
+
+    def hear(self, event: events.Event) -> None:
+        if isinstance(event, events.Answered) and event.ref in self._answers:
+            self._answers[event.ref] = event.answer
+
+    def advance(self) -> None:
+        try:
+            _, self.wake_at = next(self._steps)
+        except StopIteration as stop:
+            self.result, self.ended_at = stop.value, self._host.loop.now
+            self.good_until = self._host.clock.time_of(stop.value.good_until_ns)
+        except EntlinkError as error:
+            self.result, self.ended_at = error, self._host.loop.now
+        for leg in self.gathering.legs[self._noted :]:
+            self._player.note_leg(leg)
+        self._noted = len(self.gathering.legs)

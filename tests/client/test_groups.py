@@ -1,0 +1,134 @@
+"""Groups and named starts through both clients, on real processes."""
+
+import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack, ExitStack
+
+import pytest
+
+import entlink
+from tests.support.cluster import PATIENCE_S, eventually
+
+RECEIVERS = [("a", "bob"), ("c", "bob")]
+TERMS = {"pairs": 4, "min_fidelity": 0.7, "deadline_ms": 5000, "hold_ms": 5000, "confidence": 0.5}
+
+
+@pytest.fixture
+def clients(cluster):
+    with ExitStack() as stack:
+        hub, *sensors = (
+            stack.enter_context(entlink.Client(cluster.credential(*who)))
+            for who in [("b", "alice"), *RECEIVERS]
+        )
+        for sensor in sensors:
+            sensor.accept("b/alice")
+        yield hub, sensors
+
+
+def once_admitted(call):
+    """A busy machine can refuse any order for a while."""
+    give_up_at = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return call()
+        except entlink.Refused as refusal:
+            if refusal.reason != "overloaded" or time.monotonic() > give_up_at:
+                raise
+            time.sleep(0.2)
+
+
+def test_every_end_gets_the_sets_of_one_round(clients):
+    hub, sensors = clients
+    with ThreadPoolExecutor() as pool:
+        receiving = [pool.submit(each.receive_group, timeout_s=PATIENCE_S) for each in sensors]
+        group = once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS))
+    assert 0.5 <= group.chance < 1
+    for block, sensor, future in zip(group.blocks, sensors, receiving, strict=True):
+        there = future.result()
+        assert (there.name, there.round, there.chance) == (group.name, group.round, None)
+        assert there.blocks[0].ids == block.ids
+        assert min(pair.fidelity_at(group.good_until_ns) for pair in block) >= 0.7 - 1e-9
+        bits = hub.measure(block, phi_plus=True)
+        assert None not in bits and sensor.measure(there.blocks[0]) == bits
+
+
+def test_the_asyncio_client_frees_a_group_whose_task_is_cancelled(cluster):
+    async def main():
+        async with AsyncExitStack() as stack:
+            hub, left, right = [
+                await stack.enter_async_context(entlink.AsyncClient(cluster.credential(*who)))
+                for who in [("b", "alice"), *RECEIVERS]
+            ]
+            for sensor in left, right:
+                await sensor.accept("b/alice")
+
+            async def order():
+                while True:
+                    try:
+                        return await hub.create_group(RECEIVERS, **TERMS)
+                    except (entlink.Refused, entlink.GroupFailed):
+                        await asyncio.sleep(0.2)
+
+            task = asyncio.create_task(order())
+            while not (block := await anext(leg := await left.receive_keep(), None)) or block.lost:
+                pass
+            task.cancel()  # The other sensor has not read its set, so the round cannot count.
+            assert not (await leg.outcome()).fulfilled
+            assert await left.measure(block) == [None] * 4
+
+            group, *sets = await asyncio.gather(
+                order(), left.receive_group(), right.receive_group()
+            )
+            assert [each.blocks[0].ids for each in sets] == [each.ids for each in group.blocks]
+
+    asyncio.run(asyncio.wait_for(main(), 2 * PATIENCE_S))
+
+
+def test_a_group_with_a_deaf_receiver_fails_and_frees_every_qubit(cluster, clients):
+    hub, _ = clients
+    with pytest.raises(entlink.GroupFailed, match="handover_missed") as failure:
+        once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS | {"hold_ms": 50_000}))
+    assert failure.value.chance >= 0.5
+    with entlink.Client(cluster.credential("b", "operator")) as operator:
+        eventually(
+            lambda: not any(k.held_qubits for peer in "ac" for k in operator.inspect(peer).links)
+        )
+    eventually(lambda: not hub.open_orders())
+
+
+@pytest.mark.parametrize(
+    ("receiver", "reason"), [(("c", "alice"), "not_accepting"), (("x", "bob"), "no_such_link")]
+)
+def test_a_refusal_names_the_link(clients, receiver, reason):
+    with pytest.raises(entlink.Refused, match=f"{reason} on the link to {receiver[0]}"):
+        once_admitted(lambda: clients[0].create_group([RECEIVERS[0], receiver], **TERMS))
+
+
+def test_mistakes_are_named(clients):
+    hub, (sensor, _) = clients
+    for receivers in [], ["ab"], [("a",)], None, [("a", "bob")] * 2, [("a", 7)]:
+        with pytest.raises(entlink.InvalidRequest):
+            hub.create_group(receivers, **TERMS)
+    for name, value in ("pairs", 0), ("deadline_ms", "soon"), ("use_within_ms", 6000):
+        with pytest.raises(entlink.InvalidRequest, match=name):
+            hub.create_group(RECEIVERS, **TERMS | {name: value})
+    with pytest.raises(entlink.InvalidRequest, match="start_ns"):
+        hub.create_keep("a", "bob", together=True, start_ns=1.5, **TERMS)
+    with pytest.raises(entlink.InvalidRequest, match="call `accept` first"):
+        hub.receive_group()
+    with pytest.raises(entlink.NoOrder):
+        sensor.receive_group(timeout_s=0.01)
+
+
+def test_a_fresh_set_is_made_after_the_start_that_it_names(clients):
+    hub, _ = clients
+
+    def order():
+        start_ns = entlink.now_ns() + 700_000_000
+        terms = TERMS | {"together": True, "fresh": True, "start_ns": start_ns}
+        return start_ns, hub.create_keep("a", "bob", **terms)
+
+    start_ns, placed = once_admitted(order)
+    assert placed.terms.fresh and 0 < placed.terms.start_ms <= 700
+    assert next(placed).at_ns > start_ns - 100_000_000
