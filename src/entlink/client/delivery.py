@@ -7,7 +7,7 @@ from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.order import ClientOrder, Outcome
 from entlink.client.outbox import Outbox
-from entlink.client.stages import RESUMING
+from entlink.client.stages import FORFEITED, IN_THE_WAY, KEPT, RESUMING, Unsaved
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
@@ -26,10 +26,10 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     """It tells the answers to this client's `resume` from those to one that it has given up."""
     active_at: int = -NEVER
     """When the order last did something that the nodes may have more to say about."""
+    unsaved: Unsaved = KEPT
     _keeps: bool = False  # The order is known to be for stored pairs.
     _hold_ns: int = 0
     _reports_gap: bool = False  # The application is told of positions that it is moved past.
-    _is_forfeited: bool = False  # No client will ever save the order's measured pairs.
     _release_by: int = 0  # By then the application should have released what it last took.
     _overdue_since: int = NEVER  # The holder found then that it had not run at its deadline.
     _displaced: bool = False  # Another client has taken this one's place.
@@ -81,10 +81,16 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     def forfeit(self, now: int) -> None:
         """Unsaved pairs would use up the application's room at its node for the retention time."""
         if not (self._keeps or self.detached):
-            acknowledged, self._is_forfeited = self.stream.acknowledged, True
+            acknowledged, self.unsaved = self.stream.acknowledged, FORFEITED
             self.stream.disown_unsaved()
             self._send_ack(acknowledged, now)
             self._report_losses(now)
+
+    def take_plea_for_room(self) -> bool:
+        """Whether the node has asked, since the last call, that the unsaved pairs be forfeited."""
+        if has_asked := self.unsaved is IN_THE_WAY:
+            self.unsaved = KEPT
+        return has_asked
 
     def _set_terms(self, terms: Terms | None, bases: tuple[Basis, ...]) -> None:
         self.stream.terms, self.stream.bases = terms, bases
@@ -110,7 +116,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         return block
 
     def _announce_pairs(self, now: int) -> None:
-        is_ending = self.outcome or self._is_forfeited or now >= self._overdue_since
+        is_ending = self.outcome or self.unsaved is FORFEITED or now >= self._overdue_since
         if now >= self.stream.expires_at or is_ending:
             self._report_losses(now)
         if self.stream.waiting and not self._request:
@@ -122,7 +128,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         if not stream.waiting or (self._request and not self.outcome):
             return
         has_failed = self.outcome is not None or now >= self._overdue_since
-        barred |= self._is_forfeited
+        barred |= self.unsaved is FORFEITED
         barred |= has_failed and (self._keeps or self._request is not None)
         reported, acknowledged = stream.reported, stream.acknowledged
         while stream.waiting and (barred or now >= stream.expires_at):

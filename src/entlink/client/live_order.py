@@ -18,6 +18,8 @@ from entlink.client.stages import (
     ENDED,
     HEIR,
     HOLDER,
+    IN_THE_WAY,
+    KEPT,
     NEW,
     PLACING,
     READER,
@@ -46,8 +48,6 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     """The time of the order's timer in the `OrderBook`."""
     more_may_follow: bool = False
     """Whether the order has failed, but its node still has it open."""
-    is_crowded: bool = False
-    """Whether the node has just asked for the room that the order's unread pairs take."""
     _may_be_anothers: bool = False  # Another client may have made the order, or may fulfil it.
     _deadline: int = NEVER
     _resumed_at: int = -NEVER
@@ -303,7 +303,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         if message.expired:
             self._report_losses(now, barred=True)
         if message.crowded and self.is_over:
-            self.is_crowded = True
+            self.unsaved = IN_THE_WAY if self.unsaved is KEPT else self.unsaved
             self._out.events.append(events.PairsReady(now, self))
 
     def _hear_of_cancel(self, is_cancelled: bool) -> None:

@@ -86,7 +86,7 @@ class Reader(Generic[B]):
 
         They are given up if it needs the room, unless earlier pairs have yet to be saved.
         """
-        order, is_crowded, self.order.is_crowded = self.order, self.order.is_crowded, False
+        order, is_crowded = self.order, self.order.take_plea_for_room()
         while self._finished and (block := self.session.take(order, now_ns())) is not None:
             self._late.append(block)
         is_left = self._finished and order.stream.acknowledged >= self._given

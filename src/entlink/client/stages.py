@@ -54,6 +54,17 @@ class Awaits(Enum):
     STATUS = "A new connection has yet to say what has become of the order."
 
 
+class Unsaved(Enum):
+    """What is to become of the measured pairs that the application has not saved."""
+
+    KEPT = "The node keeps them, for this client or a later one."
+    IN_THE_WAY = "The node has just asked for the room that they take."
+    FORFEITED = "No client will ever save them, so they count as lost."
+
+
+KEPT, IN_THE_WAY, FORFEITED = Unsaved
+
+
 class CancelState(Enum):
     NONE = "The client knows of no cancel."
     HEARD = "The node has said that somebody cancelled the order."
