@@ -29,6 +29,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [Key orders ignored weights](key-orders-ignore-weights.md)
 - [A long order with holds left others too few qubits](long-hoard-leaves-too-few-qubits.md)
 - [Five answers that were untrue at the edges](quotes-untrue-at-the-edges.md)
+- [Doubt raised some chances](doubt-raised-chances.md)
 - [A warm memory served only one fidelity](warm-memory-serves-one-fidelity.md)
 - [An earlier order's set timer filled a warm memory with stale halves](stale-set-timer.md)
 - [Large one-by-one orders stalled the lead](large-orders-stall-the-lead.md)

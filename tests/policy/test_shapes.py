@@ -68,3 +68,10 @@ def test_repeated_refusals_for_slow_hand_overs_share_their_counter_offers(monkey
         quote = policy.admit(job(ONE_PAIR, now=NOW + ms * MS, delays=delays), NOW + ms * MS)
         assert quote.cause is Cause.DELAY and quote.counter_offers
     assert len(searches) == 3
+
+
+def test_a_measured_order_that_came_too_late_is_not_refused_as_cold():
+    late = job(Terms("measure", 5, 0.9, 36), now=NOW - 9 * MS)
+    late.late_ns = 9 * MS
+    assert policy_for(link()).quote(job(late.terms), NOW).reason is None
+    assert policy_for(link()).quote(late, NOW).cause is Cause.DELAY

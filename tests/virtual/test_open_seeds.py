@@ -8,7 +8,7 @@ SEEDS = {
     ("standing", 9161083): "after a restart of all its parts, a link needs a second sample",
     ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
     ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
-    ("mixed", 11022507): "a burst of tight measured orders on a tunable link is told too much",
+    ("mixed", 11022507): "the audit takes orders behind one slow order to fail independently",
     ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",

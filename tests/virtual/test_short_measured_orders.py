@@ -56,19 +56,21 @@ def beside_other_links(slow, deadline_ms, seed):
     return play(cluster, deadline_ms, 25)
 
 
-@pytest.mark.parametrize(
-    ("slow", "deadline_ms", "leeway"),
-    [
-        ("ab", 195, 0.25),
-        ("b", 150, 0.25),
-        pytest.param("ab", 170, 0.05, marks=pytest.mark.xfail(reason="a low chance is too high")),
-    ],
-)
-def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms, leeway):
+@pytest.mark.parametrize(("slow", "deadline_ms"), [("ab", 195), ("b", 150), ("ab", 170)])
+def test_its_chance_allows_for_the_syncs_of_the_nodes_other_links(slow, deadline_ms):
     """One run's 25 orders are too few, as luck alone moves their share by 0.1."""
     runs = [beside_other_links(slow, deadline_ms, seed) for seed in range(6)]
     fulfilled, stated = map(fmean, zip(*runs, strict=True))
-    assert stated < fulfilled + leeway < 1
+    assert stated < fulfilled + 0.05 < 1
+
+
+@pytest.mark.parametrize("ms", [9, 10, 11.6])
+def test_it_has_no_chance_if_its_messages_alone_outlast_its_deadline(ms):
+    cluster = Cluster([FAST])
+    cluster.inject("delay", "a:b", for_s=100, value=ms)
+    play(cluster, 1000, 3)
+    fulfilled, stated = play(cluster, 8 * ms, 20)
+    assert fulfilled == 0 and stated < 0.05
 
 
 @pytest.mark.xfail(reason="the spread of its syncs and messages is taken to be wider than it is")

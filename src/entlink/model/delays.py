@@ -158,6 +158,8 @@ class Saves:
     """From when a record is urgent until it is on disk: its sync, and the rest of the one before.
 
     A measured order waits for four, so this is finer than `Samples`, and follows a spell at once.
+    Each of its steps begins just after a sync. It thus waits longer than an average record if the
+    disk seldom pauses, and less long if it mostly does, so the usual time is just over the median.
     """
 
     __slots__ = ("_recent", "delay")
@@ -182,7 +184,7 @@ class Saves:
             return False
         ordered = sorted(recent)
         slow = ordered[-1] = ordered[-min(len(ordered), 2)]  # One pause counts for nothing.
-        usual = sum(ordered) // len(ordered)
+        usual = ordered[len(ordered) * 5 // 8]
         if old_usual and (
             abs(usual - old_usual) <= max(old_usual // 16, _SAVES_WOBBLE_NS // 2)
             and abs(slow - old_slow) <= max(old_slow // 4, _SAVES_WOBBLE_NS)

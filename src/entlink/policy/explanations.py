@@ -16,6 +16,7 @@ from entlink.policy.duration import quantile
 from entlink.policy.job import Job
 from entlink.policy.plans import (
     BARE,
+    EASY,
     MOST_CONFIDENT,
     NARROW,
     NEWCOMER_WAITS_NS,
@@ -43,7 +44,9 @@ _SLOWEST_OFFERED = 0.25
 """A counter-offer asks for no better pairs than a tunable link makes at this setting."""
 
 
-def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float:
+def alone(
+    plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0, warm_ns: float = math.inf
+) -> float:
     """The chance on a link that has nothing else to do."""
     limit = terms.deadline_ns - terms.verdict_margin_ns - plan.opening_ns - plan.closing_ns
     if terms.start_ms is not None:
@@ -51,8 +54,10 @@ def alone(plan: Plan, terms: Terms, *, is_warm: bool, late_ns: int = 0) -> float
     if plan.recipe and limit - late_ns <= plan.arming_ns - plan.opening_ns:
         return 0.0
     late = plan.alone.risk(limit - late_ns)
-    if is_warm:
-        late = min(late, plan.warm_risk(limit - late_ns, math.inf))
+    if not plan.recipe:
+        late = max(late, plan.risk_without_luck(plan.alone.time, limit - late_ns))
+    elif is_warm:
+        late = min(late, plan.warm_risk(limit - late_ns, warm_ns))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
@@ -76,6 +81,10 @@ def objection(link: Calibration, terms: Terms) -> Quote | None:
     if alone(plan, terms, is_warm=False) >= terms.confidence:
         return None
     chance = alone(plan, terms, is_warm=True)
+    if chance < terms.confidence and plan.recipe and not plan.is_set:
+        # The forecast for lone pairs is cautious once any has expired, so it is no upper bound.
+        idle = plan_for(link, 1.0, terms, _NO_DELAYS, EASY)
+        chance = max(chance, alone(idle, terms, is_warm=True, warm_ns=idle.usable_ns))
     return None if chance >= terms.confidence else Quote(chance, Reason.HOPELESS)
 
 
@@ -208,6 +217,8 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     is_warm = not (is_first and would_do(1.0, _NO_DELAYS, False))
     if would_do(schedule.rate, delays, is_warm):
         if is_idle and (terms.fresh or job.starts is not None):  # No warm memory would help.
+            return _slowest_step(delays)
+        if is_idle and terms.mode == "measure":  # It needs no warm memory, so it came too late.
             return _slowest_step(delays)
         return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):

@@ -12,7 +12,7 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS
-from entlink.model.delays import Delays, coarse
+from entlink.model.delays import ONE_WAY, Delays, coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
@@ -58,6 +58,8 @@ BRIEF_HOLD_NS = 100 * MS
 _EITHER = 0.15
 """The chance that either end is slow, if each is slow one time in ten."""
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
+_UNTRIED_NS = 3 * MS
+"""A few pings cannot rule out hand-overs of about this length."""
 _NEGLIGIBLE = 1e-4
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
@@ -117,6 +119,11 @@ class Plan:
         return self.recipe.life_ns - self.recipe.margin_ns - self.delay_ns
 
     @property
+    def untried_miss(self) -> float:
+        """The chance that an application whose pings were quick is too slow for such pairs."""
+        return math.exp(-self.recipe.life_ns / _UNTRIED_NS) if self.recipe else 0.0
+
+    @property
     def taking_over_ns(self) -> int:
         """How long a job that this one passes is still served. A stream takes a trip longer."""
         return self.opening_ns if self.recipe else 2 * self.opening_ns + self.regrant_ns
@@ -136,6 +143,14 @@ class Plan:
         """The order's qubits when it holds most, which may be before its last round."""
         first = self.work(min(pairs, self.source.qubits, self.grant or 1), []).leaves
         return max(work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
+
+    def risk_without_luck(self, time: Cumulants, limit: float) -> float:
+        """A measured order's risk if its syncs and messages vary only a quarter as much.
+
+        They are often far slower than usual, but never far quicker, so the true risk is no lower.
+        """
+        doubt = self.unevenness
+        return risk(time[0], time[1] - doubt * 15 / 16, time[2] - 2 * doubt**1.5, limit)
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """The risk on an idle link. Lone pairs have all come by the time that a set would."""
@@ -315,9 +330,10 @@ def _plan(
         # times a slow disk, or lose a message. Behind other orders, it meets their syncs.
         saving, sync = delays.saving, delays.sync
         closing_ns += 3 * saving.usual_ns // 4 + max(sync.usual_ns // 6, saving.spread_ns // 3)
-        # On a disk that never pauses, each step begins just after a sync, and waits the longest.
-        closing_ns += max(saving.usual_ns - 4 * sync.usual_ns, 0) // 5
         closing_ns += delays.peer_ns // 2 * (not delays.is_sealed_at_holder)
+        closing_ns += delays.peer_ns // 2  # Its four round trips may each have been rounded down.
+        # Its three hops to the devices and the station go untimed, so they count as the peer's.
+        closing_ns += 3 * max(int(ONE_WAY * delays.peer_ns) - delays.herald.slow_ns, 0)
         spread_ns = max(saving.spread_ns, 2 * sync.spread_ns)
         spreads = spread_ns, saving.usual_ns / 16, sync.usual_ns / 3, delays.peer_ns * 0.6
         return Plan(

@@ -154,7 +154,9 @@ class Queue:
                 late = max(late, work.gathering.risk(limit - stale_ns))
         else:
             late = risk(own[0], variance + own[1], third + own[2], limit)
-            if limit <= 0 and plan.recipe:  # A measured order's closing is only a mean.
+            if not plan.recipe:
+                late = max(late, plan.risk_without_luck(plus(own, (0, variance, third)), limit))
+            elif limit <= 0:
                 late = 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, warm_ns))
