@@ -84,7 +84,7 @@ Each end now writes it to the log in the turn that makes it, with no flush. That
 | A power cut can keep a later frame and tear an earlier one, which looks like corruption. | Such later frames have their own mark, and are no evidence of damage. |
 | The write fails, a torn tail is not yet zeroed, or a failed checkpoint may hide the log. | The node hurries its sync instead. |
 
-A power cut of both machines within the 2 s still loses the verdict of a dead holder. The tests are tests/link/test_resting_verdicts.py and tests/storage/test_unflushed.py.
+A power cut of both machines within the 2 s still loses the verdict of a dead holder. A test asks about the order in every way just before that cut: no node had told the outcome of such an order, or said `recorded`. So its holder was lost before it had passed its verdict on. The tests are tests/link/test_resting_verdicts.py and tests/storage/test_unflushed.py.
 
 ## Arming early
 

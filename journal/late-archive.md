@@ -29,7 +29,7 @@ These were settled by argument, and then checked by the seed search.
 | Is a copying end "restarted" in its summary? | No. It has every open order, and so can correct its peer's disk. | Its peer would drop all held qubits whenever the session broke, and a plain restart of the peer would put every open order in doubt. |
 | What if the peer loses the uncopied part? | The next epoch begins a new history, and doubts no open order. | In the same history, a disk that later came back with those orders would not be asked for them. |
 | Does a lead ask about its follower's orders? | No. The follower has the whole archive, and has looked. | It would cost a round trip, and a place for requests to wait in admission. |
-| Is an ID that starts with its client's own checked on other links? | No, and the guarantees say so. The library never sends one twice, but a JSON client could. | Each ordinary order of a hub would cost a round trip on every link, for minutes after its start. |
+| Is an ID that starts with its client's own checked on other links? | Only if the client does not say `new_id`, as the library does of the IDs that it makes up. At first none was checked, which was [a bug](bugs/two-links-one-name.md#cases-that-were-no-limit). | Each ordinary order of a hub would cost a round trip on every link, for minutes after its start. |
 | How is a name asked for? | By a message of its own. | An `Echo` shows that an answer is fresh. A name's absence from old entries never goes stale, and its answer can be large. |
 
 ## What nearly went wrong

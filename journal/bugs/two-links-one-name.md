@@ -26,3 +26,17 @@ is then a new node whose neighbour has yet to be installed. `id_in_use` is false
 every ID that a client chooses, so one dead neighbour would stop such orders on all of a node's sound links. That breaks the promise that a
 fault costs time only on the links that it touches. So the order is admitted in both runs. Nothing false is told of either order, and a
 retry with the same peer is still safe, because that link waits until it has caught up. A check that demands a refusal in run 2 cannot pass.
+
+The same two runs exist while an archive is being copied and its lender is silent. They also exist when two neighbours are lost together and start empty on their standbys: in run 1 their link never had `k`, and in run 2
+only the two lost disks have it. That link waits for its hosts or for an operator, perhaps for ever, and the nodes' other links must serve within seconds.
+
+## Cases that were no limit
+
+The argument needs a neighbour that cannot be asked. The node also made a second order in two cases where it could have asked.
+
+| Case | Fix | Cost |
+|---|---|---|
+| One link had caught up, while another was still greeting or catching up with a neighbour that ran. | An order with a chosen ID waits until no such catch-up is under way. | It waits for the slowest catch-up, or 100 ms from the node's start if a neighbour is dead. |
+| During a copy, a client used an ID that began with its own for the second time. | Every ID is checked on all links, unless the order says `new_id`. | Clients that do not say it pay a round trip during a copy. |
+
+The tests are in tests/virtual/test_archive_copy.py.

@@ -1,6 +1,7 @@
 """A verdict that no client waits for shares later syncs, and is still told only once it is safe."""
 
 import pytest
+from msgspec import to_builtins
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
@@ -9,6 +10,7 @@ from entlink.wire import client_messages as wire
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import DiskState
 from tests.support.disks import ENDS
+from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, link, recorded, run_to_end
 
 PROMPT_S = 0.005
@@ -167,3 +169,46 @@ def test_a_start_tells_a_written_verdict_only_once_safe(cluster, requester, rece
     assert heard(cluster, receiver, order) == []
     cluster.run(12)
     assert heard(cluster, receiver, order) == ["fulfilled"]
+
+
+def ask_after(cluster, order, node, peer, how):
+    """Another client asks about the order in one of the ways that there are."""
+    asker, name = RawClient(cluster, node, "app"), order.name
+    if how == "order":
+        place = {"id": name.rpartition("/")[2], "peer": peer, "receiver": "app"}
+        asker.send(how, **place, terms=to_builtins(ONE_PAIR), submitted=cluster.loop.now)
+    elif how in ("resume", "take_over"):
+        asker.send("resume", order=name, peer=peer, through=1, take_over=how == "take_over")
+    elif how == "accept":
+        asker.send(how, ref=1, senders=["*/*"])
+    elif how:
+        asker.send(how, ref=1, order=name, peer=peer)
+    return asker
+
+
+@ENDS
+@EITHER_NODE
+@pytest.mark.parametrize(
+    "how", ["", "look_up", "get_orders", "cancel", "order", "resume", "take_over", "accept", "sync"]
+)
+def test_two_power_cuts_take_only_a_verdict_that_nobody_was_told(requester, receiver, node, how):
+    lost = 0
+    for seed, after_us in enumerate([0, 300, 600, 900, 5000] * 2):
+        cluster = Cluster([link()], seed=seed, timing=Timing(patient_clients=True, lifelines=True))
+        cluster.run(0.5)
+        order = fulfilled(cluster, requester, receiver)
+        asker = ask_after(cluster, order, node, "ab".replace(node, ""), how)
+        cluster.run(after_us / 1e6)
+        cluster.inject("power_cut", "*", for_s=0.1)
+        cluster.run(0.01)  # What the nodes had sent still arrives.
+        is_told = cluster.app(requester).session.settled or heard(cluster, receiver, order)
+        is_told = is_told or any("fulfilled" in line.values() for line in asker.events)
+        is_told = is_told or (how == "sync" and asker.of_type("ok"))
+        assert not any("failed" in line.values() for line in asker.events)
+        asker.close()
+        cluster.inject("kill_app", requester, for_s=1000)
+        cluster.run(8)
+        state = cluster.operator(receiver).ask(wire.LookUp, order=order.name).state
+        assert state == "fulfilled" or (state == "unconfirmed" and not is_told)
+        lost += state == "unconfirmed"
+    assert lost or how  # A question hurries the verdict, which may then always be saved.

@@ -17,6 +17,7 @@ from entlink.runtime.setup import plan_network
 from entlink.runtime.takeover.rules import waiting_links
 from entlink.wire import client_messages as wire
 from entlink.wire.records import Notes
+from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import ONE_PAIR, audited, key, link, run_to_end
 
 either_end = pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
@@ -137,6 +138,54 @@ def test_an_id_from_one_links_uncopied_archive_makes_no_order_on_another(workers
     assert repeated(cluster, "b", "a", "3").declined.reason is Reason.ID_IN_USE
     cluster.inject("kill", "c", for_s=30)
     finish_orders(cluster, "b", "a", ids="n")
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_an_id_that_starts_with_its_client_s_is_checked_on_every_link_too(workers):
+    def answer_to(client, number, peer):
+        place = {"id": f"raw-{number}", "peer": peer, "receiver": "app", "terms": terms(pairs=1)}
+        return client.answer_to(client.line("order", **place, submitted=cluster.loop.now))
+
+    cluster = Cluster([link("a", "b"), link("b", "c")], timing=replace(Timing(), workers=workers))
+    finish_orders(cluster, "b", "a", ids=["raw-0", "raw-1"])
+    finish_orders(cluster, "b", "c", ids="23")
+    emptied(cluster, "b")
+    assert answer_to(RawClient(cluster, "b", "app"), 1, "c")["quote"]["reason"] == "id_in_use"
+
+
+def start_with_one_link_behind(cluster, *hindrance):
+    cluster.run(0.001)
+    cluster.run_until(lambda: cluster.nodes["b"].cores)
+    cluster.inject(*hindrance)
+    cluster.run(0.025)
+    assert end_of(cluster, "b", "b:c").replica.caught_up
+    assert not end_of(cluster, "b").replica.caught_up
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("hindrance", [("cut", "a:b", 0.04), ("disk_slow", "a", 1, 100)])
+def test_an_id_makes_no_order_while_its_own_link_is_still_catching_up(workers, disk, hindrance):
+    cluster = Cluster([link("a", "b"), link("b", "c")], timing=replace(Timing(), workers=workers))
+    struck_s = cluster.now_s + 10
+    if disk == "old":
+        cluster.inject("rollback", "b", for_s=0.01, value=10)
+    finish_orders(cluster, "b", "a", ids="01")
+    cluster.run(struck_s - cluster.now_s)
+    if disk == "empty":
+        cluster.inject("wipe", "b", for_s=0.01)
+    start_with_one_link_behind(cluster, *hindrance)
+    assert repeated(cluster, "b", "c", "1").declined.reason is Reason.ID_IN_USE
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill", "disk_full"])
+def test_a_catch_up_that_stalls_holds_up_no_other_link_for_long(fault):
+    cluster = Cluster([link("a", "b"), link("b", "c")])
+    cluster.inject("wipe", "b", for_s=0.01)
+    start_with_one_link_behind(cluster, "disk_slow", "a", 1, 100)
+    cluster.inject(fault, "a", for_s=30)
+    order = cluster.app("b").second_client(id).order("c", ONE_PAIR, id="n")
+    assert run_to_end(cluster, order, within_s=0.4) == ["fulfilled"]
 
 
 @either_end

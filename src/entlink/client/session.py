@@ -259,12 +259,13 @@ class Session:
         Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
         """
         self.ensure_open()
+        new_id = id is None
         if id is None:
             self._last_order += 1
             id = f"{self.client_id}-{self._last_order}"
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
-        request.lifeline = self._out.lifeline
+        request.lifeline, request.new_id = self._out.lifeline, new_id
         request = self._checker.check(request)
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:

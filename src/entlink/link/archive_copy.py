@@ -33,7 +33,7 @@ class Copying:
 
     open_orders: dict[str, str]
     links: dict[str, None] = field(default_factory=dict)
-    """The links that have served without their whole archives, and still lack some."""
+    """The links that may lack orders: they are catching up, or copying their archives."""
     next_turn_at: int = 0
 
 
@@ -57,6 +57,10 @@ class ArchiveCopy:
         self._session = 0
 
     # The end that copies
+
+    def new_session(self) -> None:
+        if not self._replica.caught_up:
+            self._copying.links[self._book.link] = None
 
     def begin_session(self, now: int) -> None:
         """Call when a session begins to serve."""

@@ -328,6 +328,7 @@ class End(metaclass=Slotted):
             self.replica.restart(now)
             self.disks.new_session()
             self.ration.new_session()
+            self.archive_copy.new_session()
             self.watch.forget_sync()
             self.lead_drains = False
             self.role.new_session()

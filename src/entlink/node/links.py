@@ -36,9 +36,9 @@ class NodeLinks(metaclass=Slotted):
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
         self.copying = host.copying.links
-        self.inquiries = Inquiries(host, self.parking, self.use)
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
+        self.inquiries = Inquiries(host, self.parking, self._by_name, self.use)
         self.log = host.log
         self._host = host
         self._clients = clients
@@ -86,7 +86,7 @@ class NodeLinks(metaclass=Slotted):
 
     def recover(self, config: NodeConfig, now: int) -> None:
         """A link that only the disk knows of has been removed with its other node."""
-        log = self._host.log
+        log, self.inquiries.started_at = self._host.log, now
         self._take_on(config, now)
         for name, entry in log.recover():
             if name:
@@ -128,6 +128,8 @@ class NodeLinks(metaclass=Slotted):
     def _add(self, config: LinkEnd) -> ServedLink:
         link = ServedLink(self._host, config, self._clients, self.parking)
         self._by_name[link.end.link] = self.by_peer[config.peer] = link
+        if not config.is_removed:
+            self.copying[link.end.link] = None
         for channel in link.end.channels:
             self.by_channel[channel.id], channel.tells_replaced = (link, channel), True
             channel.budget = self.budget

@@ -111,6 +111,8 @@ class Order(_Request, omit_defaults=True):
     lifeline: Lifeline = ""
     withheld: Annotated[int, Meta(ge=0, le=MAX_WITHHELD)] | UnsetType = UNSET
     """How many orders for this peer the client has not sent since the last, for `stands_ms`."""
+    new_id: bool = False
+    """The ID starts with the client's own, and the client has used it for no other order."""
 
 
 class GetQuote(_Question):

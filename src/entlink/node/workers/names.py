@@ -67,7 +67,7 @@ class ClaimingOrdering(Ordering):
 
     def check(self, asker: int, question: CheckName, now: int) -> None:
         answer = partial(self._answer, asker, question)
-        if not self._links.inquiries.ask(question.name, answer, now):
+        if not self._links.inquiries.claim(question.name, answer, now):
             answer(now)
 
     def _answer(self, asker: int, question: CheckName, _now: int) -> None:
@@ -89,7 +89,7 @@ class ClaimingOrdering(Ordering):
 
     def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
         self._marks.mark(name)
-        is_fresh = connection.is_first_with(name, request.submitted)
+        is_fresh = request.new_id and connection.is_first_with(name, request.submitted)
         others = self._marks.others_with(name, may_be_old=not is_fresh)
         return others if others and not self._has(name) else []
 
