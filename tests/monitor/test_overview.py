@@ -79,12 +79,15 @@ def test_a_link_that_a_node_has_not_loaded_is_down():
 
 
 @pytest.mark.parametrize(
-    ("fields", "state"),
-    [({"draining": True}, "draining"), ({"disk_trouble": "full"}, "disk_trouble")],
+    ("fields", "state", "health"),
+    [
+        ({"draining": True}, "draining", "maintenance"),
+        ({"disk_trouble": "full"}, "disk_trouble", "degraded"),
+    ],
 )
-def test_a_node_that_refuses_everything_is_not_healthy(fields, state):
+def test_a_node_that_refuses_everything_is_not_healthy(fields, state, health):
     overview = assess(PAIR, both("idle", "idle", **fields))
-    assert (overview.nodes[0].state, overview.health) == (state, "degraded")
+    assert (overview.nodes[0].state, overview.health) == (state, health)
 
 
 def test_a_link_caught_between_two_orders_is_busy():

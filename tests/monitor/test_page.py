@@ -2,11 +2,14 @@
 
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
 from entlink import Refused
 from entlink.lab.scenario.blocks import metro
+from tests.support.commands import command
 from tests.support.monitor import PATIENCE_S
 
 playwright = pytest.importorskip("playwright.sync_api")
@@ -290,3 +293,31 @@ def test_hosts_and_links_that_are_exposed_or_wait_are_shown(dashboard, page):
     expect(page.locator("#focus .warning")).to_contain_text("Both ends are on one host")
     click_on(page, "b")
     expect(page.locator("#focus")).to_contain_text("On <i>b")
+
+
+def test_a_drained_link_and_a_restart_are_shown_as_planned_work(cluster, dashboard, page):
+    sign_in(page, dashboard)
+    with ThreadPoolExecutor(1) as thread:  # This thread's event loop is the browser's.
+        assert not any(thread.map(partial(command, cluster.layout, "drain"), ("a:b", "c")))
+    expect(page.locator("#map line.drained")).to_have_attribute("data-name", "a:b")
+    expect(page.locator("#map circle.draining")).to_have_attribute("data-name", "c")
+    cluster.kill_and_restart("c")
+    expect(page.locator("#events .pill.planned_restart")).to_have_count(1)
+    expect(page.locator("#health")).to_have_text("Planned work; all else serving")
+    page.get_by_role("button", name="drained").click()
+    expect(page.locator("#ranking td a")).to_have_text(["a:b"])
+
+
+def test_hosts_moves_and_workers_are_listed_and_a_host_singles_out_its_links(dashboard, page):
+    overview = made_up(dashboard, page, ["a:b", "b:c", "c:d"])["overview"]
+    counts = {"nodes": 1, "silent": 0, "stations": 1, "exposed": 0}
+    overview["hosts"] = [{"name": f"<i>{name}", **counts} for name in "abcd"]
+    overview["moves"] = [{"part": "b", "host": "<i>b", "moves": 1, "taken_from": "h9"}]
+    overview["nodes"][1]["workers"] = 4
+    sign_in(page, dashboard)
+    expect(page.locator("#hosts p")).to_have_text(["Workers4 at b", "Movedb to <i>b"])
+    page.get_by_role("button", name="<i>d").click()
+    expect(page.locator("#ranking td a")).to_have_text(["c:d"])
+    page.locator("#hosts a").first.click()
+    expect(page.locator("#focus")).to_contain_text("taken over from h9")
+    expect(page.locator("#focus")).to_contain_text("Workers4")

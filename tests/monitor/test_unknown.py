@@ -133,7 +133,7 @@ def test_no_list_of_refusals_speaks_for_a_silent_node(layout, monkeypatch, capsy
 
 def test_a_link_with_a_draining_end_does_not_serve():
     overview = assess(PAIR, both("idle", "idle", draining=True))
-    assert (overview.links[0].state, overview.around(["b"]).health) == ("draining", "degraded")
+    assert (overview.links[0].state, overview.around(["b"]).health) == ("draining", "maintenance")
 
 
 def test_a_wait_beyond_the_last_bucket_is_shown_as_it_was():

@@ -5,6 +5,7 @@ import pytest
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search.sweep import run_seed
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason, Terms
 from entlink.wire import client_messages as wire
@@ -183,3 +184,33 @@ def test_a_late_or_senseless_request_changes_nothing():
     assert cluster.operator("a").ask(wire.Drain, peer="c").code == "invalid"
     assert cluster.app("a").ask(wire.Drain, peer="b").code == "denied"
     assert refusals(cluster) == {None}
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_drains_among_faults_keep_every_promise(seed):
+    assert run_seed(seed, "drains", split=seed % 4 == 0).failures == []
+
+
+@pytest.mark.parametrize(
+    ("terms", "at_s", "words"), [(ONE_PAIR, 3, "admitted"), (key(3000), 0, "made pairs")]
+)
+def test_the_audit_catches_a_link_that_ignores_its_drain(terms, at_s, words):
+    cluster = Cluster([link()])
+    cluster.run(at_s)
+    run_to_end(cluster, cluster.app("a").order("b", terms))
+    cluster.finish()
+    cluster.history.append(records.Fault(cluster.start_ns, cluster.loop.now, "drain_link", "a:b"))
+    violations = cluster.audit().violations
+    assert {each.kind for each in violations} == {"served_while_drained"}
+    assert any(words in str(each) for each in violations)
+
+
+def test_a_link_that_needs_new_test_pairs_after_its_rest_says_so_until_it_has_them():
+    cluster = Cluster([link()])
+    cluster.inject("drain_link", "a:b", for_s=600)
+    cluster.run(600.02)
+    (report,) = cluster.inspect("a").links
+    assert (report.state, report.rests, report.retests) == ("noisy", False, True)
+    cluster.run(3)
+    (report,) = cluster.inspect("a").links
+    assert (report.state, report.retests) == ("idle", False)

@@ -34,6 +34,7 @@ COMMANDS = {
         "status": "show the state of every node and link",
         "refusals": "list recent refusals and failures, by application, link and reason",
         "explain": "tell an order's story: why it was refused, or why it failed",
+        "alerts": "print alerting rules for Prometheus",
         "dashboard": "serve a live page, Prometheus metrics and a health check",
     },
     "Change a running network": {

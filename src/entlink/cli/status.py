@@ -1,11 +1,10 @@
 """Show the state of every node and link, or of some nodes and their links.
 
-Exit status: 0 if all of them serve, even overloaded; 1 if some do not; 3 if none of the nodes
-answers; 2 if they could not be asked.
+Exit status: 0 if all of them serve, even overloaded, or are out of service for planned work; 1 if
+some are not; 3 if none of the nodes answers; 2 if they could not be asked.
 """
 
 import argparse
-import asyncio
 
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.options import layout_of
@@ -14,7 +13,7 @@ from entlink.monitor.setbacks import groups_in
 from entlink.monitor.table import MAX_ROWS, as_text
 from entlink.runtime.linux import raise_open_file_limit
 
-EXIT_STATUS = {"ok": 0, "degraded": 1, "down": 3}
+EXIT_STATUS = {"ok": 0, "maintenance": 0, "degraded": 1, "down": 3}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,7 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     raise_open_file_limit()
-    overview, readings = asyncio.run(survey(layout_of(args), args.nodes, args.timeout))
+    overview, readings = survey(layout_of(args), args.nodes, args.timeout)
     everything = args.all or bool(args.nodes)
     links = {link.name for link in overview.links}
     groups = [group for group in groups_in(readings) if group.link in links]

@@ -19,6 +19,9 @@ from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Upgra
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.errors import listed
 
+_STARTING_S = 15
+"""For this long after the switch, parts that have yet to serve count as planned work."""
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_directory(parser)
@@ -38,6 +41,7 @@ def run(args: argparse.Namespace) -> int:
     board = Board(layout, network_with_takeover(layout))
     hosts, upgrade = _running_hosts(board, args), Upgrade(secrets.token_hex(8))
     lasts_s = int(min(args.timeout, 3600)) + 2
+    afterwards = None
     try:
         board.announce(upgrade, lasts_s)
         before = _await_all(
@@ -60,9 +64,10 @@ def run(args: argparse.Namespace) -> int:
             args.timeout,
             "these hosts have not restarted:",
         )
+        afterwards = Upgrade(upgrade.id, switches=True)
     finally:
         with suppress(EtcdDown):
-            board.announce(None)
+            board.announce(afterwards, _STARTING_S)
     print(f"All have restarted with it, within {time.monotonic() - began_s:.1f} s.")
     return 0
 

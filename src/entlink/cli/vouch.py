@@ -9,7 +9,6 @@ their hosts stay off, or have the present files. The link keeps whatever its end
 """
 
 import argparse
-import asyncio
 
 from entlink.cli.asking import add_network_options
 from entlink.cli.errors import CommandError
@@ -56,7 +55,7 @@ def run(args: argparse.Namespace) -> int:
 
 def _waiting_links(layout: Layout, timeout_s: float) -> list[str]:
     raise_open_file_limit()
-    _, readings = asyncio.run(survey(layout, (), timeout_s))
+    _, readings = survey(layout, (), timeout_s)
     reports = [reading for reading in readings.values() if isinstance(reading, Report)]
     return sorted(
         {link_name(r.node, link.peer) for r in reports for link in r.links if link.awaits_operator}

@@ -21,7 +21,8 @@ from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS
 from entlink.wire.channel import Channel
-from entlink.wire.records import Drains
+from entlink.wire.peer_messages import Draining
+from entlink.wire.records import Drains, Epoch
 
 _log = logging.getLogger("entlink.link")
 _LOOK_EVERY_NS = 250 * MS
@@ -46,6 +47,10 @@ class LinkDrain(metaclass=Slotted):
         """Whether this end has stopped serving, which only a new epoch undoes."""
         self.refuses = self.is_on
         """Whether new orders are refused. That lasts until the rest is over."""
+        self.retests = False
+        """Whether the link has vouched for nothing since its rest."""
+        self.peer_drains: bool | None = None
+        """Whether the peer's whole node was drained, when it was last heard."""
         self._nonce = 1 + leads
         self._replica = replica
         self._peer = peer
@@ -64,19 +69,33 @@ class LinkDrain(metaclass=Slotted):
             if was_on != self.is_on:
                 _log.info("%s is %s", book.link, "drained" if self.is_on else "no longer drained")
             self.note_rest(self.rests)
-            self.tell_peer()
+            self._peer.send(Drains(count))
             self._changed(now)
         if self.is_on:
             self._alarms.setdefault((self._rest_if_alone, None), now + _LOOK_EVERY_NS)
 
-    def tell_peer(self) -> None:
+    def new_session(self, node_drains: bool) -> None:
+        if self._peer.session:
+            self.peer_drains = False
         if self.count:
             self._peer.send(Drains(self.count))
+        if node_drains:
+            self._peer.send(Draining(True))
+
+    def peer_says(self, draining: Draining, now: int) -> None:
+        self.peer_drains = draining.is_on
+
+    def begin(self, epoch: Epoch) -> None:
+        is_untested = bool(epoch.fidelity_loss) and epoch.measured is None
+        self.retests = is_untested and (self.rests or self.retests)
+        self.note_rest(epoch.rests)
+        if epoch.rests:
+            self._stop_attempts()
 
     def note_rest(self, rests: bool) -> None:
         self.rests, self.refuses = rests, rests or self.is_on
 
-    def stop_attempts(self) -> None:
+    def _stop_attempts(self) -> None:
         """The device forgets its rule. The ends' nonces differ, so the station asks for no test."""
         book, device = self._replica.book, self._hardware.device
         if device.agreed:
@@ -91,7 +110,7 @@ class LinkDrain(metaclass=Slotted):
             if self._peer.session:
                 self._peer.reset()
             self.note_rest(True)
-            self.stop_attempts()
+            self._stop_attempts()
         else:
             self._peer.probe()
             self._alarms[self._rest_if_alone, None] = now + _LOOK_EVERY_NS

@@ -133,8 +133,6 @@ class End(metaclass=Slotted):
         """If `receive` leaves a hold here, the node must next call `note_herald`."""
         self.deaf_until = 0
         """This end ignores its peer until then, as an earlier catch-up would only fail again."""
-        self.lead_drains = False
-        """Whether the follower has heard that the lead drains. Only the lead refuses for that."""
         self.deadlines_moved_to = 0
         """The clock on which a deadline that is still a guess will get no correction."""
         self.epoch_is_due = False
@@ -167,6 +165,7 @@ class End(metaclass=Slotted):
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             records.Drains: lambda drains, now: self.drain.hear(drains.count, now),
+            peer.Draining: self.drain.peer_says,
             peer.Echo: self.peer_word.peer_says,
             peer.RecallPart: self.archive_copy.lend_part,
             peer.RecallName: self.archive_copy.lend_name,
@@ -324,13 +323,12 @@ class End(metaclass=Slotted):
         self._sessions = to_peer.session, to_station.agreed, to_device.agreed
         self.grants.end_epoch()
         if old_peer != to_peer.session:
-            self.drain.tell_peer()  # The peer so hears of a drain before it has caught up.
+            self.drain.new_session(self.host.draining)  # The peer hears this before all else.
             self.replica.restart(now)
             self.disks.new_session()
             self.ration.new_session()
             self.archive_copy.new_session()
             self.watch.forget_sync()
-            self.lead_drains = False
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()

@@ -44,7 +44,6 @@ class Follower:
             peer.Serve: lambda serve, now: self._open(serve.fact, serve.slot, now),
             peer.Answer: self._on_answer,
             Occupied: lambda occupied, _: end.peer.send(occupied),
-            peer.Draining: self._on_draining,
             peer.DeadlinesMoved: self._on_deadlines_moved,
             peer.Fence: self._on_fence,
             peer.StreamTable: lambda table, _: end.measure(table),
@@ -185,9 +184,6 @@ class Follower:
     def _on_found(self, found: records.Found, now: int) -> None:
         self._end.replica.receive(found)
         self._vouching.note()
-
-    def _on_draining(self, draining: peer.Draining, now: int) -> None:
-        self._end.lead_drains = draining.is_on
 
     def _on_deadlines_moved(self, moved: peer.DeadlinesMoved, now: int) -> None:
         self._end.deadlines_moved_to = moved.clock

@@ -54,10 +54,8 @@ def begin_epoch(end: End, epoch: Epoch, now: int) -> None:
         end.qubits.stop_handing_over(now)  # Its bounds are not those of earlier pairs.
     for order in orders:
         deadlines.note(order, end.clock, now)
-    end.drain.note_rest(epoch.rests)
-    if epoch.rests:
-        end.drain.stop_attempts()
-    elif end.hardware.generation:
+    end.drain.begin(epoch)
+    if end.hardware.generation and not epoch.rests:
         end.grants.begin(epoch, end.qubits.held())
         end.readout.begin(measuring_nonce(epoch.nonce))
     end.role.new_epoch(now)

@@ -1,17 +1,21 @@
 """What has happened to nodes and links, so that trouble between two looks is not missed."""
 
 import logging
-from collections import deque
+import math
+from collections import Counter, deque
 from collections.abc import Collection
 
 from msgspec import Struct
 
 from entlink.model.names import link_name
-from entlink.monitor.overview import SERVING, LinkView, NodeView, Overview
+from entlink.monitor.overview import PLANNED, SERVING, LinkView, NodeView, Overview
+from entlink.monitor.places import Move
 from entlink.wire.client_messages import Report
 
 MAX_EVENTS = 500
 _OF_A_NODE = ("catching_up", "draining")
+_AFTERMATH_S = 30
+"""A restart this soon after planned work on the node or link is taken for a part of that."""
 
 logger = logging.getLogger("entlink.monitor")
 
@@ -20,9 +24,11 @@ class NetworkEvent(Struct, frozen=True):
     time_s: float
     """When it was noticed."""
     subject: str
-    """A node or a link."""
+    """A node, a link, another part or a host."""
     kind: str
-    """`restarted`, `station_restarted`, `reset`, `serving`, or the trouble that it entered."""
+    """`restarted`, `station_restarted`, `planned_restart`, `reset`, `moved`, `taken_over`,
+    `serving`, or the state that the subject has entered.
+    """
     detail: str | None = None
 
 
@@ -34,7 +40,11 @@ class Events:
     def __init__(self) -> None:
         self.latest: deque[NetworkEvent] = deque(maxlen=MAX_EVENTS)
         """Newest first."""
+        self.unplanned_restarts: Counter[str] = Counter()
         self._states: dict[str, str] = {}
+        self._worked_on_s: dict[str, float] = {}  # when each was last seen in planned work
+        self._host_states: dict[str, str] = {}
+        self._moves: set[Move] | None = None
         self._station_runs: dict[str, dict[tuple[str, int], int]] = {}
         """The last that was named, by node, peer and count of the link's removals.
 
@@ -43,7 +53,10 @@ class Events:
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
         if is_new_run := has_restarted(old, new):
-            self._add(NetworkEvent(time_s, new.node, "restarted", "its counters begin again"))
+            is_planned = old.draining or self._was_worked_on(new.node, time_s)
+            self.unplanned_restarts[new.node] += not is_planned
+            kind = "planned_restart" if is_planned else "restarted"
+            self._add(NetworkEvent(time_s, new.node, kind, "its counters begin again"))
         earlier = {link.peer: link for link in old.links}
         named = {
             (each.peer, each.removals): each.station_run for each in old.links if each.station_run
@@ -54,7 +67,9 @@ class Events:
             last_run = heard.get(key := (link.peer, link.removals), 0)
             runs[key] = link.station_run or last_run
             if last_run not in (0, runs[key]):
-                self._add(NetworkEvent(time_s, name, "station_restarted"))
+                is_planned = self._was_worked_on(name, time_s)
+                kind = "planned_restart" if is_planned else "station_restarted"
+                self._add(NetworkEvent(time_s, name, kind))
             has_fallen = any(link.counters.get(key, 0) < n for key, n in before.counters.items())
             if has_fallen and not is_new_run:
                 self._add(
@@ -66,8 +81,16 @@ class Events:
         """Of the `unsettled` links, the two ends' readings may be about different times."""
         before, self._states = self._states, {}
         for node in self._station_runs.keys() - {view.name for view in overview.nodes}:
-            del self._station_runs[node]
+            del self._station_runs[node], self.unplanned_restarts[node]
+        self._follow_places(overview, time_s)
         views: list[NodeView | LinkView] = [*overview.nodes, *overview.links]
+        is_upgrading = overview.takeover and overview.takeover.is_upgrading
+        self._worked_on_s = {
+            view.name: time_s
+            if is_upgrading or view.state in PLANNED
+            else self._worked_on_s.get(view.name, -math.inf)
+            for view in views
+        }
         for view in views:
             was = before.get(view.name, "serving")
             state: str = "serving" if view.state in SERVING else view.state
@@ -76,6 +99,20 @@ class Events:
             self._states[view.name] = state
             if state != was:
                 self._add(NetworkEvent(time_s, view.name, state, view.why))
+
+    def _was_worked_on(self, subject: str, time_s: float) -> bool:
+        return time_s - self._worked_on_s.get(subject, -math.inf) < _AFTERMATH_S
+
+    def _follow_places(self, overview: Overview, time_s: float) -> None:
+        for host in overview.takeover.hosts if overview.takeover else ():
+            if self._host_states.get(host.name, "up") != host.state:
+                self._add(NetworkEvent(time_s, host.name, host.state, host.why))
+            self._host_states[host.name] = host.state
+        for move in overview.moves:
+            if self._moves is not None and move not in self._moves:
+                kind = "taken_over" if move.taken_from else "moved"
+                self._add(NetworkEvent(time_s, move.part, kind, f"it is now on {move.host}"))
+        self._moves = set(overview.moves)
 
     def _add(self, event: NetworkEvent) -> None:
         self.latest.appendleft(event)

@@ -37,6 +37,16 @@ class TakeoverView(Struct, frozen=True):
     hosts: list[HostView]
     trouble: str | None = None
     """What is wrong with etcd. Nothing is taken over meanwhile."""
+    stopped: list[str] = []
+    """The nodes that an operator keeps stopped."""
+    is_upgrading: bool = False
+
+    def work_on(self, host: str) -> str | None:
+        """The planned work that keeps this host's parts from running, if there is any."""
+        state = next((each.state for each in self.hosts if each.name == host), None)
+        if self.is_upgrading and state in ("up", "stopped"):
+            return "the hosts are switching releases"
+        return f"the host {host} has been stopped" if state == "stopped" else None
 
 
 def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
@@ -53,7 +63,13 @@ def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
         network = latest.network if (latest := board.latest()) else network
     except (NetworkError, OSError) as error:
         return TakeoverView(network.revision.number, [], str(error))
-    return TakeoverView(network.revision.number, views(network, notices))
+    stopped = [
+        name
+        for name, node in network.nodes.items()
+        if (report := notices.reports.get(node.host)) and "stopped" in report.holds.get(name, ())
+    ]
+    work = stopped, bool(notices.upgrade and notices.upgrade.switches)
+    return TakeoverView(network.revision.number, views(network, notices), None, *work)
 
 
 def views(network: Network, notices: Notices) -> list[HostView]:

@@ -9,10 +9,18 @@ from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 from prometheus_client.registry import Collector
 
-from entlink.model.names import link_name
-from entlink.monitor.overview import SERVING, LinkCondition, by_reason
+from entlink.model.names import ends_of, link_name
+from entlink.monitor.overview import (
+    PLANNED,
+    SERVING,
+    UNANSWERED,
+    LinkCondition,
+    Overview,
+    by_reason,
+)
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import NetworkSnapshot
+from entlink.runtime.config.network import UNREADY_STATES
 from entlink.wire.client_messages import WAIT_BUCKETS, Report
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -48,7 +56,7 @@ class _Figures(Collector):
 def exposition(snapshot: NetworkSnapshot, *, traffic: bool) -> bytes:
     """Without `traffic`, nothing in it depends on anybody's orders."""
     reports = [reading for reading in snapshot.readings.values() if isinstance(reading, Report)]
-    families = [*_health(snapshot, reports)]
+    families = [*_health(snapshot, reports), *_upkeep(snapshot), *_places(snapshot.overview)]
     if traffic:
         families += [*_measurements(snapshot, _MEASURED), *_load(snapshot)]
         families += [*_nodes(reports), *_link_ends(reports)]
@@ -57,13 +65,12 @@ def exposition(snapshot: NetworkSnapshot, *, traffic: bool) -> bytes:
 
 def _health(snapshot: NetworkSnapshot, reports: list[Report]) -> Iterator[Metric]:
     overview = snapshot.overview
-    yield _family(
-        "healthy", "1 if every node and link serves.", "", [([], overview.health == "ok")]
-    )
+    is_well = overview.health in ("ok", "maintenance")
+    yield _family("healthy", "1 if everything serves, but for planned work.", "", [([], is_well)])
     yield _family(
         "snapshot_timestamp_seconds", "When these figures were read.", "", [([], snapshot.time_s)]
     )
-    nodes = (([node.name], node.state != "down") for node in overview.nodes)
+    nodes = (([node.name], node.state not in UNANSWERED) for node in overview.nodes)
     yield _family("node_up", "1 if the node answered its last poll.", "node", nodes)
     links = (([link.name], link.state in SERVING) for link in overview.links)
     yield _family("link_up", "1 if the link is idle, busy or overloaded.", "link", links)
@@ -76,6 +83,44 @@ def _health(snapshot: NetworkSnapshot, reports: list[Report]) -> Iterator[Metric
     yield _family("node_disk_trouble", "1 if its disk is failing or too slow.", "node", disks)
     workers = (([r.node], r.workers) for r in reports)
     yield _family("node_workers", "The processes that serve its links.", "node", workers)
+
+
+def _upkeep(snapshot: NetworkSnapshot) -> Iterator[Metric]:
+    """These tell planned work from faults, and a link's faults from its nodes'."""
+    nodes, links = snapshot.overview.nodes, snapshot.overview.links
+    for kind, views in (("node", nodes), ("link", links)):
+        planned = (([view.name], view.state in PLANNED) for view in views)
+        yield _family(f"{kind}_maintenance", "1 during planned work.", kind, planned)
+    failed = {node.name for node in nodes if node.state in (*UNANSWERED, "disk_trouble")}
+    broken = (
+        (
+            [link.name],
+            link.state in UNREADY_STATES
+            and not link.awaits_operator
+            and failed.isdisjoint(ends_of(link.name)),
+        )
+        for link in links
+    )
+    yield _family("link_broken", "1 if it is down, although its nodes are well.", "link", broken)
+    waits = (([link.name], link.awaits_operator) for link in links)
+    yield _family("link_awaits_operator", "1 if it waits after a move.", "link", waits)
+    restarts = (([node.name], snapshot.unplanned_restarts.get(node.name, 0)) for node in nodes)
+    yield _family("node_unplanned_restarts_total", "Since the dashboard started.", "node", restarts)
+
+
+def _places(overview: Overview) -> Iterator[Metric]:
+    hosts = (([node.name, node.host or ""], 1) for node in overview.nodes)
+    yield _family("node_host", "1 for the node's present host.", "node host", hosts)
+    moves = (([move.part], move.moves) for move in overview.moves)
+    yield _family("part_moves_total", "Moves and take-overs.", "part", moves)
+    exposed = (([host.name], host.exposed) for host in overview.hosts)
+    yield _family("host_exposed_links", "Links with both ends on this host.", "host", exposed)
+    if takeover := overview.takeover:
+        yield _family("etcd_up", "1 if a host can be taken over.", "", [([], not takeover.trouble)])
+        states = (([host.name, host.state], 1) for host in takeover.hosts)
+        yield _family("host_state", "1 for the host's present state.", "host state", states)
+        needy = (([host.name], host.needs_secrets) for host in takeover.hosts)
+        yield _family("host_needs_secrets", "1 if it needs an export.", "host", needy)
 
 
 def _measurements(

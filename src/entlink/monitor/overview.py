@@ -1,26 +1,29 @@
 """One state for each node and link, from what the nodes have said."""
 
-from collections import Counter
+import asyncio
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from typing import Literal, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from entlink.model.config import is_drained
 from entlink.model.incarnations import why_it_waits
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Reason
 from entlink.model.physics import Measurements
+from entlink.monitor import places
+from entlink.monitor.absences import planned_absences
 from entlink.monitor.hosts import TakeoverView, survey_hosts
 from entlink.monitor.probe import (
     NoAnswer,
-    NodeProbe,
     Reading,
-    ask_each,
     credential_trouble,
     watched_nodes,
 )
 from entlink.monitor.processors import ProcessorState, processor_states
+from entlink.monitor.sweep import sweep
 from entlink.runtime.config.incarnations import why_replaced
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -33,15 +36,22 @@ from entlink.wire.client_messages import LinkReport, LinkState, Report
 VERSION = 1
 """Of the JSON that the monitor's commands and pages give."""
 
-NodeState = Literal["idle", "busy", "overloaded", "catching_up", "draining", "disk_trouble", "down"]
+NodeState = Literal[
+    "idle", "busy", "overloaded", "draining", "stopped", "catching_up", "disk_trouble", "silent",
+    "down",
+]  # fmt: skip
 LinkCondition = Literal[
-    "idle", "busy", "overloaded", "noisy", "dark", "catching_up", "draining", "down"
-]
-Health = Literal["ok", "degraded", "down"]
+    "idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up",
+    "down",
+]  # fmt: skip
+Health = Literal["ok", "maintenance", "degraded", "down"]
 Number = TypeVar("Number", int, float)
 
 SERVING = ("idle", "busy", "overloaded")
 """An overloaded link is healthy: it refuses what it could not deliver, and delivers the rest."""
+PLANNED = ("draining", "drained", "stopped")
+"""An operator has taken such a node or link out of service."""
+UNANSWERED = ("stopped", "silent", "down")
 
 _LATELY_S = 3600
 _PARTS = {"station": "the station", "device": "its device", "peer": "the other end"}
@@ -63,6 +73,7 @@ class NodeView(Struct, frozen=True):
     uptime_s: float | None = None
     clients: int | None = None
     host: str | None = None
+    workers: int | None = None
 
 
 class LinkView(Struct, frozen=True):
@@ -94,7 +105,8 @@ class Overview(Struct, frozen=True):
     processors: dict[str, ProcessorState] = {}
     """Only `status` asks them. No order depends on one, so they do not count towards health."""
     takeover: TakeoverView | None = None
-    """Only `status` asks etcd."""
+    hosts: list[places.HostSummary] = []
+    moves: list[places.Move] = []
     version: int = VERSION
 
     def around(self, names: Collection[str]) -> "Overview":
@@ -105,15 +117,20 @@ class Overview(Struct, frozen=True):
             [link for link in listed if any(end in names for end in ends_of(link))]
             for listed in (self.exposed, self.replaced_heard)
         )
-        return Overview(_health(nodes, links), nodes, links, [], exposed, replaced_heard)
+        moves = [move for move in self.moves if move.part in names]
+        return Overview(
+            _health(nodes, links), nodes, links, [], exposed, replaced_heard, moves=moves
+        )
 
 
-async def survey(
+def survey(
     layout: Layout, nodes: Collection[str], timeout_s: float
 ) -> tuple[Overview, dict[str, Reading]]:
     """Ask once about these nodes and their links; with no nodes, about the whole network."""
-    takeover = survey_hosts(layout, timeout_s)
-    network = load_network(layout)
+    network, takeover = load_network(layout), None
+    if network.takeover:
+        takeover = survey_hosts(layout, timeout_s)
+        network = load_network(layout)
     asked = watched_nodes(layout, network)
     for node in nodes:
         network.node(node)
@@ -122,12 +139,12 @@ async def survey(
     if nodes:
         near = {end for ends in map(ends_of, network.links) if {*ends} & {*nodes} for end in ends}
         asked = [node for node in asked if node in near or node in nodes]
-    readings = await ask_each(layout, asked, NodeProbe.inspect, timeout_s)
+    readings = sweep(layout, asked, timeout_s)
     for node, reading in readings.items():
         if isinstance(reading, NoAnswer) and (why := _why_replaced_here(layout, network, node)):
             readings[node] = NoAnswer(why)
-    overview = assess(network, readings)
-    processors = await processor_states(layout, network, readings, timeout_s)
+    overview = assess(network, readings, takeover=takeover)
+    processors = asyncio.run(processor_states(layout, network, readings, timeout_s))
     overview = overview.around(nodes) if nodes else overview
     return replace(overview, processors=processors, takeover=takeover), readings
 
@@ -137,7 +154,10 @@ def _why_replaced_here(layout: Layout, network: Network, node: str) -> str | Non
 
 
 def assess(
-    network: Network, readings: Mapping[str, Reading], working: Collection[str] = ()
+    network: Network,
+    readings: Mapping[str, Reading],
+    working: Collection[str] = (),
+    takeover: TakeoverView | None = None,
 ) -> Overview:
     """`working` links count as busy even if the poll fell between two of their orders."""
     reports = {
@@ -146,13 +166,19 @@ def assess(
         if isinstance(reading, Report)
         for link in reading.links
     }
+    work = _PlannedWork(network, readings, takeover)
     links = {
-        name: _link(name, readings, reports, working=name in working)
+        name: _link(name, readings, reports, work, working=name in working)
         for name in sorted(network.links)
         if any(end in readings for end in ends_of(name))
     }
+    own: defaultdict[str, list[LinkView]] = defaultdict(list)
+    for name, link in links.items():
+        for end in ends_of(name):
+            own[end].append(link)
     nodes = [
-        _node(name, network.nodes[name].host, readings[name], links) for name in sorted(readings)
+        _node(name, network.nodes[name].host, readings[name], own[name], work)
+        for name in sorted(readings)
     ]
     unwatched = sorted(network.nodes.keys() - readings.keys())
     views = list(links.values())
@@ -161,8 +187,58 @@ def assess(
         for ends, report in reports.items()
         if report.replaced_heard_s is not None and report.replaced_heard_s < _LATELY_S
     }
-    warnings = exposed_links(network), sorted(replaced_heard)
-    return Overview(_health(nodes, views), nodes, views, unwatched, *warnings)
+    exposed, silent = exposed_links(network), (n.name for n in nodes if n.state in UNANSWERED)
+    return Overview(
+        *(_health(nodes, views), nodes, views, unwatched, exposed, sorted(replaced_heard)),
+        takeover=takeover,
+        hosts=places.host_summaries(network, silent, exposed),
+        moves=places.moves(network),
+    )
+
+
+class _PlannedWork:
+    """Tells what an operator has taken out of service."""
+
+    def __init__(
+        self, network: Network, readings: Mapping[str, Reading], takeover: TakeoverView | None
+    ) -> None:
+        self.absences = planned_absences(network, readings, takeover)
+        self._network = network
+        self._readings = readings
+        self._takeover = takeover
+
+    def on_host(self, host: str) -> str | None:
+        return self._takeover.work_on(host) if self._takeover else None
+
+    def on_link(
+        self, name: str, state: LinkCondition, ends: Mapping[str, LinkReport | None]
+    ) -> tuple[LinkCondition, str] | None:
+        """The state that the link has in place of `state`, if planned work explains that."""
+        reports = [report for report in ends.values() if report]
+        if is_drained(max((r.drains for r in reports), default=self._network.drains.get(name, 0))):
+            if all(report.rests for report in reports) or state == "down":
+                return "drained", "an operator has taken it out of service"
+            return "draining", "it refuses new orders, and is finishing its stored ones"
+        if state == "noisy" and any(report.retests for report in reports):
+            return "drained", "it serves again once it has new test pairs"
+        why = self._why_stopped(name, ends) if state in ("down", "catching_up") else None
+        return ("stopped", why) if why else None
+
+    def _why_stopped(self, name: str, ends: Mapping[str, LinkReport | None]) -> str | None:
+        network, reports = self._network, [report for report in ends.values() if report]
+        silent = (end for end in ends if isinstance(self._readings[end], NoAnswer))
+        if any(end not in self.absences for end in silent) or any(
+            r.awaits_operator for r in reports
+        ):
+            return None
+        parts = *map(network.node, ends_of(name)), network.stations[network.links[name].station]
+        if why := next(filter(None, (self.on_host(part.host) for part in parts)), None):
+            return why
+        if away := [end for end in ends_of(name) if end in self.absences]:
+            return f"{away[0]} is away for planned work"
+        if any(report.peer_drains for report in reports):  # A move or an upgrade is half done.
+            return _why_at_odds({node: report for node, report in ends.items() if report})
+        return None
 
 
 def by_reason(counters: Mapping[str, Number], kind: str) -> dict[str, Number]:
@@ -175,6 +251,7 @@ def _link(
     name: str,
     readings: Mapping[str, Reading],
     reports: Mapping[tuple[str, str], LinkReport],
+    work: _PlannedWork,
     *,
     working: bool,
 ) -> LinkView:
@@ -188,7 +265,11 @@ def _link(
     for report in filter(None, ends.values()):
         counters.update(report.counters)
     open_orders = next((report.open_orders for report in ends.values() if report), None)
-    state, why = _link_state(ends, readings)
+    # A node with a paused worker cannot report, but a neighbour that hears it speaks for the link.
+    hearing = {node: report for node, report in ends.items() if report and report.hears_peer}
+    has_silent_end = any(isinstance(readings[node], NoAnswer) for node in ends)
+    state, why = _link_state(hearing if hearing and has_silent_end else ends, readings)
+    state, why = work.on_link(name, state, ends) or (state, why)
     if working and state == "idle":
         state = "busy"
     silent = [node for node, report in ends.items() if report is None]
@@ -253,27 +334,35 @@ def _why_down(ends: Mapping[str, LinkReport]) -> str:
     return "its parts answer, and do not yet agree: if this lasts, see their logs, or reload"
 
 
-def _node(name: str, host: str, reading: Reading, links: Mapping[str, LinkView]) -> NodeView:
+def _node(
+    name: str, host: str, reading: Reading, links: Collection[LinkView], work: _PlannedWork
+) -> NodeView:
     if isinstance(reading, NoAnswer):
+        if why := work.absences.get(name):
+            return NodeView(name, "stopped", why, host=host)
+        served = [link.state in SERVING for link in links]
+        if any(served):
+            why = f"{sum(served)} of its {len(served)} links serve, but {reading.why}"
+            return NodeView(name, "silent", why, host=host)
         return NodeView(name, "down", reading.why, host=host)
-    own = [links.get(link_name(name, link.peer)) for link in reading.links]
-    link_states = {link.state for link in own if link}
+    link_states = {link.state for link in links}
     state: NodeState
     if reading.disk_trouble:
         state = "disk_trouble"
     elif reading.draining:
         state = "draining"
-    elif any(link.state == "catching_up" for link in reading.links):
+    elif any(link.state == "catching_up" for link in reading.links) and not work.on_host(host):
         state = "catching_up"
     elif "overloaded" in link_states:
         state = "overloaded"
     else:
         state = "busy" if "busy" in link_states else "idle"
-    return NodeView(name, state, reading.disk_trouble, reading.uptime_s, reading.clients, host)
+    facts = reading.uptime_s, reading.clients, host, reading.workers
+    return NodeView(name, state, reading.disk_trouble, *facts)
 
 
 def _health(nodes: Collection[NodeView], links: Collection[LinkView]) -> Health:
-    if all(node.state == "down" for node in nodes):
-        return "down"
     states = {node.state for node in nodes} | {link.state for link in links}
-    return "ok" if states.issubset(SERVING) else "degraded"
+    if nodes and states.issubset((*SERVING, *PLANNED)):
+        return "ok" if states.issubset(SERVING) else "maintenance"
+    return "down" if all(node.state in UNANSWERED for node in nodes) else "degraded"

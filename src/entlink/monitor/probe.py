@@ -11,7 +11,7 @@ from msgspec import Struct
 from entlink.client.aio import AsyncClient
 from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
-from entlink.client.errors import CredentialError, EntlinkError
+from entlink.client.errors import CredentialError, EntlinkError, InvalidRequest
 from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
@@ -25,9 +25,12 @@ T = TypeVar("T")
 
 class NoAnswer(Struct, frozen=True):
     why: str
+    is_planned: bool = False
+    """Whether an operator has stopped the node."""
 
 
 Reading = Report | NoAnswer
+STOPPED = NoAnswer("an operator has stopped it", is_planned=True)
 
 
 class NodeProbe:
@@ -44,6 +47,17 @@ class NodeProbe:
 
     async def inspect(self, peer: str | None = None) -> Reading:
         return await self._ask(lambda client: client.inspect(peer))
+
+    async def inspect_afresh(self) -> Reading:
+        """The report also shows a part of an idle link that has only just died."""
+
+        async def inspect(client: AsyncClient) -> Report:
+            try:
+                return await client.inspect(fresh=True)
+            except InvalidRequest:  # The node has yet to be upgraded.
+                return await client.inspect()
+
+        return await self._ask(inspect)
 
     async def look_up(self, order: str) -> Status | NoAnswer:
         return await self._ask(lambda client: client.look_up(order))
@@ -83,7 +97,7 @@ class NodeProbe:
             except EntlinkError as error:
                 await self._hang_up()  # or the client would go on redialling a dead node
                 held = os.path.exists(self._stopped)
-                self._silence = NoAnswer("an operator has stopped it" if held else str(error))
+                self._silence = STOPPED if held else NoAnswer(str(error))
                 return self._silence
 
 

@@ -11,7 +11,7 @@ import msgspec
 from entlink.monitor import metrics
 from entlink.monitor.activity import WINDOW_S
 from entlink.monitor.detail import LinkDetail
-from entlink.monitor.overview import SERVING, VERSION, Overview
+from entlink.monitor.overview import SERVING, UNANSWERED, VERSION, Overview
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import NetworkSnapshot, TooManyDetails
 
@@ -73,7 +73,7 @@ class Routes:
             case ["api", "refusals", *words]:
                 groups = groups_in(snapshot.readings, "/".join(words).split())
                 listed = {"count": len(groups), "groups": groups[:MAX_GROUPS]}
-                silent = [node.name for node in snapshot.overview.nodes if node.state == "down"]
+                silent = [node.name for node in snapshot.overview.nodes if node.state in UNANSWERED]
                 return _json({"version": VERSION, **listed, "silent": silent})
             case ["api", "links", link]:
                 return self._link(link)
@@ -114,7 +114,8 @@ def _health(overview: Overview) -> Response:
         "nodes": {node.name: node.state for node in overview.nodes if node.state not in SERVING},
         "links": {link.name: link.state for link in overview.links if link.state not in SERVING},
     }
-    return _json(body, HTTPStatus.OK if overview.health == "ok" else HTTPStatus.SERVICE_UNAVAILABLE)
+    is_well = overview.health in ("ok", "maintenance")
+    return _json(body, HTTPStatus.OK if is_well else HTTPStatus.SERVICE_UNAVAILABLE)
 
 
 def _json(body: object, status: HTTPStatus = HTTPStatus.OK) -> Response:

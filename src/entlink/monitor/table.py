@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import TypeVar, get_args
 
+from msgspec.structs import astuple
+
 from entlink.model.physics import Measurements
 from entlink.monitor.columns import columns
 from entlink.monitor.hosts import host_table
@@ -26,7 +28,8 @@ MAX_GROUPS_IN_STATUS = 5
 
 View = TypeVar("View", NodeView, LinkView)
 
-_NODE_HEADINGS = ("NODE", "STATE", "UP", "CLIENTS", "")
+_NODE_HEADINGS = ("NODE", "STATE", "UP", "CLIENTS", "WORKERS", "HOST", "")
+_HOST_HEADINGS = ("HOST", "NODES", "SILENT", "STATIONS", "EXPOSED LINKS")
 _LINK_HEADINGS = (
     "LINK",
     "STATE",
@@ -55,6 +58,7 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
             summary.append(f"No host can be taken over, as {takeover.trouble}.")
     if overview.unwatched:
         summary.append(f"Nodes not asked, for want of their credentials: {len(overview.unwatched)}")
+    summary += _arrangements(overview, everything)
     if overview.exposed:
         summary.append(exposure(overview.exposed, everything=everything))
     if overview.replaced_heard:
@@ -68,7 +72,7 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
         )
     sections = [
         summary,
-        host_table(takeover.hosts if takeover else []),
+        host_table(takeover.hosts) if takeover and takeover.hosts else _hosts(overview),
         columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
         columns(_LINK_HEADINGS, [_link_row(link) for link in links]),
     ]
@@ -78,6 +82,24 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
         more = "These are the latest refusals and failures. For more, run `entlink refusals`."
         sections.append([*_groups(groups[:MAX_GROUPS_IN_STATUS]), more])
     return _joined(sections)
+
+
+def _arrangements(overview: Overview, everything: bool) -> list[str]:
+    """These are named apart, as a large network's tables may leave them out."""
+    lists = {
+        "drained": [link.name for link in overview.links if link.state == "drained"],
+        "workers": [f"{n.workers} at {n.name}" for n in overview.nodes if (n.workers or 1) > 1],
+        "moved": [
+            f"{m.part} to {m.host}" + (f" (taken over from {m.taken_from})" if m.taken_from else "")
+            for m in overview.moves
+        ],
+    }
+    return [f"{title:<8}{_some(items, everything)}" for title, items in lists.items() if items]
+
+
+def _hosts(overview: Overview) -> list[str]:
+    rows = [[name, *(f"{n:,}" for n in counts)] for name, *counts in map(astuple, overview.hosts)]
+    return columns(_HOST_HEADINGS, rows if len(rows) > 1 else [])
 
 
 def exposure(links: Sequence[str], *, everything: bool = False) -> str:
@@ -150,7 +172,8 @@ def _census(views: list[View], states: Sequence[str]) -> str:
 def _node_row(node: NodeView) -> list[str]:
     uptime = "-" if node.uptime_s is None else _duration(node.uptime_s)
     clients = "-" if node.clients is None else f"{node.clients:,}"
-    return [node.name, _words(node.state), uptime, clients, node.why or ""]
+    place = str(node.workers or "-"), node.host or "-"
+    return [node.name, _words(node.state), uptime, clients, *place, node.why or ""]
 
 
 def _link_row(link: LinkView) -> list[str]:

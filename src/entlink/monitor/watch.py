@@ -6,16 +6,17 @@ import math
 import time
 from collections import deque
 from collections.abc import Collection
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
 from msgspec import Struct
 
-from entlink.model.names import ends_of
+from entlink.model.names import ends_of, links_at
 from entlink.monitor import activity
 from entlink.monitor.activity import ActivitySample, Rates, Window
 from entlink.monitor.detail import LinkDetail, link_detail
 from entlink.monitor.events import Events, NetworkEvent, has_restarted
+from entlink.monitor.hosts import TakeoverView, survey_hosts
 from entlink.monitor.overview import Overview, assess
 from entlink.monitor.probe import (
     NoAnswer,
@@ -40,6 +41,7 @@ OVERDUE_S = 0.5
 """A node that takes longer to answer may be paused, so its last reading tells nothing of now."""
 MAX_DETAILS = 16
 """Links polled closely in that time."""
+_ETCD_EVERY_S = 2
 
 logger = logging.getLogger("entlink.monitor")
 
@@ -55,6 +57,7 @@ class NetworkSnapshot(Struct, frozen=True):
     history: tuple[ActivitySample, ...]
     readings: dict[str, Reading]
     events: tuple[NetworkEvent, ...]
+    unplanned_restarts: dict[str, int] = {}
 
 
 @dataclass
@@ -98,6 +101,9 @@ class Watcher:
         self._windows: dict[str, Window] = {}
         self._history: deque[ActivitySample] = deque(maxlen=HISTORY_SAMPLES)
         self._events = Events()
+        self._takeover: TakeoverView | None = None
+        self._hubs: dict[str, set[str]] = {}
+        """The neighbours of each silent node that may have several workers."""
         self._details: dict[str, asyncio.Task[LinkDetail]] = {}
 
     @property
@@ -108,6 +114,7 @@ class Watcher:
     async def run(self) -> None:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._poll_etcd())
             while True:
                 self._match_pollers(group)
                 await asyncio.sleep(self.interval_s)
@@ -138,7 +145,7 @@ class Watcher:
     def _match_pollers(self, group: asyncio.TaskGroup) -> None:
         for node in self._pollers.keys() - self._watched:
             self._pollers.pop(node).cancel()
-            for table in (self._probes, self._readings, self._pollings, self._windows):
+            for table in (self._probes, self._readings, self._pollings, self._windows, self._hubs):
                 table.pop(node, None)
         for index, node in enumerate(self._watched):
             if node not in self._pollers:
@@ -147,13 +154,40 @@ class Watcher:
                 delay_s = 0.9 * self.interval_s * index / len(self._watched)
                 self._pollers[node] = group.create_task(self._poll(node, probe, delay_s))
 
+    async def _poll_etcd(self) -> None:
+        """In the first folder, this also brings the hosts' own moves into the network file."""
+        while True:
+            if self._network.takeover:
+                with suppress(NetworkError):  # `_follow_folder` logs what is wrong with the file.
+                    asking = asyncio.to_thread(survey_hosts, self._layout, self._timeout_s)
+                    self._takeover = await asking
+            await asyncio.sleep(min(self.interval_s, _ETCD_EVERY_S))
+
+    async def _read(self, node: str, probe: NodeProbe, last: Report | None) -> Reading:
+        """If a hub is silent, only its neighbours can tell which of its links still serve."""
+        is_witness = any(node in neighbours for neighbours in self._hubs.values())
+        reading = await (probe.inspect_afresh() if is_witness else probe.inspect())
+        if isinstance(reading, Report):
+            self._hubs.pop(node, None)
+        elif node not in self._hubs and (last is None or last.workers > 1):
+            near = {end for link in links_at(node, self._network.links) for end in ends_of(link)}
+            self._hubs[node] = near - {node}
+            await asyncio.gather(*map(self._read_afresh, self._hubs[node]))
+        return reading
+
+    async def _read_afresh(self, node: str) -> None:
+        if isinstance(self._readings.get(node), Report):
+            reading = await self._probes[node].inspect_afresh()
+            if node in self._readings:
+                self._readings[node] = reading
+
     async def _poll(self, node: str, probe: NodeProbe, delay_s: float) -> None:
         async with aclosing(probe):
             await asyncio.sleep(delay_s)
             old, polling = None, self._pollings[node]
             while True:
                 polling.asking_since_s = asked_s = time.monotonic()
-                new = self._readings[node] = await probe.inspect()
+                new = self._readings[node] = await self._read(node, probe, old)
                 was_away = polling.back_s == math.inf or polling.is_overdue(time.monotonic())
                 polling.asking_since_s, polling.asked_s = math.inf, asked_s
                 if isinstance(new, Report):
@@ -184,11 +218,12 @@ class Watcher:
             for link, own in end.by_link.items()
             if "acknowledged" in own or "pairs" in own
         }
-        overview = assess(self._network, self._readings, working)
+        overview = assess(self._network, self._readings, working, self._takeover)
         unsettled = {link.name for link in overview.links if not self._is_sure(link.name, steady_s)}
         self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
-        self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past)
+        restarts = dict(self._events.unplanned_restarts)
+        self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past, restarts)
 
     def _is_sure(self, link: str, now_s: float) -> bool:
         """Whether the link's state can be told. A silent end stops it, whatever the other says."""

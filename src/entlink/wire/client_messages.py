@@ -269,10 +269,12 @@ class GetLinks(_Question):
     pass
 
 
-class Inspect(_Question):
+class Inspect(_Question, omit_defaults=True):
     """Operators only: the node's state and counters, with one link's queue and memory if named."""
 
     peer: Name | None = None
+    fresh: bool = False
+    """The node first finds out whether each link's other parts answer. That can take a second."""
 
 
 class Drain(_Question, omit_defaults=True):
@@ -655,6 +657,12 @@ class LinkReport(Struct):
     """How often the link has been drained, or that undone. It is drained while this is odd."""
     rests: bool = False
     """The drained link has no stored order left, and makes no attempts."""
+    retests: bool = False
+    """The link has rested for so long that it needs new test pairs."""
+    peer_drains: bool | None = None
+    """Whether the peer's node was drained when it was last heard. None if it has not been heard."""
+    hears_peer: bool = False
+    """In a `fresh` report: the peer has answered since the request."""
 
 
 class Report(_Event):
@@ -674,8 +682,6 @@ class Report(_Event):
     removed_links: list[LinkReport] = []
     """Those with refusals or failures."""
     workers: int = 1
-    silent_workers: list[int] = []
-    """These have not answered in time, so their links are left out."""
 
 
 Event = (

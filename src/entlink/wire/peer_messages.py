@@ -270,7 +270,7 @@ class Warm(Struct, frozen=True, array_like=True, tag=55):
 
 
 class Draining(Struct, frozen=True, array_like=True, tag=56):
-    """Whether the lead's node refuses new orders. In a new session it does not, until it says."""
+    """From either end: whether its node is drained. In a new session it is not, until it says."""
 
     is_on: bool
 

@@ -64,9 +64,14 @@ def links(client: BaseClient, /) -> Steps[list[wire.Neighbour]]:
     return (yield from ask(client, wire.GetLinks, wire.Links)).links
 
 
-def inspect(client: BaseClient, /, peer: str | None = None) -> Steps[wire.Report]:
-    """For operators: the node's state, with the queue and memory of its link to `peer`."""
-    return ask(client, wire.Inspect, wire.Report, peer=peer)
+def inspect(
+    client: BaseClient, /, peer: str | None = None, *, fresh: bool = False
+) -> Steps[wire.Report]:
+    """For operators: the node's state, with the queue and memory of its link to `peer`.
+
+    With `fresh`, the node first finds out whether each link's other parts answer.
+    """
+    return ask(client, wire.Inspect, wire.Report, peer=peer, fresh=fresh)
 
 
 def drain(

@@ -20,6 +20,7 @@ from entlink.lab.audit.evidence.truth import Truth
 from entlink.lab.audit.facts import delivery_times, heralds_for_orders, injected_faults, order_facts
 from entlink.lab.audit.promises.agreement import check_agreement
 from entlink.lab.audit.promises.chances import check_chances
+from entlink.lab.audit.promises.drains import check_drains
 from entlink.lab.audit.promises.fairness import check_fairness
 from entlink.lab.audit.promises.noise import check_noise
 from entlink.lab.audit.promises.outcomes import check_outcome, check_unsubmitted
@@ -105,6 +106,7 @@ def audit(
     heralds, sharing = 0, [(clocks.estimate(at), setting) for at, setting in seen.sharing]
     for name, link in nature.links.items():
         check_chances(link, admitted[name], disruptions, findings)
+        check_drains(name, link, placed[name], disruptions, findings)
         first_at = min((clocks.earliest(story.submitted) for story in placed[name]), default=0)
         rights = Entitlements(name, sharing, first_at)
         check_fairness(name, link.physics, rights, placed[name], disruptions, findings)

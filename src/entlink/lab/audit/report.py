@@ -63,6 +63,7 @@ class Kind(StrEnum):
     STARVED = "starved"
     ABANDONED = "abandoned"
     SHARE_DENIED = "share_denied"
+    SERVED_WHILE_DRAINED = "served_while_drained"
 
     @property
     def promise(self) -> int:

@@ -136,9 +136,6 @@ class Lead(metaclass=Slotted):
 
     def new_condition(self, now: int) -> None:
         end = self._end
-        if end.lead_drains != end.host.draining:
-            end.lead_drains = end.host.draining
-            end.peer.send(peer.Draining(end.lead_drains))
         self._epochs.open_if_due(now)
         self._follow_pauses(now)
         if end.clock.known:

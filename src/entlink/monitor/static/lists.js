@@ -47,13 +47,13 @@ function nothing(silent, filter) {
 }
 
 /** All of them, or those that concern the `selected` node or link. */
-export function showEvents(all, selected) {
+export function showEvents(all, selected, named) {
   const near = selected && [selected, ...(selected.links ?? [selected.a, selected.b])];
   const names = new Set(near?.map((item) => item.name));
   const own = all.filter((event) => !selected || names.has(event.subject));
   const rows = events.arrange(own, selected?.name, MAX_ROWS).map(({ time_s, subject, kind, detail }) => [
     {},
-    [clock(time_s), anchor(subject), html("div", {}, pill(kind), detail && html("small", {}, detail))],
+    [clock(time_s), named.has(subject) ? anchor(subject) : html("code", {}, subject), html("div", {}, pill(kind), detail && html("small", {}, detail))],
   ]);
   patch(events.element, rows.length ? table(["Time", "Where", "What"], rows) : quiet("None"));
 }

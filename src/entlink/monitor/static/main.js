@@ -2,9 +2,10 @@
 // chosen node or link, so a view can be bookmarked.
 
 import { anchor, byId, hideTip, html, patch, set, showTip, words } from "./dom.js";
+import { showHosts } from "./hosts.js";
 import { showEvents, showSetbacks } from "./lists.js";
 import { NetworkMap } from "./map.js";
-import { LINK_STATES, MARKS, RECENT_S, has, search, update } from "./network.js";
+import { LINK_STATES, MARKS, PLANNED, RECENT_S, has, search, update } from "./network.js";
 import { clock, number, plural } from "./numbers.js";
 import { linkPanel, nodePanel, showRanking, summary } from "./panels.js";
 import { Trends } from "./trends.js";
@@ -14,6 +15,7 @@ const PATIENCE_MS = 10_000;
 const MAX_FOUND = 24;
 const HEALTH = {
   ok: ["busy", "All links serving"],
+  maintenance: ["drained", "Planned work; all else serving"],
   degraded: ["overloaded", "Degraded"],
   down: ["down", "No node answers"],
 };
@@ -35,12 +37,14 @@ const map = new NetworkMap(byId("map"), {
 });
 const chips = [...LINK_STATES, ...Object.keys(MARKS)].map((state) => {
   const chip = html("button", { type: "button", class: `key ${state}`, title: MARKS[state] ?? "" }, words(state), html("b"));
-  chip.addEventListener("click", () => {
-    only = only === state ? null : state;
-    render();
-  });
+  chip.addEventListener("click", () => singleOut(state));
   return { state, chip };
 });
+
+function singleOut(trait) {
+  only = only === trait ? null : trait;
+  render();
+}
 
 const selected = () => network?.named.get(location.hash.slice(1)) ?? null;
 
@@ -151,13 +155,14 @@ function render() {
   for (const { state, chip } of chips) {
     const { length } = network.links.filter((link) => has(link, state));
     chip.lastChild.textContent = number(length);
-    chip.hidden = state in MARKS && !length && state !== only;
+    chip.hidden = (state in MARKS || PLANNED.includes(state)) && !length && state !== only;
     set(chip, { "aria-pressed": state === only });
   }
   const title = item?.links ? `Links of ${item.name}` : "Trouble first, then the busiest";
   byId("ranking").querySelector("h2").replaceChildren(title, html("small", {}, `means of ${network.window_s} s`));
   showRanking(network, item, only);
-  showEvents(events, item);
+  showEvents(events, item, network.named);
+  showHosts(network, only);
   renderFocus();
 }
 
@@ -177,6 +182,7 @@ async function repeat(refresh) {
 }
 
 byId("legend").append(...chips.map(({ chip }) => chip));
+byId("hosts").addEventListener("click", ({ target }) => target.dataset.trait && singleOut(target.dataset.trait));
 byId("fit").addEventListener("click", () => map.fit());
 byId("find").addEventListener("change", ({ target }) => find(target.value.trim()));
 byId("find").addEventListener("input", () => find(""));

@@ -2,7 +2,8 @@
 
 import { total } from "./numbers.js";
 
-export const LINK_STATES = ["idle", "busy", "overloaded", "noisy", "dark", "catching_up", "draining", "down"];
+export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up", "down"];
+export const PLANNED = ["draining", "drained", "stopped"];
 export const RECENT_S = 300;
 /** What else a link can be singled out by, with a warning about such links. */
 export const MARKS = {
@@ -13,10 +14,14 @@ export const MARKS = {
 const RANK_SLACK = 0.15;
 const UNTROUBLED = ["idle", "busy", "overloaded", "unwatched"];
 
+/** Planned work counts too, as it also needs to be seen. */
 export const isTrouble = (item) => !UNTROUBLED.includes(item.state);
 
-/** Whether a link has this state or mark. Every link has null. */
-export const has = (link, trait) => !trait || link.state === trait || link.marks.includes(trait);
+/** Whether a link has this state or mark, or an end on this host. Every link has null. */
+export const has = (link, trait) => !trait || link.state === trait || link.marks.includes(trait) ||
+  [link.a, link.b].some((end) => trait === hostTrait(end.host));
+
+export const hostTrait = (host) => `on ${host}`;
 
 /** Brings `network` up to date. It is replaced only if nodes or links have come or gone. */
 export function update(network, { overview, rates, window_s, events, time_s }) {
@@ -28,7 +33,9 @@ export function update(network, { overview, rates, window_s, events, time_s }) {
   const lately = (kind) => events.filter((e) => e.kind === kind && e.time_s > time_s - RECENT_S);
   const subjects = (kind) => new Set(lately(kind).map((event) => event.subject));
   const restarted = new Set([...subjects("restarted"), ...subjects("station_restarted")]);
-  Object.assign(network, { restarts: lately("restarted"), window_s });
+  Object.assign(network, { restarts: lately("restarted"), window_s, overview });
+  const moves = new Map(overview.moves.map((move) => [move.part, move]));
+  for (const node of network.nodes) node.move = moves.get(node.name);
   for (const item of network.named.values()) item.restarted = restarted.has(item.name);
   const exposed = new Set(overview.exposed), replaced = new Set(overview.replaced_heard);
   for (const link of network.links) {

@@ -1,7 +1,8 @@
 // The side of the page: the chosen node or link, and the links most worth a look.
 
 import { SteadyList, anchor, breakable, byId, figure, html, patch, pill, quiet, table } from "./dom.js";
-import { LINK_STATES, MARKS, has, isTrouble } from "./network.js";
+import { arrival } from "./hosts.js";
+import { LINK_STATES, MARKS, PLANNED, has, isTrouble } from "./network.js";
 import { duration, number, percent, plural, total } from "./numbers.js";
 
 const MAX_RANKED = 50;
@@ -34,7 +35,9 @@ export function showRanking(network, selected, only) {
   links.sort((a, b) => badness(b) - badness(a) || b.rank[0] - a.rank[0] || b.rank[1] - a.rank[1]);
   const topic = `${selected?.links ? selected.name : ""} ${only}`;
   const rate = (item, value) => (item.silent?.length ? UNKNOWN : value ? number(value) : "–");
-  const rows = ranked.arrange([...nodes, ...links], topic, MAX_RANKED).map((item) => [
+  const urgency = (item) => (PLANNED.includes(item.state) ? 1 : 2 * isTrouble(item));
+  const items = [...nodes, ...links].sort((a, b) => urgency(b) - urgency(a));
+  const rows = ranked.arrange(items, topic, MAX_RANKED).map((item) => [
     { class: item === selected ? "chosen" : "", title: item.why ?? "" },
     [
       anchor(item.name),
@@ -48,11 +51,12 @@ export function showRanking(network, selected, only) {
 export function nodePanel(node) {
   return [
     heading(node),
-    quiet(`On ${hostOf(node)}`),
+    quiet([`On ${hostOf(node)}`, node.move && arrival(node.move)].filter(Boolean).join(" · ")),
     html(
       "dl",
       {},
       figure("Links", number(node.links.length)),
+      figure("Workers", node.workers == null ? UNKNOWN : number(node.workers)),
       figure("Clients", node.clients == null ? UNKNOWN : number(node.clients)),
       figure("Up for", node.uptime_s == null ? UNKNOWN : duration(1000 * node.uptime_s)),
     ),

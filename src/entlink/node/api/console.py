@@ -1,16 +1,19 @@
 """The requests that only an operator may make."""
 
 import logging
+from functools import partial
 
 from entlink.link.host import Host
 from entlink.model.config import is_drained
 from entlink.model.time import SECOND
 from entlink.node.api import reports
+from entlink.node.api.roll_call import RollCall
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Drain, Error, Inspect, LinkReport, Ok, Report
+from entlink.wire.peer_messages import Draining
 
 _logger = logging.getLogger("entlink.node")
 
@@ -20,6 +23,7 @@ class Console:
         self._links = links
         self._clients = clients
         self._host = host
+        self._roll_call = RollCall(links)
         self._started_at = started_at
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
@@ -30,8 +34,18 @@ class Console:
             self._drain_link(connection, request, request.peer, now)
         elif isinstance(request, Drain):
             connection.send(self._drain(request, now))
+        elif request.fresh:
+            self._roll_call.then(partial(self._report_afresh, connection, request, now), now)
         else:
             connection.send(self._report(request, now))
+
+    def _report_afresh(
+        self, connection: ClientConnection, request: Inspect, since: int, now: int
+    ) -> None:
+        report = self._report(request, now)
+        for link in report.links:
+            link.hears_peer = self._links.by_peer[link.peer].end.peer.heard_at >= since
+        connection.send(report)
 
     def _drain_link(
         self, connection: ClientConnection, request: Drain, peer: str, now: int
@@ -59,6 +73,7 @@ class Console:
             )
             for link in self._links:
                 link.end.far_holds.forget()
+                link.end.peer.send(Draining(request.draining))
         for link in self._links:
             link.end.far_holds.ask_again()
         host.draining, host.pauses = request.draining, request.draining and request.pause

@@ -95,7 +95,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         removals=end.config.removals,
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
-        trouble=end.trouble(now) or (Reason.DRAINING if end.lead_drains else None),
+        trouble=end.trouble(now) or (Reason.DRAINING if end.drain.peer_drains else None),
         disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
         incarnation=end.config.parties.own.number,
         has_whole_history=end.replica.has_merged and end.book.is_whole,
@@ -103,6 +103,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         awaits_operator=end.replica.awaits_operator,
         drains=end.drain.count,
         rests=end.drain.rests and not end.grants.generation,
+        retests=end.drain.retests,
+        peer_drains=end.drain.peer_drains,
     )
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND

@@ -19,6 +19,7 @@ from entlink.lab.virtual.search.archives import with_emptied_end, with_slow_copi
 from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
+from entlink.lab.virtual.search.drains import with_drains
 from entlink.lab.virtual.search.hosts import with_host_outages
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
@@ -170,6 +171,12 @@ def draw_archives_case(seed: int) -> Case:
     return with_slow_copies(rng, case)
 
 
+def draw_drains_case(seed: int) -> Case:
+    rng = Random(f"drains/{seed}")
+    draw = _DRAWS[rng.choice(("mixed", "mixed", "standing", "moves", "lifecycle", "hosts"))]
+    return _with_enough_retention(with_drains(rng, draw(seed)))
+
+
 def _on_one_machine(case: Case) -> Case:
     return replace(case, timing=replace(case.timing, lifelines=True))
 
@@ -211,7 +218,7 @@ _DRAWS: dict[str, Callable[[int], Case]] = {
 }
 DRAWS: dict[str, Callable[[int], Case]] = {
     name: partial(_perhaps_patient, draw)
-    for name, draw in (_DRAWS | {"starts": draw_starts_case}).items()
+    for name, draw in (_DRAWS | {"drains": draw_drains_case, "starts": draw_starts_case}).items()
 }
 
 

@@ -1,0 +1,122 @@
+# Alerts for an entlink network, on the metrics of `entlink dashboard`. Scrape those with its token.
+# Each alert needs a person. Drains, stops, restarts, moves and upgrades fire none.
+groups:
+  - name: entlink
+    rules:
+      - alert: EntlinkUnwatched
+        expr: absent(entlink_healthy) or changes(entlink_snapshot_timestamp_seconds[5m]) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The dashboard gives no new figures, so no other alert can fire.
+          action: See whether `entlink dashboard` runs, and whether Prometheus reaches it.
+
+      - alert: EntlinkTokenMissing
+        expr: entlink_healthy unless ignoring (state) entlink_links
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus scrapes without the right token, so some alerts cannot fire.
+          action: Give it a copy of `dashboard.token`.
+
+      - alert: EntlinkNodeDown
+        expr: entlink_node_up == 0 unless entlink_node_maintenance == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} does not answer."
+          action: Run `entlink status {{ $labels.node }}`, and read the node's log.
+
+      - alert: EntlinkNodeKeepsRestarting
+        expr: increase(entlink_node_unplanned_restarts_total[30m]) > 3.5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps restarting by itself."
+          action: Read the node's log, and see whether its machine is short of memory.
+
+      - alert: EntlinkDiskTrouble
+        expr: entlink_node_disk_trouble == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.node }} is full, failing or too slow.
+          action: Make room on it, or move the node.
+
+      # The mean also catches a link that keeps coming and going.
+      - alert: EntlinkLinkDown
+        expr: avg_over_time(entlink_link_broken[5m]) > 0.4 unless entlink_link_maintenance == 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.link }} is down, although its nodes answer."
+          action: "`entlink status` says which of its parts is at fault."
+
+      - alert: EntlinkLinkWaits
+        expr: entlink_link_awaits_operator == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.link }} waits, as neither end is sure to have its history."
+          action: Bring a former host back, or run `entlink vouch {{ $labels.link }}`.
+
+      - alert: EntlinkLinkDark
+        expr: entlink_link_state{state="dark"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The station of {{ $labels.link }} sees no photons.
+          action: Check the fibre. Run `entlink drain {{ $labels.link }}` while you mend it.
+
+      - alert: EntlinkLinkNoisy
+        expr: entlink_link_state{state="noisy"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The pairs of {{ $labels.link }} are poorer than its calibration, or untested.
+          action: Mend the hardware or the calibration, and warn the link's applications.
+
+      - alert: EntlinkOrdersFailing
+        expr: |
+          sum without (node, reason) (increase(entlink_orders_failed_total{reason!="cancelled"}[5m]))
+            > clamp_min(0.2 * sum without (node) (increase(entlink_orders_acknowledged_total[5m])), 10)
+          unless min_over_time(entlink_link_up[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.link }} serves, but over a fifth of its admitted orders fail."
+          action: "`entlink refusals {{ $labels.link }} failed` shows whose they are, and why."
+
+      - alert: EntlinkShortOfCpu
+        expr: |
+          sum without (application, link, node, reason, cause) (
+            rate(entlink_application_orders_refused_total{cause="cpu"}[5m])
+          ) > 0.1 * sum without (link, node) (rate(entlink_orders_acknowledged_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Many orders are refused for want of CPU.
+          action: "`entlink refusals cpu` names the nodes. Give them more cores, or move some."
+
+      - alert: EntlinkHostLost
+        expr: entlink_host_state{state="lost"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} is lost, so some parts have no standby."
+          action: Bring it back or replace it, and then move its parts back.
+
+      - alert: EntlinkHostNeedsSecrets
+        expr: entlink_host_needs_secrets == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} lacks secrets that its parts or its wards need."
+          action: Run `entlink export {{ $labels.host }} OUT`, and copy the files to it.
+
+      - alert: EntlinkNoTakeOver
+        expr: entlink_etcd_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: etcd is down or has lost data, so no host can be taken over.
+          action: "`entlink status` says which it is."

@@ -1,0 +1,64 @@
+"""Gets a fresh report from each of many nodes, once.
+
+A TLS handshake takes milliseconds of CPU, so several processes share a large network.
+"""
+
+import asyncio
+import os
+import signal
+from collections.abc import Sequence
+from contextlib import suppress
+from multiprocessing import get_context
+from multiprocessing.connection import Connection
+
+from msgspec import msgpack
+
+from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
+from entlink.runtime.config.layout import Layout
+from entlink.wire.client_messages import Report
+
+NODES_PER_PROCESS = 60
+MAX_PROCESSES = 16
+
+_Sorted = tuple[dict[str, Report], dict[str, NoAnswer]]
+
+
+def sweep(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, Reading]:
+    count = max(
+        min(len(nodes) // NODES_PER_PROCESS, len(os.sched_getaffinity(0)), MAX_PROCESSES), 1
+    )
+    pipes: list[Connection] = []
+    with suppress(OSError):  # This process asks the nodes that no other does.
+        for share in range(1, count):
+            pipes.append(_start(layout, nodes[share::count], timeout_s))
+    readings = _ask(layout, nodes[::count], timeout_s)
+    for pipe in pipes:
+        with pipe, suppress(EOFError, OSError):
+            for some in msgpack.decode(pipe.recv_bytes(), type=_Sorted):
+                readings |= some
+    if left := [node for node in nodes if node not in readings]:
+        readings |= _ask(layout, left, timeout_s)
+    return {node: readings[node] for node in nodes}
+
+
+def _ask(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, Reading]:
+    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect_afresh, timeout_s))
+
+
+def _start(layout: Layout, nodes: Sequence[str], timeout_s: float) -> Connection:
+    context = get_context("fork")
+    inlet, outlet = context.Pipe(duplex=False)
+
+    def work() -> None:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        inlet.close()
+        found = _ask(layout, nodes, timeout_s).items()
+        kinds = [
+            {n: each for n, each in found if type(each) is kind} for kind in (Report, NoAnswer)
+        ]
+        with suppress(BrokenPipeError):
+            outlet.send_bytes(msgpack.encode(kinds))
+
+    with outlet:
+        context.Process(target=work, daemon=True).start()
+    return inlet

@@ -1,0 +1,123 @@
+"""Each alert fires for its own trouble and for no other, on the metrics that the monitor writes."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.cli import main
+from entlink.model.orders import Cause, Reason
+from entlink.monitor.hosts import HostView, TakeoverView
+from entlink.monitor.metrics import exposition
+from entlink.monitor.overview import assess
+from entlink.monitor.probe import STOPPED, NoAnswer
+from entlink.monitor.watch import NetworkSnapshot
+from entlink.runtime.setup import plan_network
+from entlink.wire.client_messages import Setbacks
+from tests.support.alerts import RULES, assert_fired, promtool
+from tests.support.cluster import FAST
+from tests.support.monitor import link_report, report
+
+PAIR = plan_network({("a", "b"): FAST}, {})
+GONE = NoAnswer("gone")
+
+
+def snapshot(b=None, takeover=None, restarts=0, **at_a):
+    """`at_a` are the fields of a's report on the link."""
+    a = report("a", replace(link_report("b"), **at_a))
+    readings = {"a": a, "b": b or report("b", link_report("a"))}
+    overview = assess(PAIR, readings, takeover=takeover)
+    return NetworkSnapshot(0, 1, overview, {}, (), readings, (), {"a": restarts})
+
+
+def scrape(**facts):
+    return exposition(snapshot(**facts), traffic=True).decode()
+
+
+def hosts(state="up", needs_secrets=False, **facts):
+    return TakeoverView(
+        1, [HostView("127.0.0.1", state, 3, 0, 1, "", needs_secrets, None)], **facts
+    )
+
+
+def traffic(minute, failed=0, cancelled=0, cpu=0, **facts):
+    """The link admits 100 orders a minute."""
+    counts = {"acknowledged": 100, "failed:deadline": failed, "failed:cancelled": cancelled}
+    refused = Setbacks("app", "refused", Reason.OVERLOADED, cpu * minute, [], Cause.CPU)
+    return scrape(counters={k: n * minute for k, n in counts.items()}, setbacks=[refused], **facts)
+
+
+WELL = [scrape()] * 10
+HOUR = range(60)
+TROUBLES = {
+    "Unwatched": [""] * 60,
+    "TokenMissing": [exposition(snapshot(), traffic=False).decode()] * 60,
+    "NodeDown": [scrape(b=GONE, state="down", peer_drains=False)] * 60,
+    "NodeKeepsRestarting": [scrape(restarts=minute // 6) for minute in HOUR],
+    "DiskTrouble": [scrape(b=report("b", link_report("a", "down"), disk_trouble="full"))] * 60,
+    "LinkDown": [scrape(state="down", unreached=["station"])] * 60,
+    "LinkWaits": [scrape(state="down", awaits_operator=True, peer_drains=True)] * 60,
+    "LinkDark": [scrape(state="dark", retests=True)] * 60,
+    "LinkNoisy": [scrape(state="noisy")] * 60,
+    "OrdersFailing": [traffic(minute, failed=30) for minute in HOUR],
+    "ShortOfCpu": [traffic(minute, cpu=30) for minute in HOUR],
+    "HostLost": [scrape(takeover=hosts("lost"))] * 60,
+    "HostNeedsSecrets": [scrape(takeover=hosts(needs_secrets=True))] * 60,
+    "NoTakeOver": [scrape(takeover=TakeoverView(1, [], "etcd is down"))] * 60,
+}
+WORK = {
+    "a drained node": {"b": report("b", link_report("a"), draining=True)},
+    "a stopped node": {"b": STOPPED, "state": "down"},
+    "a stopped node elsewhere": {"b": GONE, "state": "down", "peer_drains": True},
+    "a stopped node, by etcd": {"b": GONE, "state": "down", "takeover": hosts(stopped=["b"])},
+    "a link that is draining": {"drains": 1, "state": "busy"},
+    "a drained fibre that is cut": {"drains": 1, "rests": True, "state": "dark"},
+    "a drained link's station": {"drains": 3, "state": "down", "unreached": ["station"]},
+    "a link that is back": {"drains": 2, "state": "noisy", "retests": True},
+    "half a move": {
+        "state": "down",
+        "peer_drains": True,
+        "disagreements": {"peer": "own_files_old"},
+    },
+    "a host's restart": {"b": GONE, "state": "down", "takeover": hosts("stopped")},
+    "an upgrade": {"b": GONE, "state": "catching_up", "takeover": hosts(is_upgrading=True)},
+}
+
+
+def test_the_command_prints_rules_that_prometheus_accepts(tmp_path, capsys):
+    assert main(["alerts"]) == 0
+    (path := tmp_path / "rules.yml").write_text(printed := capsys.readouterr().out)
+    assert re.findall(r"alert: Entlink(\w+)", printed) == list(TROUBLES)
+    assert printed == RULES.read_text()
+    promtool("check", "rules", path)
+
+
+@pytest.mark.parametrize("alert", TROUBLES)
+def test_trouble_fires_its_own_alert_only_if_it_lasts(tmp_path, alert):
+    assert_fired(tmp_path, WELL + TROUBLES[alert], [alert])
+    assert_fired(tmp_path, WELL + TROUBLES[alert][:1] + WELL, [])
+
+
+def test_a_link_that_keeps_coming_and_going_and_a_stuck_dashboard_fire_too(tmp_path):
+    assert_fired(
+        tmp_path, [scrape(state="down"), scrape(state="catching_up"), scrape()] * 9, ["LinkDown"]
+    )
+    assert_fired(tmp_path, WELL * 2, ["Unwatched"], is_stuck=True)
+
+
+def test_ordinary_failures_refusals_and_one_crash_fire_none(tmp_path):
+    facts = {"failed": 5, "cancelled": 50, "cpu": 2, "state": "overloaded"}
+    assert_fired(tmp_path, [traffic(m, restarts=m // 40, **facts) for m in HOUR], [])
+
+
+@pytest.mark.parametrize("work", WORK)
+def test_planned_work_is_no_outage_and_fires_none_however_long_it_takes(tmp_path, work):
+    assert snapshot(**WORK[work]).overview.health == "maintenance"
+    during = [traffic(minute, failed=50, **WORK[work]) for minute in HOUR]
+    assert_fired(tmp_path, WELL + during + [traffic(60, failed=50)] * 30, [])
+
+
+def test_a_node_that_fails_while_its_link_is_drained_still_fires(tmp_path):
+    facts = {"b": GONE, "state": "down", "drains": 1, "peer_drains": False}
+    assert snapshot(**facts).overview.health == "degraded"
+    assert_fired(tmp_path, [scrape(**facts)] * 10, ["NodeDown"])

@@ -1,0 +1,94 @@
+"""One `status` tells which links serve, after an idle part's death or a pause of one worker."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
+from entlink.runtime import linux
+from entlink.wire import client_messages as wire
+from tests.support.cluster import FAST, eventually
+from tests.support.commands import command
+from tests.support.monitor import running_dashboard
+from tests.support.virtual import link
+
+
+def afresh(cluster, node):
+    began_s = cluster.now_s
+    report = cluster.operator(node).ask(wire.Inspect, fresh=True)
+    return report.links[0], cluster.now_s - began_s
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("node", ["a", "b"])
+@pytest.mark.parametrize("action", ["kill_station", "pause_station", "cut"])
+def test_the_first_fresh_report_shows_an_idle_link_that_has_just_failed(action, node, workers):
+    cluster = Cluster([link()], timing=Timing(workers=workers))
+    cluster.run(7)
+    end, took_s = afresh(cluster, node)
+    assert (end.state, end.hears_peer) == ("idle", True) and took_s < 0.03
+    cluster.inject(action, "a:b", for_s=30)
+    end, took_s = afresh(cluster, node)
+    assert (end.state, end.hears_peer) == ("down", action != "cut") and took_s < 1
+    assert "station" in end.unreached
+    assert afresh(cluster, node)[1] < 0.03
+
+
+@pytest.mark.parametrize(("node", "witness"), ["ab", "ba"])
+def test_a_neighbour_remembers_whether_a_node_was_drained_when_it_fell_silent(node, witness):
+    cluster = Cluster([link()])
+    for is_planned in True, False:
+        if is_planned:
+            cluster.operator(node).ask(wire.Drain)
+        cluster.run(0.1)
+        cluster.inject("kill", node, for_s=100)
+        cluster.run(90)
+        assert afresh(cluster, witness)[0].peer_drains is is_planned
+        cluster.run(30)
+
+
+def states(overview):
+    return {view["name"]: view["state"] for view in overview["nodes"] + overview["links"]}
+
+
+def test_a_paused_worker_takes_only_its_own_links_down(make_cluster, capsys):
+    cluster = make_cluster({("b", leaf) if leaf > "b" else (leaf, "b"): FAST for leaf in "acde"})
+    assert command(cluster.layout, "workers", 2, "b") == 0
+    cluster.kill_and_restart("b")
+
+    def status():
+        capsys.readouterr()
+        command(cluster.layout, "status", "--json")
+        return json.loads(capsys.readouterr().out)
+
+    def is_half_down(overview):
+        links = sorted(link["state"] for link in overview["links"])
+        return states(overview)["b"] == "silent" and links == ["down", "down", "idle", "idle"]
+
+    eventually(lambda: status()["health"] == "ok")
+    assert [node["workers"] for node in status()["nodes"]] == [1, 2, 1, 1, 1]
+    worker = linux.children(cluster.supervisor.pids()["b"])[0]
+    with running_dashboard(cluster.layout, "--interval", "0.2") as dashboard:
+        os.kill(worker, signal.SIGSTOP)
+        try:
+            eventually(lambda: is_half_down(status()))
+            eventually(lambda: is_half_down(dashboard.json("api/network")["overview"]))
+        finally:
+            os.kill(worker, signal.SIGCONT)
+        eventually(lambda: dashboard.json("api/network")["overview"]["health"] == "ok")
+
+
+def test_several_processes_give_the_readings_that_one_would(cluster):
+    cluster.supervisor.kill("c")
+    program = (
+        "import os, sys; from entlink.cli import main; from entlink.monitor import sweep;"
+        "sweep.NODES_PER_PROCESS = 1; os.sched_getaffinity = lambda _: range(3); main(sys.argv[1:])"
+    )
+    words = sys.executable, "-c", program, "status", "--json", "--dir", cluster.layout.directory
+    expected = {"a": "idle", "b": "idle", "c": "down", "a:b": "idle", "b:c": "down"}
+    eventually(lambda: states(json.loads(subprocess.check_output(words))) == expected)
