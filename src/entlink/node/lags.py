@@ -44,7 +44,7 @@ class _Pinging:
     sent_at: int | None = None
     next_at: int = NEVER
     pause_ns: int = 0
-    last_ns: int = _CREDIBLE_NS
+    best_ns: int = _CREDIBLE_NS
 
 
 class OtherWorkers(Protocol):
@@ -108,19 +108,20 @@ class Lags:
             state.retime_at = now + max(state.distrust_ns(now), _FIRST_PAUSE_NS)
             for connection in self._connections.get(app, {}).values():
                 self._pinging[connection] = _Pinging(
-                    now, pause_ns=_LAST_OPENING_PAUSE_NS, last_ns=NEVER
+                    now, pause_ns=_LAST_OPENING_PAUSE_NS, best_ns=NEVER
                 )
                 connection.ping(now)
 
     def ponged(self, connection: ClientConnection, now: int) -> None:
-        """The better of the last two counts, so a crowd that dials at once is soon forgotten."""
+        """The best so far counts, so a crowd that dials at once is soon forgotten."""
         pinging = self._pinging.get(connection)
         if pinging is None or pinging.sent_at is None:
             return
         round_trip_ns, believed_ns = now - pinging.sent_at, 0
         if round_trip_ns <= _UNREAD_NS:
             believed_ns = self._weigh(connection.app, pinging, now)
-            pinging.last_ns = round_trip_ns
+            is_best = round_trip_ns < pinging.best_ns or not pinging.pause_ns
+            pinging.best_ns = round_trip_ns if is_best else pinging.best_ns
         if self.shared:
             self.shared.ponged(connection, believed_ns, not pinging.pause_ns, now)
         pinging.sent_at = None
@@ -152,7 +153,7 @@ class Lags:
                 self.retime(app, now)
 
     def _weigh(self, app: str, pinging: _Pinging, now: int) -> int:
-        round_trip_ns = min(now - (pinging.sent_at or now), pinging.last_ns)
+        round_trip_ns = min(now - (pinging.sent_at or now), pinging.best_ns)
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
         self.believe(app, round_trip_ns, not pinging.pause_ns, now)
@@ -179,6 +180,8 @@ class Lags:
                 slow_ns = max(overstay.slow_ns // 2, 3 * round_trip_ns)
                 state.overstay = Samples(slow_ns)
                 state.overstay.delay = Delay(coarse(round_trip_ns), coarse(slow_ns))
+            if not state.last_ns:  # Pings must not outnumber the first hand-overs.
+                state.taking = Samples(taking_ns)
             state.taking.add(taking_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
