@@ -1,3 +1,6 @@
+from random import Random
+
+import msgspec
 import pytest
 
 from entlink.client.stream import Cursor
@@ -5,7 +8,15 @@ from entlink.lab.audit import records
 from entlink.lab.audit.records import VERSION, Asked, Header
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.load.succession import read_legacy
-from entlink.lab.bench.recording import Recorder, join, next_part, pack, parts_in, read_part
+from entlink.lab.bench.recording import (
+    Recorder,
+    join,
+    next_part,
+    pack,
+    parts_in,
+    read_part,
+    tail_of,
+)
 from entlink.model.names import pair_id
 from entlink.model.orders import Lost
 
@@ -35,6 +46,28 @@ def test_parts_join_in_order_whether_packed_or_not_and_without_a_torn_line(tmp_p
         records.RunEnded(2),
     ]
     assert (tmp_path / "all.jsonl").stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_recorder_that_is_never_closed_loses_nothing(tmp_path, seed):
+    rng, path, written = Random(seed), next_part(tmp_path), [Header(VERSION, "one")]
+    with Recorder(path, "one") as recorder:
+        for t in range(100):
+            written.append(records.Started(t, "a", "x" * int(2 ** rng.uniform(0, 16))))
+            recorder.write(written[-1])
+            assert list(read_part(path)) == written
+        assert tail_of(path).stat().st_mode & 0o077 == 0
+    assert list(read_part(path)) == written and list(tmp_path.iterdir()) == [path]
+
+
+def test_a_kill_while_the_tail_moves_to_the_part_neither_loses_nor_repeats_a_record(tmp_path):
+    path, written = next_part(tmp_path), [records.RunStarted(1), records.RunEnded(2)]
+    with Recorder(path, "one") as recorder, path.open("ab", buffering=0) as part:
+        for each in written:
+            recorder.write(each)
+        for byte in msgspec.json.Encoder().encode_lines(written):
+            part.write(bytes([byte]))
+            assert list(read_part(path))[1:] == written
 
 
 def test_a_part_that_was_not_copied_whole_is_named(tmp_path):

@@ -37,6 +37,7 @@ class FreezeWatch:
 
     def __init__(self, record: Callable[[Frozen], object]) -> None:
         self.count = self.longest_ns = 0
+        self.thawed_at = -NEVER
         self.loop: asyncio.AbstractEventLoop | None = None
         """The one that its applications share."""
         self._record = record
@@ -78,7 +79,7 @@ class FreezeWatch:
         is_urgent = now >= self._outcome_at and self._sleeps == sleeps_before
         if now - ran_until > (SHORTEST_WAIT_NS if is_urgent else SHORTEST_NS):
             self._record(Frozen(ran_until, "*", "*", now))
-            self.count += 1
+            self.count, self.thawed_at = self.count + 1, now
             self.longest_ns = max(self.longest_ns, now - ran_until)
             if now - ran_until > BACKLOG_AFTER_NS and (loop := self.loop) and not loop.is_closed():
                 caught_up = partial(self._caught_up, now, 2 * now - ran_until)

@@ -8,7 +8,7 @@ import select
 import signal
 import sys
 import time
-from collections import Counter
+from collections import Counter, deque
 from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
 from typing import Literal
@@ -19,7 +19,7 @@ from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.client.events import Event, Rejected
 from entlink.client.timer import timers_of
-from entlink.lab.audit.records import VERSION, Header
+from entlink.lab.audit.records import VERSION, Frozen, Header
 from entlink.lab.bench.load.event_loop import LeanLoop
 from entlink.lab.bench.load.freezes import FreezeWatch
 from entlink.lab.bench.load.player import Player
@@ -32,7 +32,9 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.linux import now_ns
 
 WATCH_EVERY_NS = (MS // 2, 10 * MS)
-"""Bounds on the gap between timers, which is half of the tightest order's verdict margin."""
+"""Bounds on the gap between timers. Only a timer can show that the process was frozen."""
+WARY_NS = 100 * MS
+"""Freezes come in spells. So long after one, the gap is half of the tightest verdict margin."""
 PROGRESS_EVERY_S = 0.1
 MAX_NAMED = 3
 LATENESS_STEP_NS = 50 * US
@@ -82,16 +84,21 @@ def run_generator(assignment: Assignment, pipe: Pipe, parent: int) -> None:
     linux.set_process_name("applications")
     linux.raise_open_file_limit()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    frozen: deque[Frozen] = deque()
     with (
         Recorder(assignment.history, assignment.clock) as recorder,
-        FreezeWatch(recorder.write) as freezes,
+        FreezeWatch(frozen.append) as freezes,
         asyncio.Runner(loop_factory=LeanLoop) as runner,
     ):
-        runner.run(_serve(assignment, pipe, recorder, freezes))
+        runner.run(_serve(assignment, pipe, recorder, freezes, frozen))
 
 
 async def _serve(
-    assignment: Assignment, pipe: Pipe, recorder: Recorder, freezes: FreezeWatch
+    assignment: Assignment,
+    pipe: Pipe,
+    recorder: Recorder,
+    freezes: FreezeWatch,
+    frozen: deque[Frozen],
 ) -> None:
     loop = freezes.loop = asyncio.get_running_loop()
     assert isinstance(loop, LeanLoop)
@@ -102,7 +109,13 @@ async def _serve(
     gc.collect()
     gc.freeze()
     gc.disable()
+
+    def record_freezes() -> None:
+        while frozen:
+            recorder.write(frozen.popleft())
+
     while True:
+        record_freezes()
         if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
             pipe.send(generator.progress())
         try:
@@ -114,6 +127,7 @@ async def _serve(
         elif command == "cancel":
             generator.cancel_open()
         else:
+            record_freezes()
             os.set_blocking(pipe.fileno(), True)
             pipe.send(generator.progress(last=True))
             os._exit(0)  # The record has ended, so the clients must do nothing more.
@@ -234,7 +248,10 @@ class _Generator:
             application.connection.flush()
         if now >= self._loose_timers.earliest:
             self._loose_timers.ring_overdue(now)
-        wake_at = min(now + self._watch_every_ns, deadlines.earliest)
+        is_wary = now < self._freezes.thawed_at + WARY_NS
+        wake_at = now + (self._watch_every_ns if is_wary else WATCH_EVERY_NS[1])
+        if deadlines.earliest < wake_at:
+            wake_at = deadlines.earliest
         if due and due[-1][0] < wake_at:
             wake_at = due[-1][0]
         if releases and releases[0][0] - self._ahead_ns < wake_at:

@@ -14,7 +14,7 @@ from entlink.lab.audit import records
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.multihost.beacon import Beacon
 from entlink.lab.bench.multihost.kit import Kit, Manifest, ReplayPlan
-from entlink.lab.bench.recording import Recorder, next_part, pack
+from entlink.lab.bench.recording import Recorder, next_part, pack, tail_of
 from entlink.lab.bench.stage import POLL_S, ReplayStage, Say, open_stage
 from entlink.lab.bench.usage import Usage
 from entlink.lab.scenario import read_scenario
@@ -217,3 +217,4 @@ def _pack_records(kit: Kit, share: ShareFolder, state: ShareState) -> None:
         for part in folder.glob("*.jsonl"):
             pack(part, folder)
             part.unlink()
+            tail_of(part).unlink(missing_ok=True)
