@@ -19,7 +19,7 @@ def run(main):
 
 
 def pacer_for(assignment):
-    freezes = SimpleNamespace(expect=lambda *_: None)
+    freezes = SimpleNamespace(thawed_at=0, expect=lambda *_: None)
     return generator._Generator(assignment, None, freezes, asyncio.get_running_loop())
 
 
@@ -48,6 +48,19 @@ def test_releases_make_up_for_the_time_of_waking_and_are_never_early(monkeypatch
     late = run(lateness())
     assert len(late) == 100 and min(late) >= 0
     assert late[0] > WAKING_UP_NS and max(late[50:]) < WAKING_UP_NS // 4
+
+
+def test_an_idle_generator_wakes_often_only_just_after_a_freeze(tmp_path):
+    async def gaps():
+        orders = [(0, Order(0, "x", "a", "b", "keep", 1, 0.9, 200, False, 5))]
+        pacer = pacer_for(generator.Assignment(None, [], orders, tmp_path, "", []))
+        for now in generator.WARY_NS - 1, generator.WARY_NS:
+            pacer._wake(now)
+            found.append(asyncio.get_running_loop().wake_at - now)
+
+    found = []
+    run(gaps())
+    assert found == [2 * MS, 10 * MS]
 
 
 def test_a_burst_of_submissions_lets_the_loop_run_between_them(tmp_path):
