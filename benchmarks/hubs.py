@@ -10,6 +10,7 @@ import csv
 import tempfile
 from collections import Counter
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 from random import Random
 
@@ -23,6 +24,7 @@ from entlink.model.orders import Terms
 SECONDS = 8
 WINDOW_S = 0.1
 """A hub serves again from the first such time in which it fulfils 95% of the orders."""
+SHOWN_WINDOWS = 20
 KEY_PAIRS_PER_S = 25_000
 
 Results = list[tuple[Order, dict[str, str]]]
@@ -76,6 +78,18 @@ def share(results: Results, since_s: float = 0, until_s: float = float("inf")) -
     return sum(row["outcome"] == "fulfilled" for row in rows) / max(len(rows), 1)
 
 
+def commonest_losses(results: Results) -> str:
+    rows = (row for _, row in results if row["reason"])
+    reasons = Counter(f"{row['outcome']} {row['cause'] or row['reason']}" for row in rows)
+    return ", ".join(f"{count} {reason}" for reason, count in reasons.most_common(5))
+
+
+def print_windows(results: Results, since_s: float) -> None:
+    starts = [since_s + WINDOW_S * step for step in range(SHOWN_WINDOWS + 1)]
+    print("    % by window:", *(f"{100 * share(results, *each):.0f}" for each in pairwise(starts)))
+    print("   ", commonest_losses([r for r in results if since_s <= r[0].at_s < starts[-1]]))
+
+
 def print_recoveries(scenario: Scenario, results: Results) -> None:
     """A slow disk is no outage. An order that is open as an outage begins counts as inside it."""
     outages = [fault for fault in scenario.faults if fault.action in ("kill", "wipe", "pause")]
@@ -84,6 +98,7 @@ def print_recoveries(scenario: Scenario, results: Results) -> None:
         served = (at_s for at_s in starts if share(results, at_s, at_s + WINDOW_S) >= 0.95)
         after_s = next(served, float("inf")) - fault.until_s
         print(f"  serves {after_s:.1f} s after its {fault.action}")
+        print_windows(results, fault.until_s)
     outside = [
         (order, row)
         for order, row in results
@@ -115,8 +130,7 @@ def measure(name: str, workers: int, seed: int, scale: float) -> None:
         f"{report['heralds_per_s']:,.0f} pairs a second"
     )
     print("  % by second:", *(f"{100 * share(results, s, s + 1):.0f}" for s in range(seconds)))
-    reasons = Counter(f"{row['outcome']} {row['reason']}" for _, row in results if row["reason"])
-    print(" ", ", ".join(f"{count} {reason}" for reason, count in reasons.most_common(4)))
+    print(" ", commonest_losses(results))
     print_recoveries(scenario, results)
 
 

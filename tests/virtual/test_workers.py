@@ -346,3 +346,60 @@ def test_a_program_does_not_overtake_a_rotation_of_its_half():
         program = client.line("run_program", ref=client.ref, operations=[move, op("measure", pair)])
         client.write(client.line("operate", ref=client.ref - 1, actions=[flip]) + program)
         assert client.answer(client.ref)[1] == 1 - measured_in_link(far, pair)
+
+
+def streams_at(cluster):
+    return sum(len(worker._streams) for worker in cluster.nodes[HUB].workers)
+
+
+@HOMES
+def test_a_client_gets_a_lane_only_to_the_worker_that_has_something_for_it(cluster, home):
+    cluster.inject("stop_accepting", f"{HUB}/raw", for_s=60)
+    cluster.run(0.1)
+    before, client = streams_at(cluster), client_at(cluster, home)
+    assert how(client.answer_to(client.line("accept", ref=1, senders=["*/raw"]))) == "ok"
+    assert how(client.answer_to(client.line("sync", ref=2))) == "ok"
+    assert streams_at(cluster) == before + 1
+
+    placed = acknowledged_raw(cluster, "z")
+    cluster.run(0.01)
+    assert [each["order"] for each in client.of_type("incoming")] == [placed.name]
+    is_at_home = cluster.nodes[HUB].worker_of("z").index == home
+    assert streams_at(cluster) == before + (1 if is_at_home else 3)
+
+
+def acknowledged_raw(cluster, peer):
+    placed = cluster.app(peer, "raw").order(HUB, ONE_PAIR)
+    cluster.run_until(lambda: placed.chance or placed.is_over)
+    assert placed.chance
+    return placed
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_worker_ends_up_with_just_the_clients_that_stay(seed):
+    """Lanes overtake bulletins, clients replace themselves, and workers stand still."""
+    cluster, rng, clients = star(seed), Random(seed), {}
+    hub = cluster.nodes[HUB]
+    for _ in range(150):
+        name = f"c{rng.randrange(8)}"
+        clients[name] = client = RawClient(cluster, HUB, "raw", name)
+        lines = [client.line("accept", ref=1, senders=["*/raw"]), client.line("sync", ref=2)]
+        lines += [client.line("get_quote", ref=3, peer=peer, terms=terms()) for peer in "az"]
+        client.write(b"".join(rng.sample(lines, rng.randint(1, 4))))
+        if rng.random() < 0.1:
+            cluster.inject("pause", HUB, for_s=0.02, value=rng.randint(1, WORKERS))
+        cluster.run(rng.choice((0.0005, 0.003, 0.03)))
+        if rng.random() < 0.5:
+            clients.pop(name).close()
+    cluster.run(0.2)
+    staying = {name: each for name, each in clients.items() if not each.closed}
+    accepting = {name: {"type": "ok", "ref": 1} in each.events for name, each in staying.items()}
+    assert staying
+    for worker in hub.cores:
+        connections = worker._clients.connections.values()
+        known = [
+            (each.client, bool(each.acceptance)) for each in connections if len(each.client) < 3
+        ]
+        assert sorted(known) == sorted(accepting.items())
+        assert len(worker._guests._by_origin) + len(worker._homed) == len(connections)
+        assert not (worker._guests._early or worker._guests._leaving)

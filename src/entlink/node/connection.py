@@ -188,6 +188,13 @@ class ClientConnection(metaclass=Slotted):
             self._enforce_limits(self._partial)
             self._partial = b""
 
+    def take(self, request: Request, read_at: int, handlers: "Handlers", now: int) -> None:
+        """Handle a request that another worker has read and checked."""
+        self.heard_at = read_at
+        self.clock.showed(request.now, read_at, now)
+        self._learn_from(request)
+        handlers[type(request) if self.app else None](self, request, now)
+
     def _learn_from(self, request: Request) -> None:
         if type(request) is Pong:
             self.clock.ponged(request.now, self.heard_at)

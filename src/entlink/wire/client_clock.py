@@ -69,6 +69,10 @@ class ClientClock(RemoteClock):
         self._check_from = now + CHECK_EVERY_NS
         return True
 
+    def showed(self, reading: int, at: int, now: int) -> None:
+        """The clock showed at least this reading at an earlier time."""
+        self.sent_at(reading + int((now - at) * (1 - self.drift)) - 1, now)
+
     def births(self, attempts: Sequence[int], first_at: int, now: int) -> list[int]:
         """Readings from which pairs that are sent `now` age, if `decay_ms` is short by `drift`.
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from entlink.hardware.processor import Executed, Step
+from entlink.wire.client_messages import Accept, Hello
 from entlink.wire.program_messages import MoveQubit
 
 
@@ -12,27 +13,34 @@ class _Message(Struct, tag=True):
     pass
 
 
-class Lane(_Message):
-    """The first line of a lane. All that follows is a client's own."""
-
-    slot: int
-    home: int
-    number: int
-    """That of the client's connection, at its home."""
-    made_at: int
-    """When that connection was made."""
-
-
 class Greeting(_Message):
-    """The first line of the stream on which one worker tells another all that follows here."""
+    """The first line of the stream on which one worker tells another all but `Lane`."""
 
     worker: int
 
 
-class Ponged(Struct, array_like=True):
-    app: str
-    client: str
+class _ClientNews(Struct, tag=True, array_like=True):
     number: int
+    """That of the client's connection, at its home."""
+
+
+class Arrived(_ClientNews):
+    slot: int
+    made_at: int
+    hello: Hello
+    read_at: int
+
+
+class Accepting(_ClientNews):
+    """The connection's first `accept`."""
+
+    accept: Accept
+    read_at: int
+    lanes: list[int]
+    """These workers get it on their lanes instead."""
+
+
+class Ponged(_ClientNews):
     reading: int
     at: int
     """The client's clock showed at least `reading` at this time. All workers have one clock."""
@@ -41,8 +49,37 @@ class Ponged(Struct, array_like=True):
     is_first: bool
 
 
-class Pongs(_Message):
-    pongs: list[Ponged]
+class Left(_ClientNews):
+    lanes: list[int]
+    """These workers see their lanes close instead, after the client's last words."""
+
+
+ClientNews = Arrived | Accepting | Ponged | Left
+
+
+class Bulletin(_Message):
+    serial: int
+    news: list[ClientNews]
+    is_awaited: bool
+    """Whether the home waits for `Noted`."""
+
+
+class Noted(_Message):
+    serial: int
+
+
+class WantLane(_Message):
+    number: int
+
+
+class Lane(_Message):
+    """The first line of a lane. All that follows is a client's own."""
+
+    home: int
+    bulletin: int
+    """The serial of the bulletin that has `arrived`."""
+    arrived: Arrived
+    accepting: Accepting | None = None
 
 
 class CheckName(_Message):
@@ -87,7 +124,7 @@ class StepsRun(_Message):
 
 Message = (
     Lane | Greeting | CheckName | NameChecked | MoveHalves | HalvesMoved | ReleaseHalves
-    | Pongs | RunSteps | StepsRun
+    | Bulletin | Noted | WantLane | RunSteps | StepsRun
 )  # fmt: skip
 Tell = Callable[[int, Message], None]
 """Sends a message to a worker. Those for one worker arrive in order."""

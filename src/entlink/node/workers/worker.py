@@ -5,7 +5,7 @@ client's connection, a lane that this worker opened for such a client, a lane th
 opened, and a stream of messages between two workers.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any, Protocol
 
 import msgspec
@@ -16,16 +16,17 @@ from entlink.model.names import link_name
 from entlink.node.node import Node, Output
 from entlink.node.workers import messages
 from entlink.node.workers.board import SharedIncoming
+from entlink.node.workers.bulletins import Bulletins
+from entlink.node.workers.guests import Guests
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import Greeting, Lane, Message
 from entlink.node.workers.names import ClaimingOrdering
-from entlink.node.workers.pongs import SharedPongs
 from entlink.node.workers.qubits import SharedHalves, SharedProcessor
 from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
 from entlink.node.workers.switchboard import Switchboard
 from entlink.storage.ledger import DiskLedger
-from entlink.wire.client_messages import Error
+from entlink.wire.client_messages import Accept, Error, Hello
 
 WORKERS = ".workers"
 """Stands for the other workers, among the names of applications."""
@@ -65,7 +66,6 @@ class Worker(Node):
         worker, division, board = share
         self._others = share.others
         self._free_slots = board.slots_of(worker)
-        self._slots: dict[int, int] = {}  # on the board, by the number of the connection or lane
         self._homed: dict[int, _Client] = {}  # by the number of the client's connection
         self._lanes: dict[int, tuple[_Client, int]] = {}  # those opened here, with their workers
         self._unread: dict[int, bytes] = {}  # of others' streams, unless known to be lanes
@@ -80,12 +80,15 @@ class Worker(Node):
         )
         self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
         processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
-        self._pongs = SharedPongs(self._clients, share.others, tell)
+        self._clients.lags.shared = self._bulletins = Bulletins(share.others, self._homed, tell)
+        self._guests = Guests(self._requests, self._clients, worker, self._seat, tell)
         self._requests.ordering = names
         self._programs.halves = halves
         self._note_links(config)
         self._handlers: dict[type, Callable[[int, Any, int], None]] = {
-            messages.Pongs: self._pongs.heard,
+            messages.Bulletin: self._guests.read,
+            messages.Noted: self._bulletins.noted,
+            messages.WantLane: self._open_wanted_lane,
             messages.CheckName: names.check,
             messages.NameChecked: names.checked,
             messages.MoveHalves: halves.move_for,
@@ -125,6 +128,10 @@ class Worker(Node):
 
     def client_closed(self, connection: int, now: int) -> None:
         if lane := self._lanes.get(connection):
+            del (
+                self._lanes[connection],
+                lane[0].lanes[lane[1]],
+            )  # Its worker may never have seen it.
             self.streams.close(connection := lane[0].number)
         elif connection in self._senders or connection in self._outlets.values():
             self.streams.worker_lost()
@@ -140,17 +147,25 @@ class Worker(Node):
         while self._reserving:
             self._reserving.pop().publish()
         self._has_new_input = False
-        for index, (number, data) in enumerate(output.writes):
-            if homed := self._homed.get(number):
-                output.writes[index] = number, homed.sift(data, now)
-        for number in output.closes:
-            self._forget(number)
-        if now >= self._renew_at and not output.writes:
+        writes, output.writes = output.writes, []
+        for number, data in writes:
+            if number < 0:
+                self._guests.keep_for_lane(number, data)
+            else:
+                homed = self._homed.get(number)
+                output.writes.append((number, homed.sift(data, now) if homed else data))
+        if output.closes:
+            output.closes = [number for number in output.closes if number >= 0]
+            for number in output.closes:
+                self._forget(number)
+        if now >= self._renew_at and not writes:
             self._renew_at = now + HOUSEKEEPING_NS
             self._marks.renew((self._host.link_of_order, self._host.link_of_request))
-        self._pongs.advance(now)
-        output.wake_at = min(output.wake_at, self._pongs.wake_at)
-        if (self._has_new_input or self._clients.outbox) and not output.more:
+            self._guests.keep_house(now)
+        if now >= self._bulletins.wake_at:
+            self._bulletins.send(now)
+        output.wake_at = min(output.wake_at, self._bulletins.wake_at)
+        if (self._has_new_input or self._clients.outbox or self._links.stirred) and not output.more:
             output.wake_at = now
         return output
 
@@ -171,10 +186,12 @@ class Worker(Node):
         while end := data.find(b"\n", start) + 1:
             message, start = _decode(data[start:end]), end
             if type(message) is Lane:
-                super().client_connected(stream, message.made_at, now)
-                self._seat(stream, message.slot)
-                self._pongs.origins[stream] = message.home, message.number
-                super().client_data(stream, data[start:], now)
+                unsent, is_closed = self._guests.join(message, stream, now)
+                self.streams.write(stream, unsent)  # The host then takes it for no stranger.
+                if is_closed:
+                    self.streams.close(stream)
+                elif start < len(data):
+                    super().client_data(stream, data[start:], now)
                 return
             if type(message) is Greeting:
                 self._senders[stream] = message.worker
@@ -184,22 +201,25 @@ class Worker(Node):
         self._unread[stream] = data[start:]
 
     def _seat(self, number: int, slot: int) -> None:
-        """Join a lane to what the other workers know of its client's connection."""
+        """Join a connection to what the other workers know of it."""
         connection, (worker, _, board) = self._clients.connections[number], self._share
         connection.incoming = incoming = SharedIncoming(board.counts(slot), worker, self._reserving)
         connection.incoming_elsewhere = incoming.elsewhere
-        self._slots[number] = slot
+
+    def _open_wanted_lane(self, worker: int, wanted: messages.WantLane, now: int) -> None:
+        if homed := self._homed.get(wanted.number):
+            homed.to_lane(worker, b"", now)
+            homed.flush()
 
     def _forget(self, number: int) -> None:
         self._unread.pop(number, None)
-        self._pongs.origins.pop(number, None)
-        slot = self._slots.pop(number, None)
-        if homed := self._homed.pop(number, None):
+        self._guests.lane_closed(number)
+        if (homed := self._homed.pop(number, None)) and homed.opening:
             for lane in homed.lanes.values():
                 del self._lanes[lane]
                 self.streams.close(lane)
-            if slot is not None:
-                self._free_slots.append(slot)
+            self._free_slots.append(homed.opening.arrived.slot)
+            self._bulletins.add(messages.Left(number, [*homed.lanes]))
 
 
 class _Client:
@@ -208,7 +228,8 @@ class _Client:
     def __init__(self, home: Worker, number: int) -> None:
         self.number = number
         self.lanes: dict[int, int] = {}
-        """The stream to each of the other workers."""
+        self.opening: Lane | None = None
+        """The first line of each new lane, once the other workers have been told of the client."""
         self._unsent: dict[int, bytes] = {}
         self._home = home
         self._connection = connection = home._clients.connections[number]
@@ -223,27 +244,33 @@ class _Client:
         self._sifted = None
         return b"".join(sifted)
 
-    def open_lanes(self, hello: bytes) -> Iterable[int]:
+    def introduce(self, hello: Hello, now: int) -> None:
         home = self._home
         if not home._free_slots:
             self._connection.reject(Error("busy", "this node has too many connections"))
-            return ()
-        slot = home._free_slots.popleft()
-        home._seat(self.number, slot)
-        first_line = Lane(slot, home._share.worker, self.number, self._connection.made_at)
-        opening = _encode(first_line) + b"\n" + hello
-        for worker in home._others:
-            self.lanes[worker] = lane = home.streams.dial(worker)
-            home._lanes[lane] = self, worker
-            self._unsent[lane] = opening
-        return self.lanes
+            return
+        home._seat(self.number, slot := home._free_slots.popleft())
+        arrived = messages.Arrived(self.number, slot, self._connection.made_at, hello, now)
+        self.opening = Lane(home._share.worker, home._bulletins.serial, arrived)
+        home._bulletins.add(arrived)
+
+    def spread_accept(self, accept: Accept, once_noted: Callable[[int], None], now: int) -> None:
+        assert self.opening is not None
+        self.opening.accepting = messages.Accepting(self.number, accept, now, [*self.lanes])
+        self._home._bulletins.add(self.opening.accepting, once_noted)
 
     def to_lane(self, worker: int, data: bytes, now: int) -> None:
+        home = self._home
         if lane := self.lanes.get(worker):
             self._unsent[lane] = self._unsent.get(lane, b"") + data
+        elif worker == home._share.worker:
+            home._has_new_input = True
+            Node.client_data(home, self.number, data, now)
         else:
-            self._home._has_new_input = True
-            Node.client_data(self._home, self.number, data, now)
+            assert self.opening is not None
+            self.lanes[worker] = lane = home.streams.dial(worker)
+            home._lanes[lane] = self, worker
+            self._unsent[lane] = _encode(self.opening) + b"\n" + data
 
     def flush(self) -> None:
         while self._unsent:

@@ -1,0 +1,60 @@
+"""A home tells the other workers about its clients, many at a time.
+
+A restarted hub greets hundreds of clients at once. It would spend seconds on that if each of them
+cost every worker a socket, a few wake-ups and pings of its own.
+"""
+
+from collections import deque
+from collections.abc import Callable, Container
+
+from entlink.model.time import MS, NEVER
+from entlink.node.connection import ClientConnection
+from entlink.node.workers.messages import Bulletin, ClientNews, Noted, Ponged, Tell
+
+_SENT_EVERY_NS = 8 * MS
+
+
+class Bulletins:
+    """Implements `OtherWorkers`."""
+
+    def __init__(self, others: list[int], homed: Container[int], tell: Tell) -> None:
+        """`homed` has the numbers of the connections whose home this worker is."""
+        self.wake_at = NEVER
+        self.serial = 1
+        """The next bulletin has this number."""
+        self._homed, self._tell = homed, tell
+        self._news: list[ClientNews] = []
+        self._sent_at = -NEVER
+        self._noted = dict.fromkeys(others, 0)
+        self._waiting: deque[tuple[int, Callable[[int], None]]] = deque()
+
+    def add(self, news: ClientNews, once_noted: Callable[[int], None] | None = None) -> None:
+        """`once_noted` is called with the time, when every other worker has acted on the news."""
+        self._news.append(news)
+        self.wake_at = self._sent_at + _SENT_EVERY_NS
+        if once_noted:
+            self._waiting.append((self.serial, once_noted))
+
+    def send(self, now: int) -> None:
+        """Call at `wake_at`."""
+        is_awaited = bool(self._waiting) and self._waiting[-1][0] == self.serial
+        for other in self._noted:
+            self._tell(other, Bulletin(self.serial, self._news, is_awaited))
+        self.serial += 1
+        self._news, self._sent_at, self.wake_at = [], now, NEVER
+
+    def noted(self, worker: int, answer: Noted, now: int) -> None:
+        self._noted[worker] = answer.serial
+        by_all = min(self._noted.values())
+        while self._waiting and self._waiting[0][0] <= by_all:
+            self._waiting.popleft()[1](now)
+
+    def is_timed_elsewhere(self, connection: ClientConnection, now: int) -> bool:
+        return connection.number not in self._homed
+
+    def ponged(
+        self, connection: ClientConnection, round_trip_ns: int, is_first: bool, now: int
+    ) -> None:
+        if connection.number in self._homed:
+            reading = connection.clock.at_least(now)
+            self.add(Ponged(connection.number, reading, now, round_trip_ns, is_first))
