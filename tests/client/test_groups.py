@@ -1,6 +1,7 @@
 """Groups and named starts through both clients, on real processes."""
 
 import asyncio
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack
@@ -8,7 +9,8 @@ from contextlib import AsyncExitStack, ExitStack
 import pytest
 
 import entlink
-from tests.support.cluster import PATIENCE_S, eventually
+from tests.client.test_examples import EXAMPLES, numbers, output_of, started
+from tests.support.cluster import FAST, PATIENCE_S, eventually
 
 RECEIVERS = [("a", "bob"), ("c", "bob")]
 TERMS = {"pairs": 4, "min_fidelity": 0.7, "deadline_ms": 5000, "hold_ms": 5000, "confidence": 0.5}
@@ -132,3 +134,11 @@ def test_a_fresh_set_is_made_after_the_start_that_it_names(clients):
     start_ns, placed = once_admitted(order)
     assert placed.terms.fresh and 0 < placed.terms.start_ms <= 700
     assert next(placed).at_ns > start_ns - 100_000_000
+
+
+def test_the_example_makes_ghz_states(make_cluster):
+    cluster = make_cluster({(sensor, "hub"): FAST for sensor in "abc"})
+    credentials = [cluster.credential(node, "alice") for node in ("hub", *"abc")]
+    with started(sys.executable, EXAMPLES / "ghz.py", *credentials, "--states", 400) as process:
+        (fidelity,) = numbers("fidelity = #", output_of(process))
+    assert fidelity > 0.83  # Three pairs of 0.98 give 0.94, and one wrong sign gives 0.71.

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from entlink.client.errors import GroupFailed
+from entlink.client.errors import GroupFailed, Refused
 from entlink.client.groups.gathering import Group
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
@@ -42,7 +42,7 @@ def run_groups(cluster, peers, terms, seconds, pause_s=0.4):
     results = []
     while cluster.now_s < seconds:
         results.append(run_group(cluster, peers, terms))
-        cluster.run(pause_s)
+        cluster.run(max(pause_s, 0.02 * isinstance(results[-1], Refused)))
     return results
 
 

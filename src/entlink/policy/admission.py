@@ -120,6 +120,8 @@ class Admission(Schedule):
     def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         """An idle memory starts to fill, so that the job's retry finds it warm."""
         queue, before = self.queue, self.warmth
+        if queue.timed and self._shares.is_modest(flow) and nearly_fits(self, job):
+            self._shares.blame_groups([e.job for e in queue.timed if e.job.flow != job.flow], now)
         recipe = judgement.entry and judgement.entry.plan.recipe
         if recipe and not (queue.entries or self._claim.bars(job.flow, before, now)):
             queue.warm_for(recipe.warmth, now)
@@ -161,8 +163,8 @@ class Admission(Schedule):
         return True
 
     def remove(self, job: Job, now: int) -> None:
-        if job.starts is not None and job.starts > now and job in self.queue.by_job:
-            self._refund(job, job.starts, now)
+        if job.group and (entry := self.queue.by_job.get(job)):
+            self._charge_for_round(entry, now)
         super().remove(job, now)
         self.lobby.waits.pop(job, None)
         self._shares.unseat(job, now)
@@ -221,16 +223,15 @@ class Admission(Schedule):
             plan.recipe
         )
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
-        if job.starts is not None and cost_ns:
-            cost_ns = job.cost_ns = starts.cost_ns(job, plan)
+        if job.group and job.terms.round and (flow := self._shares.flows.get(job.flow)):
+            flow.fade(now)  # The group's first round has stood for all of them.
+            return flow
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 
-    def _refund(self, job: Job, start: int, now: int) -> None:
-        """A set that is cancelled before its start pays for the part of its sleep that is over."""
-        if job.cost_ns and (flow := self._shares.seated.get(job)):
-            part = min((start - now) / max(job.terms.start_ns, 1), 1)
-            kept_ns = self.queue.by_job[job].plan.kept_ns
-            self._shares.refund(job, flow, part * job.cost_ns, part * kept_ns, self._capacity, now)
+    def _charge_for_round(self, entry: Entry, now: int) -> None:
+        """A group seldom needs all its rounds, so it pays for each when that leaves the queue."""
+        if flow := self._shares.seated.get(entry.job):
+            self._shares.charge(entry.job, flow, starts.used_ns(entry, now), self._capacity, now)
 
     def _spare_qubits(self, job: Job, now: int) -> int:
         self._shares.refresh(self._capacity, now)
@@ -247,7 +248,8 @@ class Admission(Schedule):
         if entry := judgement.entry:
             until = entry.expires + entry.plan.kept_ns
             shut_ns = shuts_out_ns(self, self._shares, entry, flow, now)
-            self._shares.took(flow, entry.time[0], shut_ns, until, now)
+            time_ns = entry.time[0] if job.starts is None else entry.work.time[0]
+            self._shares.took(flow, time_ns, shut_ns, until, now, pays_later=bool(job.group))
             self._reserve(job, entry)
             self._enter(entry, judgement.changes, now)
         elif line := judgement.line:
@@ -261,6 +263,8 @@ class Admission(Schedule):
         shares, chance, cause = self._shares, judgement.chance, judgement.cause
         refusal = partial(explanations.refusal, self, job, chance, cause, now)
         rest_ns, last = shares.rest_ns(flow, now), flow.last_offers
+        if job.group:
+            rest_ns = max(rest_ns, shares.groups_rest_ns(flow, now))
         is_repeated = last and last.terms == job.terms and now < last.until
         if last and is_repeated and (quote := refusal(None, rest_ns)).cause is last.cause:
             return replace(quote, counter_offers=last.offers)
@@ -362,6 +366,8 @@ class Admission(Schedule):
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
+        if job.group:
+            is_behind |= shares.groups_rest_ns(flow, now) > 0
         if plan.is_rationed:  # Beside flows that need them, it is promised half of its qubits.
             needs = plan.grant * entry.time[0] / max(entry.expires - now - entry.kept_ns, 1)
             is_behind |= needs > max(spare_qubits(self, shares, job), plan.grant / 2)

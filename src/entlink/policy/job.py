@@ -67,8 +67,6 @@ class Job(Struct, eq=False):
 
     group: str = ""
     """Legs of one group share this. A later round is needed only if the earlier ones fail."""
-    cost_ns: float = 0.0
-    """What its flow was charged for a set that names its start."""
 
     @property
     def submitted(self) -> int:

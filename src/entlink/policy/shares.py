@@ -32,6 +32,7 @@ _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
+_MOST_FOR_GROUPS, _MOST_IN_ROUNDS, _GROUPS_LIMITED_NS = 0.2, 0.45, 30 * SECOND
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
 
@@ -107,6 +108,11 @@ class Flow:
     ended: int = 0
     """How many of the flow's admitted orders have ended."""
     rests_until: int = 0
+    in_rounds: float = 0.0
+    """The part of the time for which the flow has had rounds of a group in the queue."""
+    leg_ended_at: int = 0
+    groups_limited_until: int = 0
+    """The flow's groups have lately kept another flow's order out."""
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
     last_offers: Offers | None = None
@@ -115,6 +121,9 @@ class Flow:
         """About how long it may be until the flow's next order."""
         quiet_ns = now - self.job.submitted
         return max(self.pause_ns or MEMORY_NS, quiet_ns)
+
+    def part_in_rounds(self, now: int) -> float:
+        return self.in_rounds * math.exp(min(self.leg_ended_at - now, 0) / MEMORY_NS)
 
     def fade(self, now: int) -> None:
         if now > self.at:
@@ -179,26 +188,27 @@ class Shares(metaclass=Slotted):
             flow.expected_until = max(flow.expected_until, now + expected_ns)
             flow.fade(now)
         flow.grain = cost_ns / MEMORY_NS / job.weight
-        flow.asked += min(flow.grain * job.stands_for, 1 / job.weight)
-        flow.holding += plan.kept_ns / MEMORY_NS
+        if job.group:  # A leg is charged when it ends.
+            cost_ns = 0.0
+        else:
+            flow.asked += min(flow.grain * job.stands_for, 1 / job.weight)
+            flow.holding += plan.kept_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
         if now >= self._survey_at:
             self._survey(capacity, now)
             self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
         return flow
 
-    def refund(
-        self, job: Job, flow: Flow, cost_ns: float, kept_ns: float, capacity: float, now: int
-    ) -> None:
-        """The flow will not use so much of the time and the hold that its job was charged for."""
+    def charge(self, job: Job, flow: Flow, cost_ns: float, capacity: float, now: int) -> None:
+        """A leg of one of the flow's groups has ended, and has used so much of the link's time."""
         flow.fade(now)
-        left = math.exp(min(job.submitted - now, 0) / MEMORY_NS) / MEMORY_NS
-        flow.asked = max(flow.asked - left * cost_ns / job.weight, 0)
-        flow.had = max(flow.had - left * cost_ns / job.weight, 0)
-        flow.holding = max(flow.holding - left * kept_ns, 0)
-        self._add(0.0, capacity, now)
-        part = left * min(cost_ns, MEMORY_NS / 20)
-        self._add(-min(part, self._asked, self._lately / _QUICKER), capacity, now)
+        booked_ns = max(now - max(job.submitted, flow.leg_ended_at), 0)
+        flow.in_rounds = flow.part_in_rounds(now) + min(booked_ns / MEMORY_NS, 1)
+        flow.leg_ended_at = now
+        part = min(cost_ns / MEMORY_NS, 1) / flow.job.weight
+        flow.asked, flow.had = flow.asked + part, flow.had + part
+        flow.expected_until = max(flow.expected_until, now + _LEAST_EXPECTED_NS)
+        self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
 
     def refresh(self, capacity: float, now: int) -> None:
         """Bring the shares up to date for a quote. This changes nothing for the next order."""
@@ -207,12 +217,21 @@ class Shares(metaclass=Slotted):
             self._add(0.0, capacity, now)
             self._survey(capacity, now)
 
-    def took(self, flow: Flow, time_ns: float, shut_ns: float, until: float, now: int) -> None:
+    def took(
+        self,
+        flow: Flow,
+        time_ns: float,
+        shut_ns: float,
+        until: float,
+        now: int,
+        pays_later: bool = False,
+    ) -> None:
         """The flow's order has been admitted, and is sure to shut others out for `shut_ns`.
 
         For that, or if it is to blame, it must then leave the link idle.
         """
-        flow.had += flow.grain
+        if not pays_later:
+            flow.had += flow.grain
         if self.is_modest(flow):
             return
         self._in_the_way = flow, until
@@ -248,6 +267,22 @@ class Shares(metaclass=Slotted):
     def rest_ns(self, flow: Flow, now: int) -> int:
         """For how much longer the flow must leave the link idle."""
         return flow.rests_until - now if now < flow.rests_until and not self.is_modest(flow) else 0
+
+    def blame_groups(self, waiting: list[Job], now: int) -> None:
+        """A modest flow's order was refused while these jobs were waiting for their starts."""
+        for job in waiting:
+            if job.group and (flow := self.seated.get(job)):
+                flow.groups_limited_until = now + _GROUPS_LIMITED_NS
+
+    def groups_rest_ns(self, flow: Flow, now: int) -> int:
+        """How long until the flow's next group can get in.
+
+        Rounds cannot give way, so groups that keep others out get only a small part of the link.
+        """
+        in_rounds = flow.part_in_rounds(now) / flow.job.weight
+        excess = max(flow.had / _MOST_FOR_GROUPS, in_rounds / _MOST_IN_ROUNDS)
+        is_limited = excess > 1 and now < flow.groups_limited_until
+        return int(MEMORY_NS * math.log(excess)) + 1 if is_limited else 0
 
     def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
         """If a modest flow's order was crowded out, blame the flow that was in its way."""

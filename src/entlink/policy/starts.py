@@ -17,7 +17,7 @@ from entlink.model.time import MS
 from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
 from entlink.policy.entries import Entry
 from entlink.policy.job import Job
-from entlink.policy.plans import NEWCOMER_WAITS_NS, Plan
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, HandOver, Plan
 from entlink.policy.service import Holds, Work
 
 if TYPE_CHECKING:
@@ -28,6 +28,8 @@ _STRATA = (0.85, 0.3), (0.55, 0.3), (0.3, 0.2), (0.13, 0.12), (0.045, 0.06), (0.
 _NEGLIGIBLE = 1e-5
 _LEAST_ALLOWANCE, _ALLOWANCE = 0.001, 0.02
 _GAPS_TRIED = 3
+_FORGIVENESS = 3
+"""A cancelled leg pays for this power of the part of its sleep that was over."""
 
 
 def start_ns(link: Calibration, terms: Terms) -> int:
@@ -43,10 +45,20 @@ def allowance(entry: Entry) -> float:
     return _LEAST_ALLOWANCE + _ALLOWANCE * min(entry.risk, 1 - entry.risk)
 
 
-def cost_ns(job: Job, plan: Plan) -> float:
-    """The link time that a timed set asks for. It cannot take more than its window to gather."""
-    held_ns = plan.kept_ns * plan.pairs / plan.source.qubits
-    return min(plan.alone.time[0], max(job.deadline - _start(job), 0)) + held_ns
+def used_ns(entry: Entry, now: int) -> float:
+    """The link time for which a leg is charged when it ends.
+
+    One that is cancelled before its start has kept orders out, the more so the later that is done.
+    """
+    job, plan, start = entry.job, entry.plan, _start(entry.job)
+    usual_ns = min(plan.alone.time[0], max(entry.expires - start, 0))
+    if now < start:
+        slept = max(1 - (start - now) / max(job.terms.start_ns, 1), 0)
+        return min(usual_ns, job.terms.start_ns) * slept**_FORGIVENESS
+    if job.remaining:
+        return min(now - start, usual_ns)
+    held_ns = max(plan.kept_ns - min(job.deadline - start, BRIEF_HOLD_NS), 0)
+    return usual_ns + held_ns * plan.pairs / plan.source.qubits
 
 
 def cadence(entry: Entry) -> Cadence:
@@ -57,8 +69,15 @@ def cadence(entry: Entry) -> Cadence:
 
 
 def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
-    """As `Queue.forecast`, for a timed set."""
+    """As `Queue.forecast`, for a timed set.
+
+    A leg often completes near its end. Quick hand-overs then gain as much as slow ones lose, so it
+    is served until a usual one would just be in time.
+    """
     position, expires = queue.position_of(rank), job.deadline - plan.closing_ns
+    if job.terms.round is not None:
+        hand_over = HandOver(job.delays)
+        expires += (hand_over.slow_ns - hand_over.usual_ns) * 2 // 3
     ahead, begins = queue.ahead(position, now), max(_start(job), now)
     in_front = queue.entries[:position]
     holds = _holds(queue, in_front, "", max(begins, now + ahead[0]), now)
@@ -186,7 +205,7 @@ def _holds(queue: "Queue", in_front: Sequence[Entry], group: str, at: float, now
         ends += each.time[0]
         freed_by = math.inf
         if group and each.job.group == group:
-            freed_by = each.job.deadline + each.plan.arming_ns + each.plan.closing_ns
+            freed_by = each.job.deadline + each.plan.arming_ns
         for kept_ns, count in each.work.leaves:
             if (free_at := min(min(ends, _over_at(each)) + kept_ns, freed_by)) > at:
                 holds.append((free_at - at, count))

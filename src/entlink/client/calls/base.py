@@ -9,6 +9,7 @@ from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
+from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Session
 from entlink.client.unrecorded import Unrecorded
@@ -40,6 +41,7 @@ class BaseClient(ABC):
         self._answers: dict[int, events.Answer | None] = {}
         self._incoming: deque[ClientOrder] = deque(maxlen=MAX_UNRECEIVED)
         self._accepting = self._receives_groups = False
+        self._leftover_legs: list[Leg] = []
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
         self._waiters: dict[object, list[Callable[[], object]]] = {}

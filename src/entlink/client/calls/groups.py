@@ -1,6 +1,6 @@
 """The calls that order and receive groups."""
 
-import secrets
+import itertools
 from collections.abc import Sequence
 from contextlib import closing
 from functools import partial
@@ -14,6 +14,8 @@ from entlink.client.reader import Steps
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER
 from entlink.system.clock import now_ns
+
+_numbers = itertools.count(1)
 
 
 def create_group(
@@ -36,9 +38,11 @@ def create_group(
     terms = Terms(
         "keep", pairs, min_fidelity, deadline_ms, True, hold_ms, confidence, use_within_ms
     )
-    session, id = client.session, f"group-{secrets.token_hex(8)}"
+    session = client.session
+    id = f"{session.client_id}-g{next(_numbers)}"
     session.show_life()
-    with closing(Gathering(session, now_ns, client._answers, id, receivers, terms).run()) as steps:
+    host = session, now_ns, client._answers, client._leftover_legs
+    with closing(Gathering(*host, id, receivers, terms).run()) as steps:
         while True:
             try:
                 subjects, until = next(steps)

@@ -25,6 +25,7 @@ from entlink.wire import client_messages as wire
 MAX_LINKS = 64
 _DISMISS_AFTER_NS = 10 * MS
 """Rounds that are left over are cancelled this much later, after the first work on the sets."""
+_HEAD_START_NS = 20 * MS
 _BUSY = 0.9
 """A round met busy links if it has less than this part of its chance on free ones."""
 _IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
@@ -58,11 +59,15 @@ class Gathering:
         session: Session,
         clock: Callable[[], int],
         answers: Answers,
+        leftovers: list[Leg],
         id: str,
         receivers: Sequence[tuple[str, str]],
         terms: Terms,
     ) -> None:
-        """`terms` are those of one link's set, with the group's deadline and confidence."""
+        """`terms` are those of one link's set, with the group's deadline and confidence.
+
+        A client's groups share its `leftovers`, which are legs that are about to be cancelled.
+        """
         self.name = session.name_of(id)
         self.legs: list[Leg] = []
         self.chance: float | None = None
@@ -70,6 +75,7 @@ class Gathering:
         self._session = session
         self._clock = clock
         self._asker = Asker(session, clock, answers)
+        self._leftovers = leftovers
         self._id = id
         self._submitted = now = clock()
         self._receivers = _by_peer(receivers)
@@ -84,8 +90,9 @@ class Gathering:
     def run(self) -> GroupSteps[Group]:
         """However this ends, it leaves no order open, and no qubit held but the result's."""
         try:
+            self._abandon(self._leftovers)
             yield from self._learn_links()
-            self._book()
+            yield from self._book()
             return (yield from self._gather())
         except BaseException:
             self._abandon(self.legs)
@@ -103,10 +110,18 @@ class Gathering:
             raise Refused(self.name, Quote(0.0, Reason.NO_SUCH_LINK), missing[0])
         self._links = {peer: known[peer] for peer in self._receivers}
 
-    def _book(self) -> None:
+    def _book(self) -> GroupSteps[None]:
+        """The first round goes alone, or the nodes' work on the others would delay its start."""
         life_ms = rounds.life_ms(self._links.values(), self._terms)
         first, *later = rounds.timetable(self._terms, life_ms, len(self._links))
         self._place(first)
+        until = self._submitted + min(later[0].start_ns // 3, _HEAD_START_NS) if later else 0
+        while any(leg.is_unanswered for leg in self.legs) and self._clock() < until:
+            yield self.legs, until
+            self._tend_legs()
+        reasons = {leg.declined.reason for leg in self.legs if leg.declined}
+        if reasons - {Reason.HOPELESS, Reason.OVERLOADED}:
+            return  # No later round would get in either.
         self._probes = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(first))
         for terms in later:
             self._place(terms)
@@ -162,10 +177,10 @@ class Gathering:
 
     def _dismiss_the_rest(self, now: int) -> None:
         self._abandon([leg for leg in self.legs if leg.is_unanswered or leg.block])
-        for leg in self.legs:
-            if not leg.is_over:
-                leg.dismiss(min(now + _DISMISS_AFTER_NS, self._submitted + leg.terms.start_ns))
-                self._session.review(leg)
+        self._leftovers[:] = [leg for leg in self.legs if not leg.is_over]
+        for leg in self._leftovers:
+            leg.dismiss(min(now + _DISMISS_AFTER_NS, self._submitted + leg.terms.start_ns))
+            self._session.review(leg)
 
     def _abandon(self, legs: Sequence[Leg]) -> None:
         for leg in legs:
@@ -195,16 +210,20 @@ class Gathering:
             raise (yield from self._refusal(chances, if_free, chance))
 
     def _chance_if_free(self) -> float:
-        return math.prod(quote.chance for quote in self._asker.quotes(self._probes))
+        return math.prod([quote.chance for quote in self._asker.quotes(self._probes)] or [0.0])
 
     def _refusal(
         self, chances: list[float], if_free: float, chance: float
     ) -> GroupSteps[Refused | Unanswered]:
         terms = self._terms
-        is_unanswered = any(leg.chance is None and not leg.declined for leg in self.legs)
+        is_unanswered = any(map(_has_had_no_answer, self.legs))
         self._abandon(self.legs)
         busy = [legs for legs, p in zip(self._rounds, chances, strict=True) if p < _BUSY * if_free]
-        free_ms = max([(legs[0].terms.start_ms or 0) + 1 for legs in busy], default=0)
+        waits_ms = [(legs[0].terms.start_ms or 0) + 1 for legs in busy]
+        waits_ms += [
+            quote.retry_after_ms or 0 for _, quote in self._refusals() if _is_for_luck(quote)
+        ]
+        free_ms = max(waits_ms, default=0)
         is_hopeless = rounds.chance_of([if_free] * len(chances), if_free) < terms.confidence
         if objection := self._objection(is_hopeless):
             peer, quote = objection
@@ -220,14 +239,13 @@ class Gathering:
             quote = replace(quote, counter_offers=(yield from search.offers(terms, chance)))
         return Refused(self.name, quote, peer)
 
+    def _refusals(self) -> list[tuple[str, Quote]]:
+        return [(leg.peer, leg.declined) for leg in self.legs if isinstance(leg.declined, Quote)]
+
     def _objection(self, is_hopeless: bool) -> tuple[str, Quote] | None:
         """The first link that refused a leg and its answer, unless the group had no hope anyway."""
-        for leg in self.legs:
-            if isinstance(quote := leg.declined, Quote):
-                is_about_luck = quote.reason in (Reason.HOPELESS, Reason.OVERLOADED)
-                if not (is_about_luck and is_hopeless and self._chance_if_free()):
-                    return leg.peer, quote
-        return None
+        first = min(self._refusals(), key=lambda refusal: _is_for_luck(refusal[1]), default=None)
+        return None if first and is_hopeless and _is_for_luck(first[1]) else first
 
 
 def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
@@ -241,6 +259,18 @@ def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
     if len(by_peer) < len(listed):
         raise InvalidRequest("a group can have only one set on each link")
     return by_peer
+
+
+def _is_for_luck(refusal: Quote) -> bool:
+    """Whether a leg was refused only for its own low chance."""
+    is_busy = refusal.reason is Reason.OVERLOADED and refusal.cause in (Cause.QUEUE, Cause.QUBITS)
+    return is_busy or refusal.reason is Reason.HOPELESS
+
+
+def _has_had_no_answer(leg: Leg) -> bool:
+    """A leg that was given up with its round does not count."""
+    is_given_up = leg.outcome is not None and leg.outcome.reason is Reason.CANCELLED
+    return leg.chance is None and leg.declined is None and not is_given_up
 
 
 def _is_whole(legs: Sequence[Leg]) -> bool:

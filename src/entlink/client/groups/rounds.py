@@ -42,8 +42,10 @@ def timetable(terms: Terms, life_ms: float, links: int) -> list[Terms]:
     step_ms = life_ms + _GAP_MS
     count = max(round((last_ms - first_ms) / step_ms), 1)  # The last may be half as long.
     most = min(int((MAX_START_MS - first_ms) / step_ms) + 1, MAX_ROUNDS)
-    if 1 < count <= most:
-        step_ms = max((min(last_ms - life_ms, MAX_START_MS) - first_ms) / (count - 1), step_ms)
+    if 1 < count <= most:  # The first spare time goes to admitting the first round.
+        latest_ms = min(last_ms - life_ms, MAX_START_MS)
+        first_ms += min(max(latest_ms - first_ms - (count - 1) * step_ms, 0), first_ms)
+        step_ms = max((latest_ms - first_ms) / (count - 1), step_ms)
     starts_ms = (round(first_ms + n * step_ms, 1) for n in range(min(count, most)))
     return [_leg(terms, n, at, min(at + life_ms, last_ms)) for n, at in enumerate(starts_ms)]
 

@@ -6,6 +6,7 @@ from typing import Any
 
 from entlink.client import events
 from entlink.client.credential import Credential
+from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Question, Session
 from entlink.lab.audit import records
@@ -51,6 +52,7 @@ class ApplicationProcess(Process):
         self.notebook = Notebook()
         self.groups: list[VirtualGroup] = []
         self._open_groups: list[VirtualGroup] = []
+        self._leftover_legs: list[Leg] = []
         self._forecasts: list[records.Submitted | records.NotReading] = []
         """Its records that say when its clock will show some time."""
         if not timing.steady_clients:
@@ -72,7 +74,8 @@ class ApplicationProcess(Process):
 
     def group(self, peers: Sequence[str], terms: Terms) -> VirtualGroup:
         """Order a group now, with the applications of this name at the `peers`."""
-        group = VirtualGroup(self, self.session, self.player, f"g{len(self.groups)}", peers, terms)
+        host = self, self.session, self.player, self._leftover_legs
+        group = VirtualGroup(*host, f"{self.session.client_id}-g{len(self.groups)}", peers, terms)
         self.groups.append(group)
         self._open_groups.append(group)
         self.nudge()
@@ -167,7 +170,7 @@ class ApplicationProcess(Process):
         self._record(record)
 
     def _die(self) -> None:
-        self._open_groups.clear()
+        self._open_groups, self._leftover_legs = [], []
         if self.session.closed:
             self.notebook.unrecorded += self.session.unrecorded(self.now())
         self._node.living_clients.discard(self.session.client_id)

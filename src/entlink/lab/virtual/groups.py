@@ -6,6 +6,7 @@ from entlink.client import events
 from entlink.client.errors import EntlinkError
 from entlink.client.groups.asking import Answers
 from entlink.client.groups.gathering import Gathering, Group
+from entlink.client.leg import Leg
 from entlink.client.session import Session
 from entlink.lab.virtual.player import QuirkyPlayer
 from entlink.lab.virtual.process import Process
@@ -21,6 +22,7 @@ class VirtualGroup:
         host: Process,
         session: Session,
         player: QuirkyPlayer,
+        leftovers: list[Leg],
         id: str,
         peers: Sequence[str],
         terms: Terms,
@@ -33,7 +35,9 @@ class VirtualGroup:
         """This one is on the application's clock."""
         self._answers: Answers = {}
         receivers = [(peer, session.credential.app) for peer in peers]
-        self.gathering = Gathering(session, host.now, self._answers, id, receivers, terms)
+        self.gathering = Gathering(
+            session, host.now, self._answers, leftovers, id, receivers, terms
+        )
         self._steps = self.gathering.run()
         self._host = host
         self._player = player

@@ -1,0 +1,224 @@
+"""Groups state a true chance, keep to their share, and leave nothing behind."""
+
+import math
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.client.errors import GroupFailed, Refused, Unanswered
+from entlink.client.groups import rounds
+from entlink.client.groups.gathering import Group
+from entlink.lab.audit import records
+from entlink.lab.audit.promises.chances import tail
+from entlink.lab.audit.report import Doubt
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search.group_checks import groups_are_true
+from entlink.lab.virtual.timing import Timing
+from entlink.model.orders import group_of
+from entlink.model.time import MS
+from tests.support.groups import (
+    chances,
+    group_terms,
+    make_busy,
+    run_group,
+    run_groups,
+    star,
+    successes,
+)
+from tests.support.virtual import audited, recorded, tunable
+
+
+def checked(cluster, unverified=()):
+    cluster.run(0.1)
+    audited(cluster, unverified)
+    assert list(groups_are_true(cluster)) == []
+
+
+def assert_true_chances(results, most_too_low=0.1):
+    stated, failures = chances(results), sum(isinstance(each, GroupFailed) for each in results)
+    assert tail([1 - chance for chance in stated], failures) > 1e-3
+    luck = 3 * math.sqrt(sum(chance * (1 - chance) for chance in stated))
+    assert successes(results) < sum(stated) + most_too_low * len(stated) + luck
+
+
+def held_qubits(cluster):
+    return sum(sum(station.occupied()) for station in cluster.stations.values())
+
+
+@pytest.mark.parametrize(
+    ("links", "deadline_ms", "least"), [(3, 200, 0.60), (3, 600, 0.97), (5, 200, 0.35)]
+)
+def test_large_sets_on_idle_links_have_the_chance_that_is_stated(links, deadline_ms, least):
+    cluster, peers = star(links, seed=1)
+    results = run_groups(cluster, peers, group_terms(8, deadline_ms), 50, pause_s=0.08)
+    assert sum(chances(results)) > least * len(results)
+    assert_true_chances(results, most_too_low=0.04)
+    checked(cluster)
+
+
+@pytest.mark.parametrize(("pairs", "least"), [(4, 0.90), (1, 0.98)])
+def test_groups_on_busy_links_break_no_promise(pairs, least):
+    cluster, peers = star(5, seed=2)
+    others = make_busy(cluster, peers, 40)
+    results = run_groups(cluster, peers, group_terms(pairs, 200), 40, pause_s=0.25)
+    assert sum(chances(results)) > least * len(results)
+    assert_true_chances(results)
+    checked(cluster)
+    admitted = [order for order in others if order.chance]
+    failures = sum(not order.outcome.fulfilled for order in admitted)
+    assert tail([1 - order.chance for order in admitted], failures) > 1e-3
+
+
+@pytest.mark.parametrize(("pairs", "deadline_ms"), [(8, 600), (1, 200)])
+def test_a_flood_of_groups_leaves_a_modest_application_most_of_its_orders(pairs, deadline_ms):
+    served = []
+    for pause_s in 30, 0:
+        cluster, peers = star(2, seed=3)
+        others = make_busy(cluster, peers, 30, with_keys=False)
+        results = run_groups(cluster, peers, group_terms(pairs, deadline_ms), 30, pause_s)
+        served.append(sum(bool(order.outcome and order.outcome.fulfilled) for order in others))
+    assert served[1] > 0.75 * served[0]
+    assert successes(results) > 25
+    refusal = next(each for each in results if isinstance(each, Refused))
+    assert (refusal.reason, refusal.cause) == ("over_share", "share")
+    checked(cluster)
+
+
+def test_groups_can_follow_each_other_on_links_that_nobody_else_wants():
+    cluster, peers = star(3, seed=4, timing=Timing(workers=2))
+    results = run_groups(cluster, peers, group_terms(4, 400, 0.95), 5, pause_s=0)
+    assert successes(results) == len(results) > 60
+    checked(cluster)
+
+
+def test_each_receiver_hears_that_only_the_winning_round_counted():
+    cluster, peers = star(3, seed=5)
+    results = run_groups(cluster, peers, group_terms(8, 200), 8, pause_s=0.1)
+    checked(cluster)
+    won = {(each.name, each.round) for each in results if isinstance(each, Group)}
+    assert len({number for _, number in won}) == 3 and len(won) < len(results)
+    for peer in peers:
+        terms = {each.order: each.terms for each in recorded(cluster, records.Incoming, peer)}
+        ends = recorded(cluster, records.Outcome, peer)
+        assert len(ends) == len(terms)
+        heard = [end.order for end in ends if end.state == "fulfilled"]
+        assert {(group_of(leg), terms[leg].round) for leg in heard} == won
+
+
+def test_a_group_stays_good_for_its_time_of_use():
+    cluster, peers = star(3, seed=6)
+    terms = replace(group_terms(4, 300, use_within_ms=20), hold_ms=20)
+    assert_true_chances(run_groups(cluster, peers, terms, 10, pause_s=0.1))
+    checked(cluster)
+    left = [
+        g.good_until - g.ended_at for g in cluster.app("h").groups if isinstance(g.result, Group)
+    ]
+    assert min(left) >= 20 * MS
+
+
+def test_tunable_links_make_pairs_that_last_for_the_round():
+    links = [replace(tunable(), a="h", b=peer) for peer in "xyz"]
+    cluster = Cluster(links, seed=7)
+    results = run_groups(cluster, "xyz", group_terms(10, 200), 30, pause_s=0.1)
+    assert successes(results) > 0.7 * len(results)
+    assert_true_chances(results)
+    checked(cluster)
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        ({}, "hopeless"),
+        ({"pairs": 18}, "hopeless"),
+        ({"pairs": 30}, "too_few_qubits"),
+        ({"min_fidelity": 0.99}, "fidelity_unreachable"),
+    ],
+)
+def test_every_counter_offer_is_admitted(change, reason):
+    cluster, peers = star(3, seed=8)
+    refusal = run_group(cluster, peers, replace(group_terms(8, 200, 0.95), **change))
+    assert refusal.reason == reason and refusal.quote.counter_offers
+    cluster.run(0.3)
+    assert held_qubits(cluster) == 0
+    for offer in refusal.quote.counter_offers:
+        result = run_group(cluster, peers, offer.terms)
+        assert result.chance == pytest.approx(offer.chance, abs=0.03)
+        cluster.run(1)
+    checked(cluster)
+
+
+def test_a_group_behind_a_long_hold_is_offered_a_later_deadline():
+    cluster, peers = star(2, seed=9)
+    hoard = replace(group_terms(15, 900), min_fidelity=0.6, hold_ms=400)
+    order = cluster.app("h", "other").order(peers[1], hoard)
+    cluster.run_until(lambda: order.is_over)
+    refusal = run_group(cluster, peers, group_terms(6, 200, 0.95))
+    assert (refusal.reason, refusal.peer) == ("overloaded", peers[1])
+    offer = refusal.quote.counter_offers[0].terms
+    assert offer.pairs == 6 and isinstance(run_group(cluster, peers, offer), Group)
+
+
+def test_a_group_whose_node_is_down_is_unanswered_by_its_deadline():
+    cluster, peers = star(2, seed=10)
+    cluster.inject("kill", "h", for_s=1)
+    assert isinstance(run_group(cluster, peers, group_terms(1, 200)), Unanswered)
+    assert cluster.now_s < 0.2
+
+
+FAULTS = [
+    *((action, node) for action in ("kill", "pause", "disconnect") for node in ("h", "a0", "s1")),
+    *((action, "h:s1") for action in ("cut", "dark", "kill_station")),
+    ("wipe", "s1"),
+    ("pause_app", "h/app"),
+    ("pause_app", "a0/app"),
+]
+
+
+@pytest.mark.parametrize("fault", FAULTS, ids=" ".join)
+def test_a_fault_in_mid_round_leaves_nothing_false_and_no_qubit_held(fault):
+    """The applications never release, and their hold is long, so only the library frees qubits."""
+    failures = 0
+    for seed in range(6):
+        rng, (cluster, peers) = Random(seed), star(3, seed)
+        for application in cluster.applications.values():
+            application.habits = Habits(hoard=1)
+        group = cluster.app("h").group(peers, replace(group_terms(8, 200), hold_ms=10_000))
+        cluster.run(rng.uniform(0.02, 0.13))
+        cluster.inject(*fault, for_s=rng.choice((0.01, 0.3)))
+        cluster.run(3)
+        if not isinstance(group.result, Group):
+            assert isinstance(group.result, GroupFailed) and held_qubits(cluster) == 0
+            failures += 1
+        assert held_qubits(cluster) <= 2 * 3 * 8
+        cluster.run(8)
+        checked(cluster, Doubt)
+    assert failures
+
+
+def test_the_check_notices_a_stale_group_and_a_wrong_round():
+    cluster, peers = star(2, seed=11)
+    run_group(cluster, peers, replace(group_terms(2, 400), hold_ms=500))
+    checked(cluster, Doubt)
+    (group,) = cluster.app("h").groups
+    group.good_until += 2 * MS
+    group.result = replace(group.result, round=5)
+    assert {failure.kind for failure in groups_are_true(cluster)} == {"stale_group", "wrong_round"}
+
+
+def test_every_timetable_has_valid_rounds_that_fit_a_life_and_do_not_overlap():
+    rng = Random(12)
+    for _ in range(3000):
+        life_ms, deadline_ms = 10 ** rng.uniform(0, 4.5), 6 * 10 ** rng.uniform(0, 4)
+        free_ms = 0
+        for leg in rounds.timetable(group_terms(2, deadline_ms), life_ms, rng.randint(1, 64)):
+            assert leg.objection is rounds.on_a_free_link(leg).objection is None
+            assert free_ms <= leg.start_ms and leg.deadline_ms <= deadline_ms
+            free_ms = leg.deadline_ms - leg.verdict_margin_ns / MS
+            assert 0 < free_ms - leg.start_ms <= life_ms + 0.01
+
+
+def test_rounds_that_one_order_may_hold_up_are_not_taken_as_independent():
+    assert rounds.chance_of([0.5, 0.5], if_free=0.5) == 0.75
+    assert rounds.chance_of([0.5, 0.5], if_free=1) == 0.5
