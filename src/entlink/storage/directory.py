@@ -11,6 +11,7 @@ from entlink.storage.disk import (
     FORMAT_VERSION,
     LOGS,
     SEGMENT_PREFIX,
+    SHELF_PREFIX,
     File,
     NewerFormat,
     read_patiently,
@@ -30,7 +31,8 @@ _flush = getattr(os, "fdatasync", os.fsync)
 def ledger_files(directory: Path) -> list[Path]:
     """Those that exist. The logs come first, as without them no start takes the rest as whole."""
     fixed = [directory / name for name in (*LOGS, *_ONLY_IN_FORMAT_1, DATABASE)]
-    return [*filter(exists, fixed), *matching(directory, f"{SEGMENT_PREFIX}*")]
+    archive, shelf = (matching(directory, f"{each}*") for each in (SEGMENT_PREFIX, SHELF_PREFIX))
+    return [*filter(exists, fixed), *archive, *shelf]
 
 
 def _failure(doing: str, path: Path | str, error: OSError) -> DiskError:

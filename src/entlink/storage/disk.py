@@ -8,6 +8,7 @@ from entlink.storage.interface import DiskError
 FORMAT_VERSION = 4
 LOGS = ("log.0", "log.1")
 SEGMENT_PREFIX = "archive-"
+SHELF_PREFIX = "usage-"
 READ_ATTEMPTS = 3
 
 

@@ -1,4 +1,4 @@
-"""The ledger: two log files that take turns, and an archive.
+"""The ledger: two log files that take turns, an archive, and a shelf.
 
 A checkpoint adds to the archive, writes the idle log, and erases the other. The new log says how
 far the archive reaches, and writing it is the one atomic step, so the two always agree.
@@ -28,6 +28,7 @@ from entlink.storage.index import NameIndex
 from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
+from entlink.storage.shelf import FileShelf, Stock
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -48,6 +49,7 @@ class Head(Struct, array_like=True):
     owner: str = ""
     unarchived: list[ArchivedOrder] = []
     """Those for which the archive had no room."""
+    stock: Stock = Stock()
 
 
 def open_ledger(directory: Path | str, retention_s: float, *, owner: str = "") -> "DiskLedger":
@@ -187,6 +189,7 @@ class DiskLedger(metaclass=Slotted):
             if entries:
                 archive.add([(self._running_ns, entry) for entry in entries])
                 self._unarchived, self._carried = {}, {}
+            self.shelf.write_if_due()
             self._replace_log(records)
         except DiskError:
             archive.forget(expiry_ns, NEVER)
@@ -199,6 +202,7 @@ class DiskLedger(metaclass=Slotted):
                 self._logs.erase_idle(spare_bytes=0)
             raise
         archive.free_space()
+        self.shelf.free_space()
 
     def file(self, entry: ArchivedOrder) -> None:
         self._unarchived.setdefault(entry.name, {})[entry.link] = entry
@@ -258,8 +262,8 @@ class DiskLedger(metaclass=Slotted):
 
     def _replace_log(self, records: Iterable[bytes]) -> None:
         """Move to the next generation, which starts with `records`."""
-        extent = self._archive.extent
-        head = msgpack.encode(Head(self._running_ns, extent, self.owner, self._waiting()))
+        extent, stock = self._archive.extent, self.shelf.stock
+        head = msgpack.encode(Head(self._running_ns, extent, self.owner, self._waiting(), stock))
         self._logs.advance(chain([head], records))
         self._unframed.clear()
         self._logs.erase_idle()
@@ -289,6 +293,7 @@ class DiskLedger(metaclass=Slotted):
         with suppress(DiskError):  # A node can start on a full disk. Its syncs try this again.
             self._logs.erase_idle()
         self._archive = Archive(self._disk, head.extent, head.running_ns)
+        self.shelf = FileShelf(self._disk, head.stock)
         for entry in head.unarchived:
             self.file(entry)
         if self.owner != head.owner:
@@ -302,6 +307,7 @@ class DiskLedger(metaclass=Slotted):
         if was_used or has_archive or not self._logs.is_blank:
             raise Corrupt("the log's checkpoint is damaged or missing")
         self._archive = Archive(self._disk, Extent(self._disk.new_secret()))
+        self.shelf = FileShelf(self._disk, Stock())
         self._replace_log([])
         return []
 

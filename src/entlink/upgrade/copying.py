@@ -14,7 +14,7 @@ _decode = msgpack.Decoder(tuple[str, Raw]).decode
 def copy_links(
     source: Ledger, target_of: Callable[[str], Ledger | None]
 ) -> list[tuple[str, bytes]]:
-    """File each link's archive in its target. Returns the records for their logs, with their links.
+    """Give each link's archive and shelf to its target. Returns the logs' records, by link.
 
     The retention time of finished orders starts afresh. A link with no target is left out.
     """
@@ -24,6 +24,9 @@ def copy_links(
             _copy_archive(link, source, target)
         if forgotten := source.forgotten_through(link):
             records.append(msgpack.encode((link, Marks(0, 0, forgotten))))
+    for key in source.shelf:
+        if (target := target_of(key[0])) and (value := source.shelf.get(key)):
+            target.shelf.put(key, value)
     linked = ((_decode(record)[0], record) for record in (*records, *source.recover()))
     return [(link, record) for link, record in linked if target_of(link)]
 
