@@ -34,6 +34,7 @@ CAPPED = {
     "Sampling._pairs": "the test pairs of a sample that is being taken",
     "Lags._apps": "the last few delays of each configured application",
     "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
+    "Meter.recent": "three rows for each requester and receiver, for the present hour",
 }
 """Tables that are bounded by their length alone."""
 FAULTS = [

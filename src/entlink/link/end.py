@@ -32,6 +32,7 @@ from entlink.link.order import LinkOrder
 from entlink.link.peer_word import PeerWord
 from entlink.link.ration import Ration
 from entlink.link.role import Handler, Role
+from entlink.link.usage.holds import HoldTimes
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
@@ -47,6 +48,7 @@ from entlink.wire import records
 from entlink.wire import station_messages as station
 from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Route
+from entlink.wire.usage import UsageRows
 
 _log = logging.getLogger("entlink.link")
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
@@ -83,7 +85,10 @@ class End(metaclass=Slotted):
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
         self.alarms = Alarms()
-        self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
+        self.book = Book(
+            self.link, node, host.log.ledger, host.link_of_order, lambda: host.wall_ns()
+        )
+        self.hold_times = HoldTimes(self.book, host.log.ledger, self.peer, leads=self.leads)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
         self.peer_word = PeerWord(self.replica, self.peer)
@@ -162,6 +167,7 @@ class End(metaclass=Slotted):
             device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
             peer.DiskState: self.disks.peer_says,
+            UsageRows: self.hold_times.peer_says,
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             records.Drains: lambda drains, now: self.drain.hear(drains.count, now),
@@ -472,6 +478,7 @@ class End(metaclass=Slotted):
             self.changed(order, now)
 
     def _on_freed(self, hold: Hold, now: int) -> None:
+        self.hold_times.freed(hold, now)
         if not hold.halves:
             self.applications.freed(hold, now)
             if not hold.herald.is_urgent:

@@ -45,6 +45,8 @@ class Host:
     """Have the next start admit orders. Returns why it could not."""
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
+    wall_ns: Callable[[], int] = int
+    """The time of day, which may be wrong. It only names the hours of the links' usage."""
     line: Line = field(init=False)
     copying: Copying = field(init=False)
     link_of_request: dict[str, str] = field(default_factory=dict)

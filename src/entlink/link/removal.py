@@ -28,6 +28,7 @@ from entlink.model.time import MS, SECOND
 from entlink.wire.records import (
     RECEIVER,
     REQUESTER,
+    STAMP_BITS,
     Forgotten,
     Noted,
     Notes,
@@ -137,6 +138,8 @@ class Removal:
         self._decided_at = {
             o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict
         }
+        if any(order.record.notes.waived >> order.side & 1 for order in self._decided_at):
+            self._count_alone()
         for order, since in self._decided_at.items():
             is_held = order.side == RECEIVER and now < deadlines.passed_at(order)  # over there
             notes = order.record.notes
@@ -229,6 +232,17 @@ class Removal:
     def _speak_for_holder(self, order: LinkOrder, now: int) -> None:
         if verdict := stages.verdict_without_holder(order, now):
             self._end.replica.decide(order, verdict)
+
+    def _count_alone(self) -> None:
+        """Put every open order into the link's usage, before some of them are forgotten.
+
+        The lead may have counted any of them unheard. So the rows that outrank its own need all.
+        """
+        book = self._end.book
+        stamp = book.epoch << STAMP_BITS | 1 << STAMP_BITS - 1
+        for record in [order.record for order in book.open.values()]:
+            if counted := book.meter.count(record, stamp, is_open=True):
+                self._end.replica.save(OrderOpened(replace(record, counted=counted)))
 
     def _forget(self, order: LinkOrder, now: int) -> None:
         """Drop the order for good. If the other node ever returns, its copy is dropped too.

@@ -46,7 +46,7 @@ class NodeProbe:
         self._silence: NoAnswer | None = None  # the last
 
     async def inspect(self, peer: str | None = None) -> Reading:
-        return await self._ask(lambda client: client.inspect(peer))
+        return await self.ask(lambda client: client.inspect(peer))
 
     async def inspect_afresh(self) -> Reading:
         """The report also shows a part of an idle link that has only just died."""
@@ -57,13 +57,13 @@ class NodeProbe:
             except InvalidRequest:  # The node has yet to be upgraded.
                 return await client.inspect()
 
-        return await self._ask(inspect)
+        return await self.ask(inspect)
 
     async def look_up(self, order: str) -> Status | NoAnswer:
-        return await self._ask(lambda client: client.look_up(order))
+        return await self.ask(lambda client: client.look_up(order))
 
     async def drain_link(self, peer: str, drains: int) -> NoAnswer | None:
-        return await self._ask(lambda c: c.drain(is_drained(drains), peer=peer, drains=drains))
+        return await self.ask(lambda c: c.drain(is_drained(drains), peer=peer, drains=drains))
 
     async def try_processor(self) -> NoAnswer | None:
         """Run programs that do nothing."""
@@ -73,7 +73,7 @@ class NodeProbe:
                 async with client.program() as program:
                     program.release(Qubit(""))
 
-        return await self._ask(release_nothing)
+        return await self.ask(release_nothing)
 
     async def aclose(self) -> None:
         async with self._turn:
@@ -84,7 +84,7 @@ class NodeProbe:
         if client:
             await client.close()
 
-    async def _ask(self, question: Callable[[AsyncClient], Awaitable[T]]) -> T | NoAnswer:
+    async def ask(self, question: Callable[[AsyncClient], Awaitable[T]]) -> T | NoAnswer:
         earlier = self._silence
         async with self._turn:
             if self._silence and self._silence is not earlier:

@@ -155,6 +155,10 @@ class ServedLink(metaclass=Slotted):
         end.grants.keep_house()
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
+        if end.hold_times.unsaved:
+            end.hold_times.keep_house(now)
+        if end.book.meter.is_untidy:
+            end.book.meter.tidy(end.book.open.values())
         if end.replica.caught_up:
             self.last_words.keep_house(now)
             end.old_disks.keep_house()

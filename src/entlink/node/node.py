@@ -29,7 +29,7 @@ from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
 from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
-from entlink.wire.channel import CHANNEL_ID, Channel
+from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
 from entlink.wire.header import FromReplaced
 
@@ -197,6 +197,10 @@ class Node(metaclass=Slotted):
         """With a stopwatch, the node admits only as many orders as it has the time for."""
         self._host.line.cpu_ns = self.load.cpu_ns = cpu_ns
 
+    def use_wall_clock(self, wall_ns: Callable[[], int]) -> None:
+        """The time of day names the hour in which an order is counted, and decides nothing."""
+        self._host.wall_ns = wall_ns
+
     def note_restored(self, noted: Callable[[], None]) -> None:
         """The node has started from a backup. `noted` is called once its disk records that."""
         for link in self._links:
@@ -205,6 +209,10 @@ class Node(metaclass=Slotted):
 
     def stop(self) -> None:
         """Call before a planned exit. The next output then asks for a last sync."""
+        for link in self._links:
+            if link.end.hold_times.unsaved:
+                link.end.hold_times.save(Pace.TWICE)
+                self._links.stirred[link] = None
         self._log.hurry()
 
     @property

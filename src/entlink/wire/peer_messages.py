@@ -18,6 +18,7 @@ from entlink.wire.records import (
     Ticket,
     Uncopied,
 )
+from entlink.wire.usage import Sheet, UsageRows, UsageSummary
 
 # Catching up, at the start of each session
 
@@ -39,6 +40,7 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     can_lend: bool = False
     """Its own archive is whole, so the other end can ask it about any name."""
     has_large_archive: bool = False
+    usage: UsageSummary = UsageSummary()
 
 
 class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
@@ -50,6 +52,8 @@ class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
     """More open orders follow."""
     gap_after: int = NEVER
     """Entries after this position have been left out, as the sender could not read them."""
+    sheets: list[Sheet] = []
+    """The days of usage that differ. They come after the last entry, and before any open order."""
 
 
 class Merged(Struct, frozen=True, array_like=True, tag=32):
@@ -308,6 +312,7 @@ PeerMessage = (
     | QubitsHeld
     | Echo
     | Strain
+    | UsageRows
     | Drains
     | Notice
     | FromLead

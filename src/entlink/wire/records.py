@@ -13,6 +13,7 @@ from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
+from entlink.wire.usage import Counted
 
 REQUESTER, RECEIVER = 0, 1
 BOTH_SIDES = 1 << REQUESTER | 1 << RECEIVER
@@ -196,6 +197,10 @@ class Record(Struct, array_like=True):
     """The station's, when it was admitted. No earlier run has served it."""
     reservation: Reservation | None = None
     """What the link has set aside for it, until it ends. Only the lead changes it."""
+    hour: int | None = None
+    """The hour of its admission, on the lead's wall clock. Without one it is not counted."""
+    counted: Counted | None = None
+    """What the link's usage holds of it. Of two, the greater is right."""
 
     @property
     def granted(self) -> int:

@@ -165,7 +165,7 @@ class WorkerProcess(NodeProcess):
         hub = self._hub
         self.config, self.placement, self.clock = hub.config, hub.placement, hub.clock
         self.disk, self.slow_syncs_ns, self.cpus = hub.disk, hub.slow_syncs_ns, hub.cpus
-        self.living_clients = hub.living_clients
+        self.living_clients, self.skews_ns = hub.living_clients, hub.skews_ns
         super()._boot()
 
     def _open_node(self, config: NodeConfig) -> Node:

@@ -250,7 +250,6 @@ class VirtualInjector:
                 victim.disk.corrupt(victim.rng)
 
     def _hamper(self, fault: Fault, victim: Process) -> Heal | None:
-        """`skew` needs nothing: a node is given no wall clock."""
         match fault.action, victim:
             case "dark", StationProcess():
                 return victim.impair(HardwareConditions(lit=False))
@@ -264,6 +263,9 @@ class VirtualInjector:
                     victim.name, 1, [ends[round(fault.value) - 1]] if fault.value else ends
                 )
                 return partial(self._drain_link, victim.name, -1, ends)
+            case "skew", NodeProcess():
+                victim.skews_ns.append(skew_ns := round(fault.value * MS))
+                return partial(victim.skews_ns.remove, skew_ns)
             case "slew", NodeProcess():
                 there = [a for a in self._applications.values() if a.credential.node == victim.name]
                 for process in (victim, *there):

@@ -13,6 +13,7 @@ from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.network import VirtualNetwork
 from entlink.lab.virtual.placement import Placement
 from entlink.lab.virtual.process import Process, Step, Turn
+from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.stream import StreamEnd, VirtualStream
 from entlink.lab.virtual.timing import Timing
 from entlink.model.config import LinkEnd, NodeConfig
@@ -48,6 +49,8 @@ class NodeProcess(Process):
         self.disk = MemoryDisk()
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
+        self.skews_ns: list[int] = []
+        """Each adds to its wall clock."""
         self.syncs = 0
         self.living_clients: set[str] = set()
         self.is_restored = False
@@ -164,6 +167,7 @@ class NodeProcess(Process):
         try:
             self.node = self._open_node(config)
             self.node.use_stopwatch(lambda: self.cpu_ns)
+            self.node.use_wall_clock(lambda: WALL_CLOCK_NS + self.loop.now + sum(self.skews_ns))
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
             if self.timing.lifelines:

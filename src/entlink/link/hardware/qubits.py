@@ -66,6 +66,8 @@ class Hold:
     """Only the other end may hand the pairs over."""
     overstays: bool = False
     """The hold has lasted so long that the lead has been told."""
+    timed: int = 0
+    """So many of its halves are free, and have been added to the link's usage."""
     forgotten_refs: dict[str, range] = field(default_factory=dict)
     """By client, a range with the `ref` of each forgotten operation on these halves."""
 

@@ -1,7 +1,7 @@
 """The start of a session: both ends merge what they have, as neither can trust its own disk.
 
     Summary   how far my history reaches
-    Backlog   the archive entries that you lack, by position, then all my open orders
+    Backlog   the archive entries that you lack, by position, then usage, then my open orders
     Merged    my disk has all of yours, and these of them are finished
 
 An end with an empty disk is not sent a large archive here, but copies it once the link serves.
@@ -24,6 +24,7 @@ from entlink.link.history.book import Book, submitted
 from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
+from entlink.link.usage.exchange import UsageExchange
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import ArchiveBacklog, Merged, Recalled, Summary
@@ -81,6 +82,7 @@ class CatchUp:
         self._corrections: deque[OrderArchived | Forgotten | OrderOpened] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
+        self._usage = UsageExchange(book)
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
         if book.link in book.unread_links:
@@ -93,6 +95,7 @@ class CatchUp:
             uncopied=book.lacks.uncopied,
             can_lend=deferral.can_lend(book),
             has_large_archive=book.archive_size >= deferral.BOUNDS.large_archive,
+            usage=self._usage.summary,
         )
         channel.send(self._mine)
 
@@ -106,8 +109,10 @@ class CatchUp:
                 self.awaits_operator = True
             case Summary():
                 self._begin(message)
-            case ArchiveBacklog(filed, known, more, gap_after):
+            case ArchiveBacklog(filed, known, more, gap_after, sheets):
                 self._take_archive(filed, gap_after)
+                for sheet in sheets:
+                    self._save(sheet)
                 if known:
                     self._take_open(known)
                 if known is not None and not more:
@@ -140,6 +145,7 @@ class CatchUp:
         if _descends(marks, book.marks) and not _may_have_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
         self._plan_copy(theirs)
+        self._usage.begin(theirs.usage)
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
@@ -183,8 +189,10 @@ class CatchUp:
         gap_after = min(book.gap_after(self._sent_from), self._left_out_after)
         if gap_after < self._sent_through or self._has_read_all:
             self._left_out_after = gap_after  # Skipped entries stay unsent, even if read later.
-        if unsent or not self._has_read_all:
-            self._channel.send(ArchiveBacklog(filed, gap_after=gap_after))
+        has_more = bool(unsent) or not self._has_read_all
+        sheets = [] if has_more else self._usage.next_sheets()
+        if has_more or self._usage.unsent_days:
+            self._channel.send(ArchiveBacklog(filed, gap_after=gap_after, sheets=sheets))
             return
         sent, orders = self._sent_open, book.open
         whole = deque(
@@ -204,7 +212,7 @@ class CatchUp:
                 if orders.get(name) is order and order.record != record
             ]
             self.sent_all, self._sent_open = True, {}
-        self._channel.send(ArchiveBacklog(filed, known, not self.sent_all, gap_after))
+        self._channel.send(ArchiveBacklog(filed, known, not self.sent_all, gap_after, sheets))
 
     # Receiving
 
@@ -269,11 +277,11 @@ class CatchUp:
             is_over = was_never_safe or bool(was_filed) or record.opened <= self._expired_through()
         if is_over:
             self._corrections.append(Forgotten(name))
-        elif went_on or may_be_lost_here:
-            self._save(known := from_backups(record))
+            return
+        is_from_backups, kept = went_on or may_be_lost_here, self._usage.counted_once(record)
+        self._save(known := from_backups(kept) if is_from_backups else OrderOpened(kept))
+        if is_from_backups or kept is not record:
             self._corrections.append(known)
-        else:
-            self._save(OrderOpened(record))
 
     def _expired_through(self) -> int:
         """An order of the peer's that this end lacks has expired, if opened up to this stamp."""
@@ -295,7 +303,10 @@ class CatchUp:
         """The peer has sent all its archive. Its lineage is trusted only if it kept running."""
         assert self._theirs is not None
         self.left.finish()
-        if self.cold and self._mine.is_restored and self._theirs.is_restored:
+        are_disks_old = self.cold and self._mine.is_restored and self._theirs.is_restored
+        if gaps := self._usage.new_gaps(are_disks_old=are_disks_old):
+            self._save(gaps)
+        if are_disks_old:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))
         self._note(Lacks(gap_after, uncopied=self._uncopied))

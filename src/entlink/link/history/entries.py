@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from entlink.model.time import NEVER
 from entlink.wire.records import Drains, Fact, Forgotten, Marks, Record, Uncopied
+from entlink.wire.usage import Sheet, UsageIndex, UsageRows
 
 
 class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -69,6 +70,6 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Drains
+    | Drains | UsageRows | UsageIndex | Sheet
 )  # fmt: skip
 """The log stores each entry with the name of its link."""

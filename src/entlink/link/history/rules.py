@@ -128,6 +128,8 @@ def merge(one: Record, other: Record) -> Record:
         both_ends_restarted=one.both_ends_restarted or other.both_ends_restarted,
         settled=max(one.settled, other.settled),
         notes=_join_notes(one.notes, other.notes),
+        hour=None if older.hour is None else newer.hour,
+        counted=max(filter(None, (one.counted, other.counted)), default=None),
         landmark=newer.landmark
         if one.revision != other.revision
         else max(one.landmark, other.landmark),
@@ -189,7 +191,7 @@ def acknowledged(record: Record) -> int:
 
 def missing(record: Record) -> int:
     """How many more pairs must be committed for both applications to get the full number."""
-    return record.ticket.terms.pairs - record.committed + _lost_before(record, record.committed)
+    return record.ticket.terms.pairs - record.committed + lost_before(record, record.committed)
 
 
 def has_had_every_period(record: Record) -> bool:
@@ -243,7 +245,7 @@ def settling(record: Record, acked: Acked) -> Acked:
     position = min(cursor.told for cursor in record.cursors)
     if position <= record.settled.position or not _has_long_list(record):
         return acked
-    settled = Settled(position, _lost_before(record, position), record.committed)
+    settled = Settled(position, lost_before(record, position), record.committed)
     return replace(acked, settled=settled)
 
 
@@ -251,7 +253,8 @@ def _has_long_list(record: Record) -> bool:
     return is_long(record.cursors[0].lost) or is_long(record.cursors[1].lost)
 
 
-def _lost_before(record: Record, position: int) -> int:
+def lost_before(record: Record, position: int) -> int:
+    """How many of the pairs before this position either application has lost."""
     (requester, receiver), settled = record.cursors, record.settled
     if not requester.lost and not receiver.lost:
         return settled.lost

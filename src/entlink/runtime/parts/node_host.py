@@ -66,6 +66,7 @@ class NodeHost:
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain)
         self._node.use_stopwatch(time.thread_time_ns)
+        self._node.use_wall_clock(time.time_ns)
         if machine:
             self._node.load.share(machine)
         self._syncer = Syncer(loop, self._node.synced)

@@ -104,7 +104,7 @@ def _share_out(sources: list[DiskLedger], targets: list[DiskLedger], division: D
     for source in sources:
         for link, record in copy_links(source, lambda link: targets[division.worker_of(link)]):
             records[division.worker_of(link)].append(record)
-        if source.has_unreadable_entries:
+        if source.has_unreadable_entries or source.shelf.has_unread_files:
             raise DiskError("a part of the archive cannot be read")
         for link, position in source.lacking.items():  # Its peer will send the damaged entries.
             targets[division.worker_of(link)].lacking[link] = position

@@ -21,6 +21,7 @@ from entlink.lab.virtual.search.attrition import bounds_of
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling
 from entlink.lab.virtual.search.checks import PROBE, Failure
 from entlink.lab.virtual.search.repeats import SecondClients
+from entlink.lab.virtual.search.usage import jump_wall_clocks, usage_is_exact
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
@@ -63,6 +64,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.handed_in_pairs_stay_good(case, cluster)
             failures += checks.operations_done_once(cluster)
             failures += checks.swaps_are_right(cluster)
+            failures += usage_is_exact(case, cluster)
             failures += repeats.failures()
             failures += (Failure("served_in_two_places", k) for k in cluster.moves.served_twice)
             tally = _tally(cluster, report) + Counter({"IDs used again": len(repeats.placed)})
@@ -94,6 +96,7 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
             cluster.faults.schedule(strike.fault, strike.moment)
     faults = [strike.fault for strike in case.strikes]
     strike_hosts(cluster, case.links, faults, case.timing.hosting, case.seed)
+    jump_wall_clocks(cluster, case)
     for request in case.requests:
         requester = cluster.app(request.node, request.app)
         cluster.at(request.at_s, requester.post, _place, requester, request)

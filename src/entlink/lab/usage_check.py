@@ -1,0 +1,107 @@
+"""Compares a link's usage with what its applications recorded themselves.
+
+Their records fix most figures exactly. Where a fault has kept an application from knowing how an
+order ended, or whether it was admitted, they allow a range.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+
+from entlink.lab.audit import records
+from entlink.model.names import flow_of, link_name, origin_of
+from entlink.wire.usage import Figures
+
+Account = tuple[str, str, str]
+"""A link, a requester as `node/application`, and a receiver."""
+_OUTCOMES = "fulfilled", "failed", "unconfirmed"
+
+
+@dataclass(slots=True)
+class _Order:
+    placed: records.Submitted | None = None
+    is_admitted: bool = False
+    is_refused: bool = False
+    holder_says: str = ""
+    nodes_say: str = ""
+    """The last outcome that a look-up or the receiver was told."""
+    pairs: defaultdict[str, set[tuple[str, int]]] = field(default_factory=lambda: defaultdict(set))
+    """By node, the pairs that its application was handed."""
+
+    def outcomes(self, is_holder_lost: bool) -> set[str]:
+        """The ways in which the order may be counted. "" stands for not at all."""
+        if self.is_refused:
+            return {"", "failed", "unconfirmed"} if self.nodes_say else {""}
+        if self.nodes_say in ("fulfilled", "failed"):
+            return {self.nodes_say} if self.is_admitted else {self.nodes_say, ""}
+        known = {self.holder_says} if self.holder_says else {*_OUTCOMES}
+        if self.nodes_say or is_holder_lost:
+            known.add("unconfirmed")
+        return known if self.is_admitted else {*known, ""}
+
+
+def disagreements(
+    history: Iterable[records.HistoryRecord],
+    usage: Mapping[Account, Figures],
+    lossy_links: Iterable[str] = (),
+) -> Iterator[str]:
+    """Call once every order is over. The `lossy_links` may count too little, but not too much."""
+    least, most = _bounds(history)
+    for account in sorted({*most, *usage}):
+        figures = usage.get(account, Figures())
+        low, high = least[account], most[account]
+        counted = figures._asdict() | {"orders": sum(figures[:4])}
+        is_lossy = account[0] in lossy_links
+        checked = ("orders", "fulfilled", "pairs", "booked_us")
+        for name in checked if is_lossy else (*checked, "failed", "unconfirmed", "running"):
+            if not (0 if is_lossy else low[name]) <= counted[name] <= high[name]:
+                yield f"{account}: {name} is {counted[name]}, not {low[name]} to {high[name]}"
+        if not is_lossy and figures.pairs + figures.pairs_in_doubt < high["pairs"]:
+            yield f"{account}: both applications had {high['pairs']} pairs, against {figures}"
+        if not is_lossy and min(figures) < 0:
+            yield f"{account}: {figures} has a negative figure"
+
+
+def _bounds(
+    history: Iterable[records.HistoryRecord],
+) -> tuple[defaultdict[Account, Counter[str]], defaultdict[Account, Counter[str]]]:
+    least, most = (defaultdict[Account, Counter[str]](Counter) for _ in range(2))
+    orders, lost_clients = _read(history)
+    for name, order in orders.items():
+        if (placed := order.placed) is None:
+            continue
+        account = link_name(placed.node, placed.peer), flow_of(name), placed.receiver
+        outcomes, terms = order.outcomes(flow_of(name) in lost_clients), placed.terms
+        pairs = len(order.pairs[placed.node] & order.pairs[placed.peer])
+        pair_us = 2 * round(terms.hold_ms * 1000) if terms.mode == "keep" else 0
+        most[account].update(outcomes, pairs=pairs, booked_us=pairs * pair_us)
+        most[account]["orders"] += outcomes != {""}
+        least[account]["orders"] += "" not in outcomes
+        if len(outcomes) == 1:
+            least[account].update(outcomes)
+        if outcomes == {"fulfilled"} and not terms.periods:
+            least[account].update(pairs=terms.pairs, booked_us=terms.pairs * pair_us)
+    return least, most
+
+
+def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], set[str]]:
+    """Each order by its name, and the applications that have lost a client."""
+    orders, lost_clients = defaultdict[str, _Order](_Order), set[str]()
+    for record in history:
+        match record:
+            case records.Killed():
+                lost_clients.add(f"{record.node}/{record.app}")
+            case records.Submitted():
+                orders[record.order].placed = record
+            case records.Refused():
+                orders[record.order].is_refused = True
+            case records.Acknowledged():
+                orders[record.order].is_admitted = True
+            case records.Stored() | records.Measured():
+                handed = ((record.prefix, seq) for seq in record.seqs)
+                orders[record.order].pairs[record.node].update(handed)
+            case records.Outcome() if record.node == origin_of(record.order):
+                orders[record.order].holder_says = record.state
+            case records.Outcome() | records.LookedUp() if record.state in _OUTCOMES:
+                orders[record.order].nodes_say = record.state
+    return orders, lost_clients

@@ -1,0 +1,67 @@
+"""Holds each link's usage to its applications' records, under wall clocks that jump."""
+
+from collections.abc import Iterator
+from random import Random
+
+from entlink.lab.usage_check import Account, disagreements
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.case import Case
+from entlink.lab.virtual.search.checks import Failure
+from entlink.lab.virtual.search.strikes import both_disks_lost
+from entlink.model.names import ends_of
+from entlink.monitor.usage import ALL_HOURS, LinkUsage, Use
+from entlink.node.api.usage import page_of
+from entlink.wire.usage import HOUR_NS, Amount, Figures, decode_page, encode_page
+
+_OF_ORDERS = slice(Figures._fields.index("held_us"))
+"""The figures that records decide. An end's last hold times may still be on their way."""
+
+
+def jump_wall_clocks(cluster: Cluster, case: Case) -> None:
+    """A case lasts for seconds, so only this spreads its orders over hours and days."""
+    rng = Random(f"wall clocks/{case.seed}")
+
+    def jump(node: str, hours: int) -> None:
+        cluster.nodes[node].skews_ns.append(hours * HOUR_NS)
+
+    for request in case.requests:
+        if rng.random() < 0.3:
+            node = rng.choice((request.node, request.peer))
+            cluster.at(request.at_s, jump, node, rng.choice((-30, -1, 1, 30)))
+
+
+def usage_at(cluster: Cluster, node: str, link: str) -> LinkUsage:
+    """What this end would tell `entlink usage`. No time passes."""
+    end = next(found.end for core in cluster.nodes[node].cores if (found := core.links.get(link)))
+    usage = LinkUsage(link, ALL_HOURS, node)
+    day: int | None = ALL_HOURS.start
+    while day is not None:
+        page = page_of(end, day, ALL_HOURS.stop, is_hourly=True)
+        usage.pages.append(decode_page(encode_page(page)))
+        day = page.next_day
+    return usage
+
+
+def accounts_of(usage: LinkUsage) -> dict[Account, Figures]:
+    totals = usage.amounts(lambda _: 0).items()
+    return {(usage.link, flow, receiver): Figures(*each) for (_, flow, receiver), each in totals}
+
+
+def usage_is_exact(case: Case, cluster: Cluster) -> Iterator[Failure]:
+    lossy = [link for link in cluster.links if both_disks_lost(case.strikes, link)]
+    accounts: dict[Account, Figures] = {}
+    for link in cluster.links:
+        ends = [usage_at(cluster, node, link) for node in ends_of(link)]
+        lead, follower = ((_of_orders(each), each.since_s, each.gaps) for each in ends)
+        if lead != follower:
+            yield Failure("usage_differs", f"{link} has {lead} and {follower}")
+        if ends[0].state != "complete" and link not in lossy:
+            yield Failure("usage_incomplete", f"{link} is {ends[0].state}")
+        accounts |= accounts_of(ends[0])
+    for detail in disagreements(cluster.history, accounts, lossy):
+        yield Failure("wrong_usage", detail)
+
+
+def _of_orders(usage: LinkUsage) -> dict[Use, Amount]:
+    amounts = {use: amount[_OF_ORDERS] for use, amount in usage.amounts().items()}
+    return {use: amount for use, amount in amounts.items() if any(amount)}

@@ -1,0 +1,1 @@
+"""Counts what a link's orders have used, for `entlink usage`."""

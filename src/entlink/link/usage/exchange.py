@@ -1,0 +1,59 @@
+"""The part of a catch-up that makes both ends' usage equal.
+
+Each end sends the sheets that its peer lacks or has in another form, and merges those that it gets.
+So it does not matter which disk is old, by how much, or whether the orders have expired since.
+"""
+
+from collections import deque
+
+from msgspec.structs import replace
+
+from entlink.link.history.book import Book
+from entlink.link.usage.meter import joined
+from entlink.wire.records import Record
+from entlink.wire.usage import EVER, Sheet, UsageIndex, UsageSummary
+
+_BYTES_A_MESSAGE = 32 << 10
+
+
+class UsageExchange:
+    def __init__(self, book: Book) -> None:
+        self._book = book
+        self._meter = meter = book.meter
+        self.summary = UsageSummary(meter.digests(), meter.gaps, book.counted_through, book.wall_s)
+        self._theirs = UsageSummary()
+        self.unsent_days: deque[int] = deque()
+
+    def begin(self, theirs: UsageSummary) -> None:
+        self._theirs, mine = theirs, self.summary.digests
+        self.unsent_days += (day for day in mine if mine[day] != theirs.digests.get(day))
+
+    def next_sheets(self) -> list[Sheet]:
+        """As many as fit in one message."""
+        part, size = [], 0
+        while self.unsent_days and size < _BYTES_A_MESSAGE:
+            if sheet := self._meter.sheet(self.unsent_days.popleft()):
+                part.append(sheet)
+                size += len(sheet.rows) + len(sheet.totals)
+        return part
+
+    def counted_once(self, record: Record) -> Record:
+        """An order that only the peer has open may be one that a damaged archive has counted."""
+        book = self._book
+        is_damaged = book.link in book.lacking or book.link in book.unread_links
+        may_be_filed = is_damaged or book.is_damaged(record.ticket.name)
+        if may_be_filed and self._meter.has_counted_since(record, self._theirs.stamp):
+            return replace(record, hour=None)
+        return record
+
+    def new_gaps(self, *, are_disks_old: bool) -> UsageIndex | None:
+        """What to save once the peer's sheets are here. Both ends go by the lead's wall clock."""
+        meter, theirs = self._meter, self._theirs
+        now_s = (self.summary if self._book.leads else theirs).wall_s
+        gaps = joined(meter.gaps, theirs.gaps)
+        if not gaps:
+            gaps = ((EVER, now_s),)
+        elif are_disks_old:
+            last_s = max(meter.last_hour_s(now_s), *(end for _, end in gaps))
+            gaps = joined(gaps, ((min(last_s, now_s), now_s),))
+        return UsageIndex({}, gaps) if gaps != meter.gaps else None

@@ -1,0 +1,124 @@
+"""What a link's orders have used, as its ends store and exchange it. `link/usage` keeps it."""
+
+from typing import NamedTuple
+
+from msgspec import Struct, msgpack
+
+from entlink.model.time import SECOND
+
+HOUR_S = 3600
+HOUR_NS = HOUR_S * SECOND
+HOURS_A_DAY = 24
+
+ORDERS, LEAD_HOLDS, FOLLOWER_HOLDS = range(3)
+"""The parts of an hour's figures. Each has one writer, and a reader adds them up."""
+
+
+class Figures(NamedTuple):
+    """The meaning of each number in an `Amount`."""
+
+    fulfilled: int = 0
+    failed: int = 0
+    unconfirmed: int = 0
+    running: int = 0
+    pairs: int = 0
+    """The pairs that both applications got."""
+    pairs_in_doubt: int = 0
+    """The pairs that both may have got, though one has not confirmed them."""
+    pairs_lost: int = 0
+    """The pairs that at least one application is known to lack."""
+    booked_us: int = 0
+    """The order's hold, for both qubits of each delivered stored pair."""
+    held_us: int = 0
+    qubits_untimed: int = 0
+    """An order adds its qubits, and each end subtracts those that it has put in `held_us`."""
+
+
+Amount = tuple[int, ...]
+NOTHING: Amount = tuple(Figures())
+
+RowKey = tuple[int, str, str, int]
+"""The hour since 1970, the requester as `node/application`, the receiver, and the part."""
+RowValue = tuple[int, Amount]
+"""A version and a total. Of two values of one row, the greater is right."""
+Row = tuple[RowKey, RowValue]
+
+Gap = tuple[int, int]
+"""Orders that were admitted between these two times, in seconds since 1970, may be uncounted."""
+EVER = -(1 << 62)
+"""The start of a gap that reaches back before all records."""
+
+
+class Counted(Struct, frozen=True, array_like=True, order=True):
+    """At this version, the order's row came to `total`, of which `amount` was this order's."""
+
+    version: int
+    part: int
+    amount: Amount
+    total: Amount
+
+
+class SheetLabel(Struct, frozen=True, array_like=True):
+    version: int
+    """The highest of the sheet's rows."""
+    rank: int
+    """The highest version of its orders' rows. The sheet with the lowest is dropped first."""
+    last_hour: int
+    digest: bytes
+
+
+class Sheet(Struct, frozen=True, array_like=True, tag=70):
+    """One day's rows of one link. A node can store, send and report it without unpacking it."""
+
+    day: int
+    label: SheetLabel
+    totals: bytes
+    """The day's sum for each requester and receiver."""
+    rows: bytes
+
+
+class UsageRows(Struct, frozen=True, array_like=True, tag=71):
+    rows: list[Row]
+
+
+class UsageIndex(Struct, frozen=True, array_like=True, tag=72):
+    """An end's sheets by day, and the times for which it knows that figures may be missing."""
+
+    labels: dict[int, SheetLabel]
+    gaps: tuple[Gap, ...]
+
+
+class UsageSummary(Struct, frozen=True, array_like=True):
+    """What an end tells its peer at the start of a catch-up."""
+
+    digests: dict[int, bytes] = {}
+    """By day, for the sheets that it can read."""
+    gaps: tuple[Gap, ...] = ()
+    stamp: int = 0
+    """It has counted no order that was archived after this."""
+    wall_s: int = 0
+
+
+class UsagePage(Struct, array_like=True):
+    """Some days of one link, as an end reports them to `entlink usage`."""
+
+    is_verified: bool
+    """Whether this end is sure that its disk is not old."""
+    wall_s: int
+    gaps: tuple[Gap, ...]
+    days: list[int]
+    """Every day for which the link has figures, whether it was asked for or not."""
+    is_full: bool
+    """Whether the link has as many days as it keeps, and so may have dropped earlier ones."""
+    sheets: list[Sheet] = []
+    """One that has no rows is not changed by `recent`, so its totals are the day's."""
+    recent: list[Row] = []
+    uncounted: list[tuple[int, str, str, Amount]] = []
+    """What open orders add to the rows: an hour, a requester, a receiver and an amount."""
+    unreadable_days: list[int] = []
+    next_day: int | None = None
+    """Where the next page begins, if there is one."""
+
+
+encode_page = msgpack.Encoder().encode
+decode_page = msgpack.Decoder(UsagePage).decode

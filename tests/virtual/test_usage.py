@@ -1,0 +1,273 @@
+"""Each order is counted once, at both ends alike, whatever happens to their disks and clocks."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.usage_check import disagreements
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.lab.virtual.timing import Timing
+from entlink.link.usage import meter
+from entlink.model.time import SECOND
+from entlink.storage import shelf
+from entlink.wire.channel import KEEPALIVE_NS
+from entlink.wire.records import Notes
+from entlink.wire.usage import HOUR_NS, Figures
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
+from tests.virtual.test_archive_copy import end_of, filed
+
+DAY_NS = 24 * HOUR_NS
+either_end = pytest.mark.parametrize("node", "ab")
+
+
+@pytest.fixture(autouse=True)
+def small_files(monkeypatch):
+    monkeypatch.setattr(shelf, "MAX_UNWRITTEN_BYTES", 0)
+
+
+def fulfil(cluster, count=1):
+    orders = [cluster.app("a").order("b", ONE_PAIR) for _ in range(count)]
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * count
+    return orders
+
+
+def total(cluster, node):
+    (figures,) = accounts_of(usage_at(cluster, node, "a:b")).values()
+    return figures
+
+
+def agreed(cluster):
+    """The usage of both ends, which must be the same, complete, and what the clients recorded."""
+    filed(cluster)
+    cluster.run(KEEPALIVE_NS / SECOND + 8)
+    lead, follower = (usage_at(cluster, node, "a:b") for node in "ab")
+    assert lead.amounts() == follower.amounts() and lead.state == follower.state == "complete"
+    assert [*disagreements(cluster.history, accounts_of(lead))] == []
+    return lead
+
+
+def restart(cluster, **disks):
+    for node, disk in disks.items():
+        cluster.inject("kill", node, for_s=0.01)
+        cluster.nodes[node].disk.restore(disk)
+    cluster.run(1)
+
+
+def checkpointed(cluster, node):
+    cluster.run_until(lambda: cluster.nodes[node]._writing is None)
+    cluster.run(0.0001)
+    cluster.nodes[node].node.checkpoint(cluster.nodes[node].now())
+    return cluster.nodes[node].disk.snapshot()
+
+
+def use_for_days(cluster, days):
+    for _ in range(days):
+        fulfil(cluster)
+        cluster.nodes["a"].skews_ns.append(DAY_NS)
+    filed(cluster)
+
+
+def rot(cluster, node, prefix):
+    disk = cluster.nodes[node].disk
+    names = [name for name in disk.names() if name.startswith(prefix)]
+    assert names
+    for name in names:
+        disk.open(name).put(0, bytes(disk.size(name)))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_days_of_orders_and_faults_are_counted_as_the_clients_recorded_them(seed):
+    rng, timing = Random(seed), replace(Timing(), workers=1 + seed % 2)
+    cluster, old_disks = Cluster([link()], seed=seed, timing=timing, retention_s=20), []
+    for _ in range(25):
+        cluster.nodes["a"].skews_ns.append(rng.choice((0, 1, 9, 30, -5)) * HOUR_NS)
+        for _ in range(rng.randrange(5)):
+            node, peer = rng.sample("ab", 2)
+            cluster.app(node).order(peer, rng.choice((ONE_PAIR, key(50), key(1000, 3000))))
+        cluster.run(rng.choice((0.005, 0.05, 1, 3)))
+        node, action = rng.choice("ab"), rng.choice(("kill", "power_cut", "wipe", "corrupt", ""))
+        old_disks.append({node: cluster.nodes[node].disk.snapshot()})
+        if action:
+            cluster.inject(action, node, for_s=0.1)
+        else:
+            restart(cluster, **rng.choice(old_disks))
+        cluster.run(rng.choice((2, 2, 90)))
+    cluster.run(70)
+    assert len(agreed(cluster).amounts()) > 10 > end_of(cluster, "a").book.archive_size // 3
+
+
+@either_end
+def test_an_emptied_end_gets_months_of_expired_orders_and_no_more_are_kept(node):
+    cluster = Cluster([link()], retention_s=1)
+    use_for_days(cluster, meter.KEPT_DAYS + 20)
+    cluster.run(130)
+    assert end_of(cluster, node).book.archive_size == 0
+    cluster.inject("wipe", node, for_s=0.01)
+    cluster.run(1)
+    usage = usage_at(cluster, node, "a:b")
+    hours = sorted(hour for hour, *_ in usage.amounts())
+    assert len(hours) == total(cluster, node).fulfilled == meter.KEPT_DAYS >= 90
+    assert usage.since_s // 86_400 == hours[0] // 24
+    assert hours[-1] + 24 == usage_at(cluster, "a", "a:b").pages[0].wall_s // 3600
+
+
+@pytest.mark.parametrize("years", [-60, 70])
+def test_a_clock_that_is_decades_wrong_expires_nothing(years):
+    cluster = Cluster([link()])
+    use_for_days(cluster, 3)
+    for sign in 1, -1:
+        for node in cluster.nodes.values():
+            node.skews_ns.append(sign * years * 365 * DAY_NS)
+        use_for_days(cluster, 2)
+        cluster.run(70)
+    assert len(agreed(cluster).amounts()) == 7
+
+
+def test_an_order_that_late_news_opens_again_counts_once():
+    cluster = Cluster([link()])
+    (order,) = fulfil(cluster)
+    use_for_days(cluster, 3)
+    for end in end_of(cluster, "a"), end_of(cluster, "b"):
+        before = end.book.filed(order.name)
+        end.replica.note(end.book.find(order.name), Notes(waived=1 + end.leads))
+        assert total(cluster, end.host.node).fulfilled == 4
+        cluster.run(35)
+        assert end.book.filed(order.name).position > before.position
+    agreed(cluster)
+
+
+def archive_at_the_lead_alone(cluster):
+    """Returns disks from before and after. The follower is cut off before it hears."""
+    before = checkpointed(cluster, "a")
+    fulfil(cluster)
+    cluster.run_until(lambda: not end_of(cluster, "a").book.open)
+    assert end_of(cluster, "b").book.open
+    cluster.inject("cut", "a:b", for_s=0.5)
+    return before, checkpointed(cluster, "a")
+
+
+@pytest.mark.parametrize("others", [0, 1])
+def test_a_disk_that_archived_an_order_alone_may_return_while_it_is_open(others, monkeypatch):
+    cluster = Cluster([link()])
+    before, after = archive_at_the_lead_alone(cluster)
+    (name,), lead = end_of(cluster, "b").book.open, type(end_of(cluster, "a").role)
+    with monkeypatch.context() as patch:
+        file = lead._file
+        patch.setattr(
+            lead, "_file", lambda s, order, now: order.name == name or file(s, order, now)
+        )
+        restart(cluster, a=before)
+        fulfil(cluster, others)
+        cluster.run(5)
+        assert [*end_of(cluster, "a").book.open] == [name]
+    restart(cluster, a=after)
+    agreed(cluster)
+
+
+def test_an_order_whose_only_archived_copy_is_damaged_counts_once():
+    cluster = Cluster([link()])
+    archive_at_the_lead_alone(cluster)
+    cluster.inject("kill", "a", for_s=0.01)
+    rot(cluster, "a", "archive-")
+    cluster.run(1)
+    agreed(cluster)
+
+
+@either_end
+def test_a_damaged_day_is_named_and_then_fetched_from_the_peer(node):
+    cluster = Cluster([link()])
+    use_for_days(cluster, 3)
+    cluster.run(70)
+    rot(cluster, node, "usage-")
+    assert usage_at(cluster, node, "a:b").state == "incomplete"
+    cluster.run(3)
+    agreed(cluster)
+
+
+def test_a_lead_adds_to_a_day_that_it_cannot_read_without_losing_it():
+    cluster = Cluster([link()])
+    use_for_days(cluster, 3)
+    cluster.run(70)
+    rot(cluster, "a", "usage-")
+    cluster.nodes["a"].skews_ns.clear()
+    fulfil(cluster, 3)
+    cluster.run(5)
+    agreed(cluster)
+
+
+def test_what_two_backups_have_lost_is_shown_as_a_gap():
+    cluster = Cluster([link()])
+    use_for_days(cluster, 2)
+    backups = {node: checkpointed(cluster, node) for node in "ab"}
+    lost_at_s = end_of(cluster, "a").book.wall_s
+    use_for_days(cluster, 1)
+    for node in cluster.nodes.values():
+        node.is_restored = True
+    restart(cluster, **backups)
+    for node in "ab":
+        usage = usage_at(cluster, node, "a:b")
+        ((start_s, end_s),) = usage.gaps
+        assert usage.since_s + 3600 < start_s < lost_at_s < end_s
+        assert usage.state == "incomplete" and total(cluster, node).fulfilled == 2
+
+
+def test_records_begin_anew_once_both_disks_are_empty():
+    cluster = Cluster([link()])
+    use_for_days(cluster, 1)
+    lost_at_s = end_of(cluster, "a").book.wall_s
+    for node in "ab":
+        cluster.inject("wipe", node, for_s=0.01)
+    cluster.run(1)
+    assert usage_at(cluster, "b", "a:b").since_s >= lost_at_s
+
+
+def test_an_end_that_has_yet_to_catch_up_does_not_vouch_for_its_figures():
+    cluster = Cluster([link()])
+    use_for_days(cluster, 1)
+    cluster.inject("kill", "b", for_s=5)
+    cluster.run(1)
+    assert usage_at(cluster, "a", "a:b").state == "complete"
+    cluster.inject("kill", "a", for_s=0.01)
+    cluster.run(1)
+    assert usage_at(cluster, "a", "a:b").state == "unverified"
+    cluster.run(5)
+    agreed(cluster)
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_an_end_whose_peer_has_left_the_network_keeps_the_orders_that_it_drops(node, peer):
+    cluster = Cluster([link()], retention_s=5)
+    cluster.app("a").order("b", key(10_000))
+    cluster.run(3)
+    fulfil(cluster)
+    cluster.run(0.1)
+    running = total(cluster, node)
+    assert (running.running, running.fulfilled) == (1, 1) and running.pairs > 1
+    cluster.inject("kill", peer, for_s=1000)
+    cluster.nodes[node].unlink(cluster.nodes[peer], with_peer=True)
+    cluster.run(150)
+    cluster.inject("kill", node, for_s=0.01)
+    cluster.run(1)
+    assert not end_of(cluster, node).book.open
+    assert total(cluster, node)[:4] == (1, 1, 0, 0) and total(cluster, node).pairs >= running.pairs
+    assert usage_at(cluster, node, "a:b").state == "complete"
+
+
+def test_qubit_time_runs_until_each_release_and_a_kill_leaves_it_unknown():
+    cluster, terms = Cluster([link()]), replace(ONE_PAIR, pairs=2, together=True, hold_ms=5000)
+    run_to_end(cluster, cluster.app("a").order("b", terms))
+    cluster.run(1)
+    qubits = end_of(cluster, "b").qubits
+    qubits.release("app", [*qubits.by_pair][:1], cluster.nodes["b"].now())
+    cluster.run(10)
+    agreed(cluster)
+    first = total(cluster, "a")
+    assert first._replace(held_us=0) == Figures(fulfilled=1, pairs=2, booked_us=20_000_000)
+    assert first.held_us == pytest.approx(16_000_000, rel=0.01)
+    run_to_end(cluster, cluster.app("a").order("b", terms))
+    cluster.inject("kill", "b", for_s=0.01)
+    cluster.run(10)
+    agreed(cluster)
+    assert total(cluster, "a").qubits_untimed == 2
