@@ -12,6 +12,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.link.usage import meter
 from entlink.model.time import SECOND
 from entlink.storage import shelf
+from entlink.wire import client_messages as wire
 from entlink.wire.channel import KEEPALIVE_NS
 from entlink.wire.records import Notes
 from entlink.wire.usage import HOUR_NS, Figures
@@ -271,3 +272,11 @@ def test_qubit_time_runs_until_each_release_and_a_kill_leaves_it_unknown():
     cluster.run(10)
     agreed(cluster)
     assert total(cluster, "a").qubits_untimed == 2
+
+
+def test_only_the_operator_may_read_usage():
+    cluster, fields = Cluster([link()]), {"first_day": 0, "last_day": 10**6, "hourly": True}
+    fulfil(cluster)
+    assert cluster.app("a").ask(wire.GetUsage, peer="b", **fields).code == "denied"
+    assert cluster.operator("a").ask(wire.GetUsage, peer="b", **fields).page
+    assert not cluster.operator("a").ask(wire.GetUsage, peer="z", **fields).page

@@ -35,6 +35,7 @@ COMMANDS = {
         "refusals": "list recent refusals and failures, by application, link and reason",
         "explain": "tell an order's story: why it was refused, or why it failed",
         "alerts": "print alerting rules for Prometheus",
+        "usage": "show each application's orders, pairs and qubit time, by link and hour",
         "dashboard": "serve a live page, Prometheus metrics and a health check",
     },
     "Change a running network": {

@@ -277,6 +277,15 @@ class Inspect(_Question, omit_defaults=True):
     """The node first finds out whether each link's other parts answer. That can take a second."""
 
 
+class GetUsage(_Question):
+    """Operators only: some days of one link's usage. Days count from 1970, in UTC."""
+
+    peer: Name
+    first_day: int
+    last_day: int
+    hourly: bool
+
+
 class Drain(_Question, omit_defaults=True):
     """Operators only: refuse new orders, or stop refusing them."""
 
@@ -292,6 +301,7 @@ class Drain(_Question, omit_defaults=True):
 Request = (
     Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
+    | GetUsage
 )  # fmt: skip
 
 
@@ -684,8 +694,14 @@ class Report(_Event):
     workers: int = 1
 
 
+class Usage(_Event):
+    ref: int
+    page: bytes
+    """It is for `entlink usage` of the same release, and is empty if the node lacks the link."""
+
+
 Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
     | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
-    | Links | Report | Period | ProgramResults
+    | Links | Report | Period | ProgramResults | Usage
 )  # fmt: skip

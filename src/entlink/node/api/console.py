@@ -6,14 +6,24 @@ from functools import partial
 from entlink.link.host import Host
 from entlink.model.config import is_drained
 from entlink.model.time import SECOND
-from entlink.node.api import reports
+from entlink.node.api import reports, usage
 from entlink.node.api.roll_call import RollCall
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
-from entlink.wire.client_messages import Drain, Error, Inspect, LinkReport, Ok, Report
+from entlink.wire.client_messages import (
+    Drain,
+    Error,
+    GetUsage,
+    Inspect,
+    LinkReport,
+    Ok,
+    Report,
+    Usage,
+)
 from entlink.wire.peer_messages import Draining
+from entlink.wire.usage import encode_page
 
 _logger = logging.getLogger("entlink.node")
 
@@ -27,9 +37,13 @@ class Console:
         self._started_at = started_at
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
-    def handle(self, connection: ClientConnection, request: Inspect | Drain, now: int) -> None:
+    def handle(
+        self, connection: ClientConnection, request: GetUsage | Inspect | Drain, now: int
+    ) -> None:
         if not self._clients.is_operator(connection):
             connection.send(Error("denied", "only an operator may ask this", request.ref))
+        elif isinstance(request, GetUsage):
+            connection.send(self._usage(request))
         elif isinstance(request, Drain) and request.peer:
             self._drain_link(connection, request, request.peer, now)
         elif isinstance(request, Drain):
@@ -79,6 +93,13 @@ class Console:
         host.draining, host.pauses = request.draining, request.draining and request.pause
         self._links.tell_condition(self._links, now)
         return Ok(request.ref)
+
+    def _usage(self, request: GetUsage) -> Usage:
+        if (link := self._links.to(request.peer)) is None:
+            return Usage(request.ref, b"")
+        days = request.first_day, request.last_day
+        page = usage.page_of(link.end, *days, is_hourly=request.hourly)
+        return Usage(request.ref, encode_page(page))
 
     def _report(self, request: Inspect, now: int) -> Report:
         def reports_of(links: list[ServedLink]) -> list[LinkReport]:

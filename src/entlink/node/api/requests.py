@@ -57,6 +57,7 @@ class Requests:
             client.GetOrders: self._get_orders,
             client.GetLinks: self._get_links,
             client.Inspect: console.handle,
+            client.GetUsage: console.handle,
             client.Drain: console.handle,
             client.Hello: _refuse_hello,
         }

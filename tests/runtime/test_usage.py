@@ -1,0 +1,137 @@
+"""`entlink usage` on real processes gives what the clients got, whatever the operator has done."""
+
+import csv
+import io
+import json
+
+import pytest
+
+from entlink.runtime.config.export import export_host
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from tests.runtime.test_revocation import move
+from tests.support.cluster import APPS, CHAIN, FAST, eventually
+from tests.support.commands import await_link, command
+from tests.support.traffic import assert_serves
+
+
+def usage(layout, capsys, *words):
+    capsys.readouterr()
+    status = command(layout, "usage", "--json", "--per", "total", *words)
+    report = json.loads(capsys.readouterr().out)
+    assert status == (not report["complete"])
+    return report
+
+
+def assert_billed(layout, capsys, link, orders, nodes=None):
+    """Each of `assert_serves`'s orders has ten pairs."""
+
+    def is_billed(node):
+        report = usage(layout, capsys, "--at", node, "--link", link)
+        rows = [(r["app"], r["fulfilled"], r["running"], r["pairs"]) for r in report["rows"]]
+        return report["complete"] and rows == [("alice", orders, 0, 10 * orders)]
+
+    eventually(lambda: all(map(is_billed, nodes or link.split(":"))))
+
+
+def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
+    make_cluster, capsys, tmp_path
+):
+    cluster = make_cluster(CHAIN)
+    layout, supervisor = cluster.layout, cluster.supervisor
+
+    def wipe(node):
+        supervisor.rollback(node, {})
+        supervisor.start(node)
+
+    def set_workers(count):
+        return command(layout, "workers", count, "b") or command(layout, "restart", "b")
+
+    steps = [
+        lambda: command(layout, "backup", "b", tmp_path / "b.zip"),
+        lambda: cluster.kill_and_restart("b"),
+        lambda: set_workers(2),
+        lambda: wipe("b"),
+        lambda: set_workers(1),
+        lambda: command(layout, "restore", "b", tmp_path / "b.zip"),
+    ]
+    for count, step in enumerate(steps, 1):
+        assert not step()
+        for node, peer in "ab", "bc":
+            await_link(layout, node, peer)
+            assert_billed(layout, capsys, f"{node}:{peer}", count)
+    assert command(layout, "remove", "a") == command(layout, "reload") == 0
+    cluster.kill_and_restart("b")
+    assert_billed(layout, capsys, "a:b", len(steps), nodes="b")
+    assert [link["asked"] for link in usage(layout, capsys)["links"]] == ["b", "b"]
+    assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
+
+
+def test_a_node_that_has_moved_has_its_usage(tmp_path, capsys):
+    first = create_network(tmp_path / "first", {("a", "b"): FAST}, dict.fromkeys("ab", APPS))
+    with Supervisor(first, "127.0.0.1") as here:
+        here.wait_ready()
+        assert_serves(first)
+        move(first, "a", host="127.0.0.2")
+        second = export_host(first, "127.0.0.2", tmp_path / "second")
+        here.reload()
+        with Supervisor(second, "127.0.0.2"):
+            await_link(first, "a", "b")
+            assert_billed(first, capsys, "a:b", 2)
+
+
+def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(make_cluster, capsys):
+    cluster = make_cluster(CHAIN)
+    layout = cluster.layout
+    assert_serves(layout, "b", "c")
+    assert_billed(layout, capsys, "b:c", 1)
+    for node in "ab":
+        cluster.supervisor.kill(node)
+    links = usage(layout, capsys)["links"]
+    assert [(each["state"], each["asked"]) for each in links] == [
+        ("unavailable", None),
+        ("complete", "c"),
+    ]
+    assert command(layout, "usage", "--csv") == 1
+    rows = csv.DictReader(io.StringIO(capsys.readouterr().out))
+    assert [(row["link"], row["state"], row["pairs"]) for row in rows] == [
+        ("a:b", "unavailable", ""),
+        ("b:c", "complete", "10"),
+    ]
+    assert command(layout, "usage") == 1
+    assert "a:b is unavailable" in capsys.readouterr().err
+
+
+def test_filters_choose_rows(make_cluster, capsys):
+    layout = make_cluster(CHAIN).layout
+    for node, peer in "ab", "ba", "cb":
+        assert_serves(layout, node, peer)
+    for words, nodes in {
+        "": "abc",
+        "--app alice --receiver bob --since 2020-01": "abc",
+        "--app b/alice --app c/alice": "bc",
+        "--app bob": "",
+        "--receiver alice": "",
+        "--link b:a": "ab",
+        "--node c": "c",
+        "--until 2020-01-01T05": "",
+    }.items():
+        assert (
+            "".join(row["node"] for row in usage(layout, capsys, *words.split())["rows"]) == nodes
+        )
+
+
+@pytest.mark.parametrize(
+    ("words", "cause"),
+    [
+        ("--since yesterday", "is no time"),
+        ("--since 2027-01-08T17:30", "whole hours"),
+        ("--since 2027-02 --until 2027-01", "later than --since"),
+        ("--link a:c", "never had a link 'a:c'"),
+        ("--at z", "z"),
+        ("--app a/b/c", "cannot be the name"),
+    ],
+)
+def test_bad_options_name_their_cause(tmp_path, capsys, words, cause):
+    assert command(create_network(tmp_path / "network", CHAIN), "usage", *words.split()) == 2
+    assert cause in capsys.readouterr().err
