@@ -578,6 +578,7 @@ Status, metrics, logs, the dashboard and `explain`.
 - [A damaged credential made `status` call a node dead](bad-credential-says-down.md)
 - [One order was counted as both refused and failed](counted-twice.md)
 - [The dashboard and the report misled an operator](dashboard-misleads-operator.md)
+- [`status` missed a dead station, and called a hub's serving links down](status-trusts-silence.md)
 - [The dashboard answered without its token](dashboard-no-token.md)
 - [A drained link was shown as serving](drained-link-shown-serving.md)
 - [Draining hid a dead station](draining-hides-dead-station.md)

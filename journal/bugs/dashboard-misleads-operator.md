@@ -18,7 +18,7 @@ over two loopback hosts.
 and 0.39 cores unwatched, 0.36 at the default interval, and 0.98 at `--interval 1`. An earlier run, on a calmer machine and without probes, had
 that interval add 0.15. Faster keep-alives would cost as much when nobody watches.
 
-**What is left.** A single `status` is the first poll, so it can still miss a dead part. Asking twice would double its time.
+**What was left.** A single `status` was the first poll, so it could [still miss a dead part](status-trusts-silence.md).
 
 **What went wrong.** The first banner called every failure outside the test of chances "excused". Under `admit-all` those are violations, so
 it now says only that the test left them out. The screenshots also showed that the map still drew the busiest link dimmest.
