@@ -93,7 +93,7 @@ def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=4
             cluster.at(at_s, place, app)
     cluster.run(for_s + 1)
     causes = {order.declined.cause for order in orders["flood"] if order.declined}
-    assert ("cpu" in causes) == is_thinned
+    assert is_thinned in (None, "cpu" in causes)
     return orders["modest"]
 
 
@@ -117,8 +117,11 @@ def test_a_flood_on_a_crowded_machine_leaves_room_whether_or_not_it_is_thinned(
     assert not any(order.declined and order.declined.cause == "cpu" for order in modest)
 
 
-def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out():
-    causes = [order.declined and order.declined.cause for order in beside_a_flood(LINKS[0], 70)]
+@pytest.mark.parametrize(("per_s", "is_thinned"), [(70, None), (80, True)])
+def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out(per_s, is_thinned):
+    """The lesser flood just about fits the machine."""
+    modest = beside_a_flood(LINKS[0], per_s, is_thinned=is_thinned)
+    causes = [order.declined and order.declined.cause for order in modest]
     assert "disk" not in causes
     assert sum(cause in ("cpu", "cold", "delay") for cause in causes) < len(causes) / 10
 

@@ -33,8 +33,8 @@ CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
 _LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE = range(7)
-_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO = range(7, SHARED_CELLS)
-_REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
+_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(7, SHARED_CELLS)
+REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
 _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
 _LEARNING_NS, _IN_USE = 2500 * MS, 0.7
@@ -65,12 +65,28 @@ class Excess:
 
 
 class Capacity:
+    __slots__ = ("_aims", "_cells", "_cores", "_most_cost_ns")
+
     def __init__(self, aims: Aims, cores: float, cells: MutableSequence[float]) -> None:
         """The `cells` hold all of the state, so that a machine's nodes can share it."""
         self._aims = aims
         self._cores = cores
         self._cells = cells
         self._most_cost_ns = _MOST_COST_NS / aims.ends / cores
+
+    @property
+    def name(self) -> int:
+        """All who share the capacity know it by the time of its first use."""
+        return int(self._cells[_NAME])
+
+    @property
+    def share(self) -> float:
+        """How much of the cores has been used lately."""
+        return self._cells[_SHARE]
+
+    @property
+    def late_ns(self) -> float:
+        return max(self._cells[_LATE], self._cells[_HANDED])
 
     def timer_ran(self, late_ns: int, weight: float) -> None:
         counted_ns = min(late_ns, _MOST_ERROR * self._aims.late_ns)
@@ -80,38 +96,47 @@ class Capacity:
         self._cells[_HANDED] += (min(late_ns, _MOST_COUNTED_NS) - self._cells[_HANDED]) * weight
 
     def spend(self, cpu_ns: int, now: int) -> int:
-        """Returns the gap that each flow must leave between its orders, for all of them to fit."""
+        """Count CPU time that has been used. Returns the gap."""
         cells = self._cells
         cells[_CPU] += cpu_ns
         if not cells[_COST]:
-            cells[_REVIEWED_AT], cells[_COST] = now, self._aims.first_guess_ns / self._cores
-            cells[_ALLOWED] = self._aims.first_share
-        elif (span_ns := now - cells[_REVIEWED_AT]) >= _REVIEW_EVERY_NS and (
+            cells[_PRICE] = cells[_COST] = self._aims.first_guess_ns / self._cores
+            cells[_NAME] = cells[_REVIEWED_AT] = now
+            cells[_ALLOWED], cells[_BURST] = self._aims.first_share, self._burst_ns()
+        elif (span_ns := now - cells[_REVIEWED_AT]) >= REVIEW_EVERY_NS and (
             cells[_CPU] + cells[_ORDERS] * MS >= _REVIEW_CPU_NS or span_ns >= _IDLE_REVIEW_EVERY_NS
         ):
             self._review(span_ns, now)
-        if (excess_ns := cells[_ASKED_TO] - now) <= _EXCESS_NS / 2:
+        return self.gap_ns(now)
+
+    def gap_ns(self, now: int) -> int:
+        """The time that each flow must leave between its orders, for all of them to fit."""
+        if (excess_ns := self._cells[_ASKED_TO] - now) <= _EXCESS_NS / 2:
             return 0
         return int(_UNIT_GAP_NS * max(excess_ns / self._unit_ns() - 0.5, 0) ** 3)
 
-    def ask(self, pause_ns: int, weight: float, now: int) -> None:
-        """Count an order's time, whether or not it will get any. The excess sets the gap.
+    def ask(self, pause_ns: int, weight: float, now: int) -> int:
+        """Count an order's time, whether or not it will get any. Returns its wait for a turn.
 
-        The order's flow has paused for `pause_ns`, and those pauses add up to the flows' weights.
-        A gap in which every flow can be served is wide enough, so the excess grows no further.
+        The excess sets the gap. The order's flow has paused for `pause_ns`, and those pauses add up
+        to the flows' weights. A gap in which every flow can be served is wide enough, so the excess
+        grows no further.
         """
         cells = self._cells
+        cells[_FLOWS] += weight if pause_ns > _FORGETTING_NS else weight * pause_ns / _FORGETTING_NS
+        wait_ns = self.wait_ns(0, now)
+        asked_ns = cells[_PRICE] / (_DRAINING_LOAD if wait_ns > 0 else _USUAL_LOAD)
         now = max(now, int(cells[_REVIEWED_AT]))  # This process may have been kept from its CPU.
-        cells[_FLOWS] += weight * min(pause_ns / _FORGETTING_NS, 1)
-        asked_ns = self._price_ns() / (_DRAINING_LOAD if self.wait_ns(0, now) > 0 else _USUAL_LOAD)
-        widest = min(_SURELY * cells[_FLOWS] * asked_ns, _WIDEST_GAP_NS) / _UNIT_GAP_NS
-        most = now + (0.5 + widest ** (1 / 3)) * self._unit_ns()
-        cells[_ASKED_TO] = min(max(cells[_ASKED_TO], now) + asked_ns, most)
+        if (excess_ns := max(cells[_ASKED_TO] - now, 0) + asked_ns) > _EXCESS_NS / 2:
+            widest = min(_SURELY * cells[_FLOWS] * asked_ns, _WIDEST_GAP_NS) / _UNIT_GAP_NS
+            excess_ns = min(excess_ns, (0.5 + widest ** (1 / 3)) * self._unit_ns())
+        cells[_ASKED_TO] = now + excess_ns
+        return wait_ns
 
     def book(self, ends: int, now: int) -> None:
         """Book the time that an order takes at so many of its ends."""
-        booked_ns = ends * self._price_ns()
-        self._cells[_BOOKED_TO] = max(self._cells[_BOOKED_TO], now) + booked_ns
+        cells = self._cells
+        cells[_BOOKED_TO] = max(cells[_BOOKED_TO], now) + ends * cells[_PRICE]
 
     def is_calm(self, now: int) -> bool:
         return self._cells[_SHARE] < self._aims.least_share / 2 and not self._is_wanted(now)
@@ -121,54 +146,45 @@ class Capacity:
 
     def wait_ns(self, orders_ahead: int, now: int) -> int:
         """How long an order would wait for its turn. It is below 0 if there is time to spare."""
-        cost_ns = self._cells[_COST]
-        booked_ns = max(self._cells[_BOOKED_TO] - now, 0) + orders_ahead * cost_ns
-        return int(booked_ns - max(self._aims.burst_ns, _BURST_ORDERS * self._aims.ends * cost_ns))
-
-    def _error(self) -> float:
-        """How many times too late work runs."""
         cells = self._cells
-        return max(max(cells[_LATE], cells[_HANDED]) / self._aims.late_ns, 1 / _MOST_ERROR)
+        return int(max(cells[_BOOKED_TO] - now, 0) + orders_ahead * cells[_COST] - cells[_BURST])
 
-    def _price_ns(self) -> float:
-        """The cost follows gently, so very late timers raise what an order books at once."""
-        cells, aims = self._cells, self._aims
-        lateness = self._error() / _SWAMPED
-        if lateness <= 1 or cells[_SHARE] <= aims.least_share:
-            return cells[_COST]
-        return min(cells[_COST] * lateness**2, self._most_cost_ns)
+    def _burst_ns(self) -> float:
+        return max(self._aims.burst_ns, _BURST_ORDERS * self._aims.ends * self._cells[_COST])
 
     def _unit_ns(self) -> float:
         """The unit of the excess spans enough orders that chance alone hardly makes a gap."""
         return max(_EXCESS_NS, _EXCESS_ORDERS * self._cells[_COST])
 
     def _review(self, span_ns: float, now: int) -> None:
-        cells, cores = self._cells, self._cores
-        cpu_ns, orders, cost_ns = cells[_CPU], cells[_ORDERS], cells[_COST]
+        cells, aims = self._cells, self._aims
+        share, rate = min(cells[_CPU] / span_ns / self._cores, 1), cells[_ORDERS] / span_ns
         cells[_REVIEWED_AT], cells[_CPU], cells[_ORDERS] = now, 0, 0
         weight = span_ns / (span_ns + _WINDOW_NS)
-        cells[_SHARE] += (min(cpu_ns / span_ns / cores, 1) - cells[_SHARE]) * weight
-        cells[_RATE] += (orders / span_ns - cells[_RATE]) * weight
+        cells[_SHARE] += (share - cells[_SHARE]) * weight
+        cells[_RATE] += (rate - cells[_RATE]) * weight
         cells[_HANDED] *= _STALE_NS / (span_ns + _STALE_NS)
         cells[_FLOWS] *= _FORGETTING_NS / (span_ns + _FORGETTING_NS)
-        due_ns, within_ns = self._due_cost(cost_ns, self._allowed(span_ns, now), now)
-        due_ns = min(
-            max(due_ns, cost_ns * _WINDOW_NS / (2 * _WINDOW_NS + span_ns), US), self._most_cost_ns
+        error = max(self.late_ns / aims.late_ns, 1 / _MOST_ERROR)
+        self._follow_cost(self._allowed(error, span_ns, now), span_ns, now)
+        # The cost follows gently, so very late work raises what an order books at once.
+        surge = max(error / _SWAMPED, 1) ** 2 if cells[_SHARE] > aims.least_share else 1
+        cells[_PRICE], cells[_BURST] = (
+            min(cells[_COST] * surge, self._most_cost_ns),
+            self._burst_ns(),
         )
-        change = (due_ns / cost_ns) ** (span_ns / (span_ns + within_ns))
-        cells[_COST] = cost_ns * change
-        if change < 1:  # The orders so far have counted for too much.
-            for cell in _BOOKED_TO, _ASKED_TO:
-                cells[cell] = now + max(cells[cell] - now, 0) * change
 
     def _is_wanted(self, now: int) -> bool:
         """Whether orders ask for about all of the time."""
         return self._cells[_ASKED_TO] > now + self._aims.burst_ns / 2
 
-    def _allowed(self, span_ns: float, now: int) -> float:
-        """The share of the cores that the nodes may use. It moves slowly, as lateness is noisy."""
+    def _allowed(self, error: float, span_ns: float, now: int) -> float:
+        """The share of the cores that the nodes may use, if work runs `error` times too late.
+
+        It moves slowly, as lateness is noisy.
+        """
         cells, least = self._cells, self._aims.least_share
-        error, allowed = self._error(), cells[_ALLOWED]
+        allowed = cells[_ALLOWED]
         if error > 1 and cells[_SHARE] > least and cells[_RATE] * cells[_COST] > 0.1:
             allowed = min(allowed, max(1.25 * cells[_SHARE], 0.9 * allowed))
             allowed /= error ** (min(span_ns, _WINDOW_NS) / _LEARNING_NS)
@@ -179,14 +195,24 @@ class Capacity:
         cells[_ALLOWED] = allowed = min(max(allowed, least), _MOST_SHARE)
         return min(max(allowed / error**_GENTLY, least), _MOST_SHARE)
 
-    def _due_cost(self, cost_ns: float, allowed: float, now: int) -> tuple[float, float]:
-        """The cost that would just fill the cores, and how soon the present one should follow."""
-        fill = self._cells[_SHARE] / allowed
-        each_ns = 1 / max(self._cells[_RATE], 1 / _FORGETTING_NS)
-        if fill > 1:
-            return max(cost_ns, _IN_USE * each_ns) * fill, _FOLLOWING_NS
-        if self._is_wanted(now):
-            return min(cost_ns, max(cost_ns, _IN_USE * each_ns) * fill), _FOLLOWING_NS
-        # With time to spare, much of the CPU may be no order's, so the measure is only a bound.
-        due_ns = min(_USUAL_LOAD * each_ns * fill, self._aims.first_guess_ns / self._cores)
-        return due_ns, _FOLLOWING_NS if due_ns < cost_ns else _FORGETTING_NS
+    def _follow_cost(self, allowed: float, span_ns: float, now: int) -> None:
+        """Move towards the cost at which orders would use just the allowed share.
+
+        That is measured for each order, so it does not depend on how many are let in. A cost that
+        followed the share alone would swing, together with the gap.
+        """
+        cells, cost_ns, within_ns = self._cells, self._cells[_COST], _FOLLOWING_NS
+        fill, is_booked_up = cells[_SHARE] / allowed, cells[_BOOKED_TO] - now > cells[_BURST] / 2
+        due_ns = (1 if is_booked_up else _USUAL_LOAD) * fill / max(cells[_RATE], 1 / _FORGETTING_NS)
+        if fill <= 1 and self._is_wanted(now):
+            due_ns = min(due_ns, cost_ns)
+        elif fill <= 1:
+            # With time to spare, much of the CPU may be no order's, so the measure is only a bound.
+            due_ns = min(due_ns, self._aims.first_guess_ns / self._cores)
+            within_ns = _FOLLOWING_NS if due_ns < cost_ns else _FORGETTING_NS
+        least_ns = max(cost_ns * _WINDOW_NS / (2 * _WINDOW_NS + span_ns), US)
+        due_ns = min(max(due_ns, least_ns), self._most_cost_ns)
+        change = (due_ns / cost_ns) ** (span_ns / (span_ns + within_ns))
+        cells[_COST] = cost_ns * change
+        if change < 1:  # The orders so far have booked too much.
+            cells[_BOOKED_TO] = now + max(cells[_BOOKED_TO] - now, 0) * change

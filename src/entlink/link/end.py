@@ -98,7 +98,7 @@ class End(metaclass=Slotted):
             self.replica, self.succession, self.peer, self.alarms, self.ration, host.copying
         )
         self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
-        self.watch = Watch(self.alarms, self.peer, self.hardware.station)
+        self.watch = Watch(self.alarms, self.peer, self.hardware.station, host.load)
         self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
             self.grants,

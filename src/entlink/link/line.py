@@ -93,7 +93,8 @@ class Line(metaclass=Slotted):
         wait_ns = self._load.order_came(flow, weight, is_own, now)
         if wait_ns > 0 or is_taken or self.flows or self.unarmed or flow in self._allowances:
             return True
-        self._load.book(is_own, now, at_once=True)
+        self._load.book(is_own, now)
+        self._load.begin()
         return False
 
     def let_in(self, ticket: Ticket, now: int) -> bool:
@@ -102,7 +103,8 @@ class Line(metaclass=Slotted):
         wait_ns = load.order_came(flow_of(ticket.name), ticket.weight, False, now)
         if wait_ns > _JAMMED_NS and load.wait_ns(False, -_JAMMED_ORDERS, now) > 0:
             return False
-        load.book(False, now, at_once=True)
+        load.book(False, now)
+        load.begin()
         return True
 
     def arming_ns(self, now: int) -> int:

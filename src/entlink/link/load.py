@@ -7,7 +7,14 @@ docs/protocol.md has the whole rule.
 from collections import deque
 from collections.abc import Callable
 
-from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity, Excess
+from entlink.link.capacity import (
+    CROWDED_MACHINE,
+    MACHINE,
+    PROCESS,
+    REVIEW_EVERY_NS,
+    Capacity,
+    Excess,
+)
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -17,6 +24,7 @@ from entlink.wire.peer_messages import Strain
 CALM = Strain()
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
 _PUNCTUAL_NS, _CALM_REVIEW_EVERY_NS = MS // 3, 500 * MS
+_CALM_CPU_NS, _BUSY_SHARE, _SLACK_PER_WAIT = 25 * MS, 0.35, 16
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
 _MANY_NODES, _MOST_FLOWS = 128, 16_384
@@ -35,6 +43,10 @@ _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
 class Load(metaclass=Slotted):
     def __init__(self) -> None:
         self.strain = CALM
+        self.own_strain = CALM
+        """This leaves out the machine's gap, which the machine's other nodes know."""
+        self.slack_ns = 0
+        """So much later than usual an answer may come, without having been lost."""
         self.began_at = 0
         """When the node's gap last rose from 0."""
         self.calmed_at = -NEVER
@@ -51,7 +63,8 @@ class Load(metaclass=Slotted):
         self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._machine: Capacity | None = None
         self._handed_at = self._calm_until = self._probing_since = self._punctual_timers = 0
-        self._capacities = {self._own: 1.0}  # with the weight of this node's timers in each
+        self._part = 1.0  # the weight of this node's timers among the machine's
+        self._gaps_ns, self._review_at, self._unspent_ns = (0, 0), 0, 0
         self._spent_ns, self._asked_at = 0, -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
         self._probes = deque[int](maxlen=_PROBES)
@@ -62,10 +75,10 @@ class Load(metaclass=Slotted):
     def share(self, machine: Machine) -> None:
         """One node's timers say little of a machine, so nodes that share cores share a capacity."""
         if machine.cores < 1:
-            self._nodes_per_core = 1 / machine.cores
+            self._nodes_per_core, self._review_at = 1 / machine.cores, 0
             aims = CROWDED_MACHINE if machine.is_crowded else MACHINE
-            self._machine = shared = Capacity(aims, machine.cores * machine.nodes, machine.cells)
-            self._capacities = {self._own: 1.0, shared: min(4 / min(machine.nodes, _MANY_NODES), 1)}
+            self._machine = Capacity(aims, machine.cores * machine.nodes, machine.cells)
+            self._part = min(4 / min(machine.nodes, _MANY_NODES), 1)
 
     def note_long_step(self, cpu_ns: int, now: int) -> None:
         """One step, such as a checkpoint, holds the node up. Fewer orders would not shorten it."""
@@ -90,12 +103,12 @@ class Load(metaclass=Slotted):
             self._is_excused, late_ns = False, 0
         spans, self._timed_at = (now - self._timed_at) / _SMOOTHING_NS, now
         weight = min(spans, 0.25)
-        if now >= self._calm_until and self.review(now):
-            self._calm_until = now + _CALM_REVIEW_EVERY_NS
-            for capacity, part in self._capacities.items():
-                capacity.timer_ran(late_ns, weight * part)
-                if not capacity.is_calm(now):
-                    self._calm_until = 0
+        if now >= self._review_at:
+            self._review(now)
+        if self._spent_ns:
+            self._own.timer_ran(late_ns, weight)
+            if self._machine:
+                self._machine.timer_ran(late_ns, weight * self._part)
         self._punctual_timers = (self._punctual_timers + 1) * (late_ns < _PUNCTUAL_NS)
         if self._punctual_timers > 2:  # A node with few timers forgets as quickly as a busy one.
             weight = min(spans, 0.8 * _LATELY)
@@ -109,70 +122,98 @@ class Load(metaclass=Slotted):
 
     def handed_over(self, path: Excess, delay_ns: int, now: int) -> None:
         """A station or an application that waits for the machine's CPUs shows only in this."""
-        if self._machine and (late_ns := path.of(delay_ns)) and now > self._handed_at:
-            weight, self._handed_at = min((now - self._handed_at) / _SMOOTHING_NS, 0.25), now
-            self._machine.handed_over(late_ns, weight * self._capacities[self._machine])
+        if self._machine and (late_ns := path.of(delay_ns)) and now >= self._handed_at:
+            self._handed_at = now + _SMOOTHING_NS // 4
+            self._machine.handed_over(late_ns, self._part / 4)
+            if now >= self._review_at:
+                self._review(now)
 
-    def review(self, now: int) -> bool:
-        """Count the CPU used since the last call, and renew the gap. Says whether CPU is timed."""
-        if not (spent_ns := self.cpu_ns()):
-            return False
-        new_ns, self._spent_ns, gap_ns = spent_ns - (self._spent_ns or spent_ns), spent_ns, 0
-        for capacity in self._capacities:
-            gap_ns = max(gap_ns, capacity.spend(new_ns, now))
-        if gap_ns != self.strain.gap_ns:
+    def is_own_machine(self, name: int) -> bool:
+        return self._machine is not None and name == self._machine.name != 0
+
+    def follow_gap(self, now: int) -> None:
+        own_ns = gap_ns = self._own.gap_ns(now)
+        if self._machine and (shared_ns := self._machine.gap_ns(now)) > own_ns:
+            gap_ns = shared_ns
+        if gap_ns != self.strain.gap_ns or own_ns != self.own_strain.gap_ns:
             if not self.strain.gap_ns:
                 self.began_at = now
-            self._restate(gap_ns, self.strain.waits)
-        return True
+            self._gaps_ns = gap_ns, own_ns
+            self._restate(self.strain.waits)
 
     def order_came(self, flow: str, weight: float, is_own: bool, now: int) -> int:
         """Count an order that asks for time, and return how long it would wait for its turn."""
-        self._asked_at = now
+        self._asked_at, ordered_at = now, self._ordered_at
         if self._probes:
             self.probe_at = min(self.probe_at, now + _PROBE_EVERY_NS)
-        if not self.review(now):
+        if now >= self._review_at:
+            self._review(now)
+        if not self._spent_ns:
             return 0
-        if len(self._ordered_at) >= _MOST_FLOWS:
-            self._ordered_at.clear()
-        pause_ns, self._ordered_at[flow] = now - self._ordered_at.get(flow, -NEVER), now
-        for capacity in self._capacities:
-            capacity.ask(pause_ns, weight, now)
-        if (wait_ns := self.wait_ns(is_own, 0, now)) > 0:
-            self._calm_until = 0
+        if len(ordered_at) >= _MOST_FLOWS:
+            ordered_at.clear()
+        pause_ns, ordered_at[flow] = now - ordered_at.get(flow, -NEVER), now
+        wait_ns = self._own.ask(pause_ns, weight, now)
+        if self._machine:
+            shared_ns = self._machine.ask(pause_ns, weight, now)
+            wait_ns = shared_ns if is_own and shared_ns > wait_ns else wait_ns
+        self.follow_gap(now)
         return wait_ns
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
         """An order waits for the machine only at its requester's own node, and not at the peer."""
-        capacities = self._capacities if is_own else (self._own,)
-        return max([capacity.wait_ns(orders_ahead, now) for capacity in capacities])
+        wait_ns = self._own.wait_ns(orders_ahead, now)
+        if is_own and self._machine:
+            return max(wait_ns, self._machine.wait_ns(orders_ahead, now))
+        return wait_ns
 
-    def book(self, is_own: bool, now: int, *, at_once: bool = False) -> int:
-        """Returns when the order's turn comes. Its own node books both ends with the machine."""
-        if not self._spent_ns:
-            return now
-        turn_at = now + self.wait_ns(is_own, 0, now)
-        for capacity in self._capacities:
-            capacity.book(1 if capacity is self._own else 2 * is_own, now)
-        if at_once:
-            self.begin()
-        return turn_at
+    def book(self, is_own: bool, now: int) -> None:
+        """An order's own node books both of its ends with the machine."""
+        if self._spent_ns:
+            self._own.book(1, now)
+            if is_own and self._machine:
+                self._machine.book(2, now)
 
     def begin(self) -> None:
         """An order's turn has come."""
-        for capacity in self._capacities if self._spent_ns else ():
-            capacity.begin()
+        if self._spent_ns:
+            self._own.begin()
+            if self._machine:
+                self._machine.begin()
+
+    def _review(self, now: int) -> None:
+        """Count the CPU used since the last call. A nearly idle process seldom reviews itself."""
+        self._review_at = now + REVIEW_EVERY_NS
+        if not (spent_ns := self.cpu_ns()):
+            return
+        new_ns, self._spent_ns = spent_ns - (self._spent_ns or spent_ns), spent_ns
+        self._unspent_ns += new_ns
+        if now >= self._calm_until or self._unspent_ns > _CALM_CPU_NS:
+            self._own.spend(self._unspent_ns, now)
+            self._unspent_ns = 0
+            self._calm_until = now + _CALM_REVIEW_EVERY_NS * self._own.is_calm(now)
+        late_ns = self._lately_ns
+        if self._machine:
+            self._machine.spend(new_ns, now)
+            late_ns = self._machine.late_ns
+        self.slack_ns = int(_SLACK_PER_WAIT * late_ns) if late_ns > _PUNCTUAL_NS / 2 else 0
+        if self.strain.gap_ns:
+            self.follow_gap(now)
 
     def _follow_spell(self, now: int) -> None:
-        """A late node sets a timer if it has none, unless nobody has needed it for long."""
-        if (is_late := self._lately_ns > _PUNCTUAL_NS) != self._was_late:
+        """A late node sets a timer if it has none, unless nobody has needed it for long.
+
+        On a machine that is still busy, punctual timers are only a lull.
+        """
+        is_busy = self._machine is not None and self._machine.share > _BUSY_SHARE
+        if (is_late := is_busy or self._lately_ns > _PUNCTUAL_NS) != self._was_late:
             self._was_late, self._late_since = is_late, now
-            self._restate(self.strain.gap_ns, self.strain.waits)
+            self._restate(self.strain.waits)
             if not is_late:
                 self._calm(now)
         if is_late and now - max(self._asked_at, self._late_since) < _IDLE_AFTER_NS:
-            look_at = now + max(self.rest_ns(_IDLE_PROBE_EVERY_NS), _LOOK_AGAIN_NS)
-            self.probe_at = self.probe_at if self._probes else look_at
+            pause_ns = max(self.rest_ns(_IDLE_PROBE_EVERY_NS), _LOOK_AGAIN_NS * (1 + 2 * is_busy))
+            self.probe_at = self.probe_at if self._probes else now + pause_ns
 
     def _calm(self, now: int) -> None:
         self.calmed_at = now
@@ -194,7 +235,7 @@ class Load(metaclass=Slotted):
         pause_ns = max(self.rest_ns(2 * idle_ns) // 2, _PROBE_EVERY_NS)
         self.probe_at = now + pause_ns if self._probes else NEVER
         if (waits := self._waits()) != self.strain.waits:
-            self._restate(self.strain.gap_ns, waits)
+            self._restate(waits)
             self.announce()
             if not waits.slow_ns:
                 self._calm(now)
@@ -210,5 +251,8 @@ class Load(metaclass=Slotted):
             return old
         return Delay(coarse(usual_ns), coarse(1.15 * slow_ns))
 
-    def _restate(self, gap_ns: int, waits: Delay) -> None:
-        self.strain = Strain(gap_ns, waits, self._was_late)
+    def _restate(self, waits: Delay) -> None:
+        gap_ns, own_ns = self._gaps_ns
+        name = self._machine.name if self._machine else 0
+        self.strain = Strain(gap_ns, waits, self._was_late, name)
+        self.own_strain = Strain(own_ns, waits, self._was_late, name)

@@ -8,9 +8,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from zlib import crc32
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from entlink.link.load import CALM, Load
+from entlink.model.delays import slower
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import too_busy
@@ -34,6 +35,8 @@ _HEAD_START_NS = SECOND // 4
 @dataclass(slots=True)
 class _Flow:
     credit: float
+    """It is counted in gaps of `gap_ns`, so a wider gap devalues it."""
+    gap_ns: int
     pause_ns: int
     """The mean time between the flow's orders, the refused ones included."""
     ordered_at: int
@@ -47,6 +50,7 @@ class Ration:
         self.calmed_at = -NEVER
         """When either end's last spell of lateness ended. The delays that it swelled are void."""
         self.on_calm: Callable[[int], None] = lambda _: None
+        self._shares_machine = False
         self._load = load
         self._peer = peer
         self._flows: dict[str, _Flow] = {}  # of this node's applications
@@ -57,10 +61,12 @@ class Ration:
         own, theirs = self._load.strain, self.theirs
         if theirs is CALM:
             return own
-        return Strain(*map(max, astuple(own), astuple(theirs)))
+        waits, was_late = slower(own.waits, theirs.waits), own.was_late or theirs.was_late
+        return Strain(max(own.gap_ns, theirs.gap_ns), waits, was_late)
 
     def new_session(self) -> None:
         self.theirs = self._told = CALM
+        self._shares_machine = False
         self.tell()
 
     def tell(self) -> None:
@@ -73,14 +79,16 @@ class Ration:
     def order_came(self, now: int) -> None:
         if self.theirs.gap_ns and now > self._theirs_until:
             self._end_their_gap()
-        if self._load.strain != self._told:
+        if (self._load.own_strain if self._shares_machine else self._load.strain) != self._told:
             self._send(Pace.LATER)
 
     def peer_says(self, strain: Strain, now: int) -> None:
         """A gap lapses unless it is renewed, so a busy node never has to tell all of its peers."""
         if _calms(self.theirs, strain):
             self._calm(now)
-        self.theirs, self._heard_at = CALM if strain == CALM else strain, now
+        is_calm = not (strain.gap_ns or strain.waits.slow_ns or strain.was_late)
+        self.theirs, self._heard_at = CALM if is_calm else strain, now
+        self._shares_machine = self._load.is_own_machine(strain.machine)
         self._theirs_until = now + min(2 * strain.gap_ns + _HEAD_START_NS, _LONGEST_LEASE_NS)
 
     def objection(self, ticket: Ticket, now: int, withheld: int = 0) -> Quote | None:
@@ -89,7 +97,7 @@ class Ration:
         Its client has `withheld` so many orders since the last, because a refusal still stood.
         """
         if self._load.strain.gap_ns:
-            self._load.review(now)
+            self._load.follow_gap(now)
         if self.theirs.gap_ns and now > self._theirs_until:
             self._end_their_gap()
         if gap_ns := max(self._load.strain.gap_ns, self.theirs.gap_ns):
@@ -104,13 +112,14 @@ class Ration:
         if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
             # Flows start with unlike credits, or a crowd of them would all pass at one moment.
             flow = self._flows[name] = _Flow(
-                crc32(ticket.name.encode()) / 2**32, now - since, since
+                crc32(ticket.name.encode()) / 2**32, gap_ns, now - since, since
             )
         pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
         flow.pause_ns += (pause_ns // (1 + withheld) - flow.pause_ns) // 4
         flow.refused += withheld
         earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns if gap_ns else 1
-        flow.credit = min(flow.credit + earned, _MOST_CREDIT)
+        saved = flow.credit * flow.gap_ns / gap_ns if gap_ns > flow.gap_ns else flow.credit
+        flow.credit, flow.gap_ns = min(saved + earned, _MOST_CREDIT), gap_ns
         if flow.credit >= 1:
             flow.credit -= 1
             return None
@@ -139,7 +148,7 @@ class Ration:
         self.peer_says(replace(self.theirs, gap_ns=0), 0)
 
     def _send(self, pace: Pace) -> None:
-        self._told = self._load.strain
+        self._told = self._load.own_strain if self._shares_machine else self._load.strain
         self._peer.send(self._told, pace)
 
 

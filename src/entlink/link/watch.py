@@ -6,6 +6,7 @@ copies are lost, whatever should have followed is late, and a probe repairs the 
 
 from entlink.link.alarms import Alarms
 from entlink.link.hardware.grants import Grants
+from entlink.link.load import Load
 from entlink.link.order import LinkOrder
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.slot import Slot
@@ -23,7 +24,8 @@ _Owed = LinkOrder | str
 
 
 class Watch(metaclass=Slotted):
-    def __init__(self, alarms: Alarms, peer: Channel, station: Channel) -> None:
+    def __init__(self, alarms: Alarms, peer: Channel, station: Channel, load: Load) -> None:
+        self._load = load
         self._alarms = alarms
         self._peer = peer
         self._station = station
@@ -63,7 +65,8 @@ class Watch(metaclass=Slotted):
 
     def _expect(self, owed: _Owed, usual_ns: int, now: int) -> None:
         self._since[owed] = now
-        self._alarms[self._probe_peer, owed] = now + usual_ns + self._peer.patience_ns
+        patience_ns = self._peer.patience_ns + self._load.slack_ns
+        self._alarms[self._probe_peer, owed] = now + usual_ns + patience_ns
 
     def _probe_peer(self, owed: _Owed, now: int) -> None:
         since = self._since[owed]

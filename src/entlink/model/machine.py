@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-SHARED_CELLS = 12
+SHARED_CELLS = 15
 
 
 class Machine(NamedTuple):

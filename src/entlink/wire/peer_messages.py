@@ -137,6 +137,8 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
     """How long its work waits for a CPU, if that is long."""
     was_late: bool = False
     """Whether its timers have lately run late, which swells the delays that it measures."""
+    machine: int = 0
+    """Names the capacity that the sender shares. A peer that shares it too knows that gap."""
 
 
 # To the lead
