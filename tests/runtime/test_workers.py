@@ -3,7 +3,7 @@
 import os
 import shutil
 import signal
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from random import Random
 
@@ -21,7 +21,7 @@ from entlink.runtime.workers import ledgers, ports
 from entlink.runtime.workers.count import division_for, wanted_workers
 from entlink.storage.directory import RealFile
 from entlink.storage.disk import ForeignDisk
-from entlink.storage.interface import ArchivedOrder
+from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
@@ -228,6 +228,28 @@ def test_a_change_of_division_can_be_killed_at_any_step(tmp_path, monkeypatch, b
     for copy in copies:
         ledgers.divide(copy, wanted, "a")
         assert contents(copy) == expected
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_large_archive_is_shared_out_by_several_processes(tmp_path, monkeypatch, is_full):
+    expected, parent, put = fill(tmp_path), os.getpid(), RealFile.put
+    monkeypatch.setattr(ledgers, "MANY_ORDERS", 1)
+    cpus, before, after = (
+        {0, 1, *os.sched_getaffinity(0)},
+        *(Division.even(LINKS, n) for n in (2, 3)),
+    )
+    ledgers.divide(tmp_path, before, "a", cpus)
+
+    def put_unless_last(file, offset, data):
+        if os.getpid() != parent and file._path.parent.name == f"{after.starts[-1]:08x}":
+            raise DiskError("the disk is full")
+        put(file, offset, data)
+
+    with monkeypatch.context() as patch, pytest.raises(DiskError) if is_full else nullcontext():
+        patch.setattr(RealFile, "put", put_unless_last if is_full else put)
+        ledgers.divide(tmp_path, after, "a", cpus)
+    assert ledgers.division_in(tmp_path) == (before if is_full else after)
+    assert contents(tmp_path) == expected
 
 
 def test_another_nodes_disk_is_not_divided(tmp_path):

@@ -6,16 +6,22 @@ the folder's own ledger counts only if there is none. So one rename decides each
 be interrupted anywhere. Every ledger of a folder has the same owner.
 """
 
+import gc
 import logging
+import os
 import re
 import shutil
+from collections.abc import Collection
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 
 from entlink.node.workers.division import Division
 from entlink.runtime.config import files
 from entlink.runtime.config.keyring import MAX_RETENTION_S
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.disk_swap import REDIVIDING, RESTORED
+from entlink.runtime.parts.forking import fork
 from entlink.storage.directory import DATABASE, Directory, ledger_files
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
@@ -23,6 +29,8 @@ from entlink.system.paths import exists, matching
 from entlink.upgrade.copying import copy_links
 
 _SHARES = "shares-"
+MANY_ORDERS = 10_000
+"""One process copies fewer archived orders within a fifth of a second."""
 
 log = logging.getLogger("entlink.storage")
 
@@ -39,14 +47,14 @@ def division_in(folder: Path) -> Division:
     return Division((0, *(int(home.name, 16) for home in homes_in(folder)[1:])))
 
 
-def divide(folder: Path, wanted: Division, owner: str) -> None:
+def divide(folder: Path, wanted: Division, owner: str, cpus: Collection[int] = ()) -> None:
     """Give each link's records to its worker. If this raises, the old ledgers still count."""
     with closing(Directory(folder)) as top:  # which holds the folder's lock
         _remove_leftovers(folder, top)
         is_misplaced = wanted == Division() and homes_in(folder) != [folder]
         if division_in(folder) != wanted or is_misplaced:
             try:
-                _copy(folder, top, wanted, owner)
+                _copy(folder, top, wanted, owner, cpus)
             finally:
                 _remove_leftovers(folder, top)
 
@@ -71,7 +79,9 @@ def _generations(folder: Path) -> list[Path]:
     return sorted((p for p in found if re.fullmatch(rf"{_SHARES}\d+", p.name)), key=_number)
 
 
-def _copy(folder: Path, top: Directory, wanted: Division, owner: str) -> None:
+def _copy(
+    folder: Path, top: Directory, wanted: Division, owner: str, cpus: Collection[int]
+) -> None:
     old_homes, generations, scratch = homes_in(folder), _generations(folder), folder / REDIVIDING
     is_split = wanted != Division()
     new_homes = [scratch / _name(start) for start in wanted.starts] if is_split else [folder]
@@ -87,8 +97,12 @@ def _copy(folder: Path, top: Directory, wanted: Division, owner: str) -> None:
             return DiskLedger(disk, MAX_RETENTION_S, owner=owner)
 
         sources = [opened(home) for home in old_homes if ledger_files(home)]
-        if sources:
-            _share_out(sources, list(map(opened, new_homes)), wanted)
+        targets = dict(enumerate(map(opened, new_homes))) if sources else {}
+        orders = sum(source.size(link) for source in sources for link in source.links)
+        if orders >= MANY_ORDERS and is_split and len(cpus) > 1:
+            _share_out_side_by_side(sources, targets, wanted, cpus)
+        else:
+            _share_out(sources, targets, wanted)
     if is_split:
         for home in new_homes:
             files.make_private_directory(home)
@@ -99,17 +113,52 @@ def _copy(folder: Path, top: Directory, wanted: Division, owner: str) -> None:
     files.flush([folder])
 
 
-def _share_out(sources: list[DiskLedger], targets: list[DiskLedger], division: Division) -> None:
-    records: list[list[bytes]] = [[] for _ in targets]
+def _share_out(
+    sources: list[DiskLedger], targets: dict[int, DiskLedger], division: Division
+) -> None:
+    """Fill the ledgers of these workers."""
+    records: dict[int, list[bytes]] = {worker: [] for worker in targets}
+
+    def target_of(link: str) -> DiskLedger | None:
+        return targets.get(division.worker_of(link))
+
     for source in sources:
-        for link, record in copy_links(source, lambda link: targets[division.worker_of(link)]):
+        for link, record in copy_links(source, target_of):
             records[division.worker_of(link)].append(record)
         if source.has_unreadable_entries or source.shelf.has_unread_files:
             raise DiskError("a part of the archive cannot be read")
-        for link, position in source.lacking.items():  # Its peer will send the damaged entries.
-            targets[division.worker_of(link)].lacking[link] = position
-    for target, own in zip(targets, records, strict=True):
-        target.checkpoint(own, now=0)
+        for link, position in source.lacking.items():
+            if target := target_of(link):  # Its peer will send the damaged entries.
+                target.lacking[link] = position
+    for worker, own in records.items():
+        targets[worker].checkpoint(own, now=0)
+
+
+def _share_out_side_by_side(
+    sources: list[DiskLedger],
+    targets: dict[int, DiskLedger],
+    division: Division,
+    cpus: Collection[int],
+) -> None:
+    """The node does not serve meanwhile, so each ledger is filled by a process of its own."""
+
+    def fill(worker: int) -> None:
+        os.sched_setaffinity(0, cpus)
+        gc.disable()
+        try:
+            _share_out(sources, {worker: targets[worker]}, division)
+        except DiskError as error:
+            log.error("%s", error)
+            raise NetworkError(str(error)) from error
+
+    pids = []
+    try:
+        for worker in targets:
+            pids.append(fork(f"copy+{worker}", partial(fill, worker)))
+    finally:
+        statuses = [os.waitpid(pid, 0)[1] for pid in pids]
+    if any(statuses):
+        raise DiskError("the copy for one of the new workers has failed")
 
 
 def _remove_leftovers(folder: Path, top: Directory) -> None:

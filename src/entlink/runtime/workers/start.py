@@ -31,7 +31,7 @@ def start_node(
     settings, folder = read_node_settings(layout, name), layout.node_disk(name)
     cpus = count.usable_cpus(is_supervised=is_supervised)
     try:
-        _prepare(folder, settings, count.wanted_workers(settings.network, name, len(cpus)))
+        _prepare(folder, settings, cpus)
         homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
         raise NetworkError(str(error)) from error
@@ -41,16 +41,17 @@ def start_node(
     return Foreman(loop, layout, settings, options, cpus)
 
 
-def _prepare(folder: Path, settings: NodeSettings, workers: int) -> None:
+def _prepare(folder: Path, settings: NodeSettings, cpus: set[int]) -> None:
     network, owner = settings.network, settings.network.owner_of_disk(settings.name)
     if ledgers.homes_in(folder) != [folder]:
         _outwait_last_workers(folder)
     disk_swap.finish_if_begun(folder)
     convert_folder(folder, owner)
     links = links_at(settings.name, network.links)
+    workers = count.wanted_workers(network, settings.name, len(cpus))
     wanted = count.division_for(links, workers, ledgers.division_in(folder))
     try:
-        ledgers.divide(folder, wanted, owner)
+        ledgers.divide(folder, wanted, owner, cpus)
     except (ForeignDisk, NewerFormat):
         raise
     except (DiskError, OSError) as error:
