@@ -76,6 +76,17 @@ def test_a_process_that_was_paused_within_a_call_does_not_end_the_gap():
     assert capacity.spend(0, now) > gap_ns / 2 > SECOND
 
 
+def test_a_gap_is_gone_soon_after_the_other_work_that_caused_it():
+    capacity, gaps = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS), [0]
+    for ms in range(1600):
+        now = SECOND + ms * MS
+        gaps.append(capacity.spend(MS if ms < 1000 else MS // 10, now))
+        if ms % (2 if ms < 1000 else 25) == 0 and capacity.ask(SECOND, 1, now) <= 0:
+            capacity.book(1, now)
+            capacity.begin()
+    assert gaps[1000] > SECOND // 2 and gaps[-1] < 20 * MS
+
+
 def test_a_long_path_is_not_late_but_a_wait_on_it_is():
     path = Excess()
     assert [path.of(delay_ms * MS) for delay_ms in (12, 12, 15)] == [0, 0, 3 * MS]

@@ -79,9 +79,9 @@ def test_it_refuses_the_heaviest_users_first():
     audited(cluster, unverified=["owed_orders_refused_for_cpu"])
 
 
-def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=40, is_thinned=True):
-    """Returns a modest application's orders, on one slow CPU that may refuse some of the flood."""
-    cluster, random = Cluster([hardware], ("modest", "flood")), Random(0)
+def modest_and_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=40, seed=0):
+    """Returns two applications' orders, on one slow CPU that may refuse some of the flood."""
+    cluster, random = Cluster([hardware], ("modest", "flood"), seed=seed), Random(0)
     cluster.confine(1, turn_ns)
     orders = {"modest": [], "flood": []}
 
@@ -92,9 +92,17 @@ def beside_a_flood(hardware, per_s, ends=("n0", "n1"), turn_ns=600 * US, for_s=4
         for at_s in arrivals(random, for_s, rate):
             cluster.at(at_s, place, app)
     cluster.run(for_s + 1)
-    causes = {order.declined.cause for order in orders["flood"] if order.declined}
-    assert is_thinned in (None, "cpu" in causes)
-    return orders["modest"]
+    return orders["modest"], orders["flood"]
+
+
+def is_refused_for_cpu(orders):
+    return any(order.declined and order.declined.cause == "cpu" for order in orders)
+
+
+def beside_a_flood(*arguments, is_thinned=True):
+    modest, flood = modest_and_flood(*arguments)
+    assert is_refused_for_cpu(flood) == is_thinned
+    return modest
 
 
 @pytest.mark.parametrize(
@@ -117,11 +125,10 @@ def test_a_flood_on_a_crowded_machine_leaves_room_whether_or_not_it_is_thinned(
     assert not any(order.declined and order.declined.cause == "cpu" for order in modest)
 
 
-@pytest.mark.parametrize(("per_s", "is_thinned"), [(70, None), (80, True)])
-def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out(per_s, is_thinned):
-    """The lesser flood just about fits the machine."""
-    modest = beside_a_flood(LINKS[0], per_s, is_thinned=is_thinned)
-    causes = [order.declined and order.declined.cause for order in modest]
+def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out():
+    runs = [modest_and_flood(LINKS[0], 70, seed=seed) for seed in range(4)]
+    assert any(is_refused_for_cpu(flood) for _, flood in runs)
+    causes = [order.declined and order.declined.cause for modest, _ in runs for order in modest]
     assert "disk" not in causes
     assert sum(cause in ("cpu", "cold", "delay") for cause in causes) < len(causes) / 10
 

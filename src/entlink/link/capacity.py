@@ -37,7 +37,7 @@ _HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(7
 REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
 _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
-_LEARNING_NS, _IN_USE = 2500 * MS, 0.7
+_LEARNING_NS, _SLACK_FILL, _SLACK_NS = 2500 * MS, 0.7, 100 * MS
 _MOST_COUNTED_NS, _STALE_NS = 8 * MS, 500 * MS
 _MOST_SHARE, _GENTLY, _SWAMPED, _MOST_ERROR = 0.9, 0.15, 1.5, 8
 _BURST_ORDERS, _MOST_COST_NS = 6, 24 * MS
@@ -205,7 +205,7 @@ class Capacity:
         fill, is_booked_up = cells[_SHARE] / allowed, cells[_BOOKED_TO] - now > cells[_BURST] / 2
         due_ns = (1 if is_booked_up else _USUAL_LOAD) * fill / max(cells[_RATE], 1 / _FORGETTING_NS)
         if fill <= 1 and self._is_wanted(now):
-            due_ns = min(due_ns, cost_ns)
+            due_ns = min(due_ns, cost_ns, cost_ns * fill / _SLACK_FILL)
         elif fill <= 1:
             # With time to spare, much of the CPU may be no order's, so the measure is only a bound.
             due_ns = min(due_ns, self._aims.first_guess_ns / self._cores)
@@ -213,6 +213,10 @@ class Capacity:
         least_ns = max(cost_ns * _WINDOW_NS / (2 * _WINDOW_NS + span_ns), US)
         due_ns = min(max(due_ns, least_ns), self._most_cost_ns)
         change = (due_ns / cost_ns) ** (span_ns / (span_ns + within_ns))
-        cells[_COST] = cost_ns * change
+        unit_ns, cells[_COST] = self._unit_ns(), cost_ns * change
+        kept = min(self._unit_ns() / unit_ns, 1)
+        if fill < _SLACK_FILL and not is_booked_up:  # Whatever widened the gap is over.
+            kept *= _SLACK_NS / (span_ns * (1 - fill / _SLACK_FILL) + _SLACK_NS)
+        cells[_ASKED_TO] = now + max(cells[_ASKED_TO] - now, 0) * kept
         if change < 1:  # The orders so far have booked too much.
             cells[_BOOKED_TO] = now + max(cells[_BOOKED_TO] - now, 0) * change
