@@ -15,6 +15,8 @@ from collections import Counter
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from prometheus_client.parser import text_string_to_metric_families
+
 from entlink.lab.audit.check import audit, audit_folder
 from entlink.lab.audit.evidence.files import read_history, read_truth
 from entlink.lab.audit.records import HISTORY, TRUTH, Fault
@@ -27,7 +29,11 @@ from tests.support.monitor import running_dashboard
 
 ENTLINK = sys.executable, "-m", "entlink"
 SECONDS = 50
-COUNTER = r'^entlink_orders_(\w+)_total{link="(.*?)",node="(.*?)"(?:,reason="(.*?)")?} (.*)$'
+COUNTERS = {
+    "entlink_orders_fulfilled": "fulfilled",
+    "entlink_application_orders_refused": "refused",
+    "entlink_application_orders_failed": "failed",
+}
 
 
 def entlink(*words, check=True):
@@ -78,12 +84,30 @@ def operate(layout, links):
     return times
 
 
+def kind_of(outcome, reason, cause):
+    if outcome != "refused":
+        return outcome
+    return "cpu" if cause == "cpu" else f"refused: {reason}"
+
+
+def agrees(key, shown, recorded):
+    """The library repeats a refusal for `cpu` by itself, and a node can fail an order unheard."""
+    kind, *where = key
+    if kind in ("cpu", "unanswered"):
+        return shown[key] <= recorded[key]
+    return 0 <= shown[key] - recorded[key] <= (kind == "failed") * recorded["unanswered", *where]
+
+
 def last_counters(dashboard, bench):
     counters = Counter()
     while bench.poll() is None:
         if re.search(r"^entlink_node_up.* 0", text := dashboard.get("metrics")[1], re.M):
             break
-        counters = Counter({tuple(key): float(n) for *key, n in re.findall(COUNTER, text, re.M)})
+        counters = Counter()
+        for family in text_string_to_metric_families(text):
+            for _, at, count, *_ in family.samples if family.name in COUNTERS else ():
+                kind = kind_of(COUNTERS[family.name], at.get("reason"), at.get("cause"))
+                counters[kind, at["link"], at["node"]] += count
         time.sleep(0.3)
     return counters
 
@@ -112,16 +136,19 @@ def main(work, seed):
     recorded, while_drained = Counter(), Counter()
     for order in report.orders:
         node = order.name.partition("/")[0]
-        recorded[order.outcome, order.link, node, order.reason or ""] += 1
+        kind = kind_of(order.outcome, order.reason, order.cause)
+        recorded[kind, order.link, node] += 1
         if (at := times.get(order.link)) and at[1] < order.submitted < at[2]:
-            while_drained[order.outcome, order.reason] += 1
-    keys = (k for k in {*shown, *recorded} if k[2] != wiped and k[0] in ("fulfilled", "refused"))
-    differences = {key: (shown[key], recorded[key]) for key in keys if shown[key] != recorded[key]}
+            while_drained[kind] += 1
+    keys = (k for k in {*shown, *recorded} if k[2] != wiped)
+    differences = {
+        key: (shown[key], recorded[key]) for key in keys if not agrees(key, shown, recorded)
+    }
     print(f"{len(report.orders):,} orders:", dict(Counter(o.outcome for o in report.orders)))
     print("placed on a drained link:", dict(while_drained))
     print("shown and recorded differently:", differences)
     print("violations:", [*map(str, report.violations)])
-    is_wrong = any(kind != "unanswered" and why != "draining" for kind, why in while_drained)
+    is_wrong = while_drained.keys() - {"refused: draining", "cpu", "unanswered"}
     return bool(differences or report.violations or is_wrong or not while_drained)
 
 

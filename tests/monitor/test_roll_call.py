@@ -1,5 +1,6 @@
 """One `status` tells which links serve, after an idle part's death or a pause of one worker."""
 
+import asyncio
 import json
 import os
 import signal
@@ -10,6 +11,7 @@ import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
+from entlink.monitor import sweep
 from entlink.runtime import linux
 from entlink.wire import client_messages as wire
 from tests.support.cluster import FAST, eventually
@@ -92,3 +94,20 @@ def test_several_processes_give_the_readings_that_one_would(cluster):
     words = sys.executable, "-c", program, "status", "--json", "--dir", cluster.layout.directory
     expected = {"a": "idle", "b": "idle", "c": "down", "a:b": "idle", "b:c": "down"}
     eventually(lambda: states(json.loads(subprocess.check_output(words))) == expected)
+
+
+@pytest.mark.parametrize(("slow_s", "most"), [(3600, sweep._AT_ONCE), (0, 50)])
+def test_only_a_few_nodes_are_asked_at_once_unless_they_are_slow(monkeypatch, slow_s, most):
+    asked, counts = set(), []
+
+    async def ask(layout, node, question, timeout_s):
+        asked.add(node)
+        counts.append(len(asked))
+        for _ in range(100):
+            await asyncio.sleep(0)
+        asked.remove(node)
+
+    monkeypatch.setattr(sweep, "ask", ask)
+    monkeypatch.setattr(sweep, "_SLOW_S", slow_s)
+    assert len(sweep.sweep(None, range(50), 1)) == 50
+    assert max(counts) == most

@@ -13,12 +13,14 @@ from multiprocessing.connection import Connection
 
 from msgspec import msgpack
 
-from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
+from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask
 from entlink.runtime.config.layout import Layout
 from entlink.wire.client_messages import Report
 
 NODES_PER_PROCESS = 60
 MAX_PROCESSES = 16
+_AT_ONCE = 20
+_SLOW_S = 0.5
 
 _Sorted = tuple[dict[str, Report], dict[str, NoAnswer]]
 
@@ -42,7 +44,24 @@ def sweep(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, R
 
 
 def _ask(layout: Layout, nodes: Sequence[str], timeout_s: float) -> dict[str, Reading]:
-    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect_afresh, timeout_s))
+    """Nodes that share a machine would time out in each other's way, if all were asked at once.
+
+    A node that is slow to answer leaves its place to two others, so silent ones cost little time.
+    """
+
+    async def ask_in_turn(node: str, places: asyncio.Semaphore) -> Reading:
+        async with places:
+            asking = asyncio.create_task(ask(layout, node, NodeProbe.inspect_afresh, timeout_s))
+            await asyncio.wait([asking], timeout=_SLOW_S)
+            if not asking.done():
+                places.release()
+        return await asking
+
+    async def ask_all() -> list[Reading]:
+        places = asyncio.Semaphore(_AT_ONCE)
+        return await asyncio.gather(*(ask_in_turn(node, places) for node in nodes))
+
+    return dict(zip(nodes, asyncio.run(ask_all()), strict=True))
 
 
 def _start(layout: Layout, nodes: Sequence[str], timeout_s: float) -> Connection:

@@ -14,7 +14,7 @@ export function set(element, attributes) {
   for (const [name, value] of Object.entries(attributes)) {
     // The page's security policy allows styles only through the object model.
     if (name === "style") Object.entries(value).forEach((rule) => element.style.setProperty(...rule));
-    else element.setAttribute(name, value);
+    else if (element.getAttribute(name) !== String(value)) element.setAttribute(name, value);
   }
   return element;
 }
