@@ -10,7 +10,13 @@ from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
 from entlink.client.past import MAX_PAST, Past
-from entlink.client.stages import DETACHED, ENDED, NEW, Awaits
+from entlink.client.stages import (
+    AWAITS_RECORD,
+    AWAITS_STATUS,
+    DETACHED,
+    ENDED,
+    NEW,
+)
 from entlink.client.standing import SetStream, StandingOrder
 from entlink.client.stream import PairStream
 from entlink.model.orders import Reason, Terms
@@ -171,14 +177,11 @@ class OrderBook:
 
     def _new(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
         self._last_claim += 1
-        known, end = (name, peer, is_requester), (is_requester, self._owner)
-        out, clock, claim = self._out, self._clock, self._last_claim
-        if kind is StandingOrder:
-            return StandingOrder(*known, SetStream(*end), clock, _out=out, claim=claim)
-        return kind(*known, PairStream(*end), clock, _out=out, claim=claim)
+        stream = (SetStream if kind is StandingOrder else PairStream)(is_requester, self._owner)
+        return kind(name, peer, is_requester, stream, self._clock, self._out, self._last_claim)
 
     def _awaits_status(self, order: LiveOrder) -> bool:
-        is_asking = order.awaits is Awaits.STATUS and order.stage is ENDED
+        is_asking = order.awaits is AWAITS_STATUS and order.stage is ENDED
         return is_asking and self.known.get(order.name) is order
 
     def _stop_timer(self, order: LiveOrder) -> None:
@@ -200,7 +203,7 @@ class OrderBook:
             if not order.is_requester and (outcome := order.outcome) and _is_stopped(order):
                 failure = order.stream.terms, outcome.reason, outcome.at_ns, order.opened
                 self.failures.add(name, order.peer, *failure)
-            if order.awaits is Awaits.RECORD:
+            if order.awaits is AWAITS_RECORD:
                 self.unrecorded[name] = order
                 if len(self.unrecorded) > MAX_UNRECORDED:
                     self._finish(next(iter(self.unrecorded.values())))
@@ -208,7 +211,7 @@ class OrderBook:
                 self._finish(order)
             else:
                 del self.known[name]
-        elif order.awaits is not Awaits.RECORD and self.unrecorded.get(name) is order:
+        elif order.awaits is not AWAITS_RECORD and self.unrecorded.get(name) is order:
             self._finish(order)
 
     def _finish(self, order: LiveOrder) -> None:

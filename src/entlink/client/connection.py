@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import threading
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 from weakref import WeakValueDictionary
@@ -47,12 +46,12 @@ class Connection:
         self.session = Session(credential, secrets.token_hex(8), clock_name(), steady=IS_STEADY)
         self._on_event = on_event
         self._is_alone = lock is None
-        self._lock = lock or threading.RLock()
         self._tls = dialling.tls_context(credential.ca)
         self._lookout = Lookout(self.session)
         self._loop = asyncio.get_running_loop()
         self._line: Line | None = None
         self._timers, self._timer_at = timers_of(self._loop), NEVER
+        self._lock = lock or self._timers.lock
         self._loose_timers, self._lines_at = timers_of(self._loop, is_exact=False), NEVER
         self._flush_due = self._timer_is_left = False
         self._trouble = "no answer"
@@ -156,7 +155,7 @@ class Connection:
                 self._flush_due = False
                 raise
         self._flush_due = False
-        if not (outbox := session.outbox).due_at and self._line:
+        if not (outbox := session.outbox).due_at and self._line is not None:
             self._line.write(outbox.drain())
         # Another thread must wake the loop to bring a timer forward, so an early one stays set.
         if (at := outbox.due_at) < self._lines_at or (at > self._lines_at and self._is_alone):
@@ -171,24 +170,22 @@ class Connection:
             if not waiter.done():
                 waiter.set_result(None)
 
-    def _on_readable(self) -> None:
-        if (now := self._read()) >= self._timers.earliest:
-            self._timers.ring_overdue(now)
-
-    def _read(self) -> int:
-        """Take in what has arrived, and return the time."""
+    def _read(self, may_ring: bool = True) -> None:
+        """Take in what has arrived."""
         with self._lock:  # It is held until the flush, so that no call dispatches these events.
             line = self._line
-            data, now = line and line.read(), now_ns()
-            if line and data:
+            data, now = None if line is None else line.read(), now_ns()
+            if data:
                 try:
                     self.session.data_received(data, now)
                 except ProtocolError as error:
+                    assert line
                     self._trouble = str(error)
                     logger.warning("%s", error)
                     line.abort()
                 self._flush()
-        return now
+        if now >= self._timers.earliest and may_ring:
+            self._timers.ring_overdue(now)
 
     def _use(self, line: Line | None) -> None:
         with self._lock:
@@ -248,7 +245,7 @@ class Connection:
                     await line.secure(self._tls, resolver.host)
             resolver.last_reached = address
             self._use(line)
-            await line.serve(self._on_readable)
+            await line.serve(self._read)
             return True
         except OSError as error:
             refused = isinstance(error, ConnectionRefusedError)
@@ -297,7 +294,7 @@ class Connection:
         self._advance()
 
     def _advance(self) -> None:
-        self._read()  # A line that is waiting may decide an outcome.
+        self._read(may_ring=False)  # A line that is waiting may decide an outcome.
         with self._lock:
             has_read_all = self._line is None or self._line.has_read_all
             self.session.advance(now_ns(), has_read_all=has_read_all)

@@ -6,7 +6,6 @@ from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.order import ClientOrder, Outcome
-from entlink.client.outbox import Outbox
 from entlink.client.stages import FORFEITED, IN_THE_WAY, KEPT, RESUMING, Unsaved
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Lost, Reason, Terms
@@ -21,9 +20,6 @@ RELEASE_SLACK_NS = 5 * MS
 class Delivery(ClientOrder, eq=False, kw_only=True):
     """The half of `LiveOrder` that never changes the order's stage."""
 
-    _out: Outbox
-    claim: int
-    """It tells the answers to this client's `resume` from those to one that it has given up."""
     active_at: int = -NEVER
     """When the order last did something that the nodes may have more to say about."""
     unsaved: Unsaved = KEPT

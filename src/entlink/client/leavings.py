@@ -19,31 +19,30 @@ class _Left(NamedTuple):
     offer_again: bool
 
 
-class Leavings:
+class Leavings(dict[str, _Left]):
+    """The keys are the orders' names."""
+
     def __init__(self, out: Outbox) -> None:
-        self._left: dict[str, _Left] = {}
         self._out = out
 
     def add(self, order: LiveOrder, offer_again: bool, now: int) -> None:
         terms = order.stream.terms
         until = now + 2 * (terms.deadline_ns if terms else MAX_DEADLINE_MS * MS)
         if not (order.holding and order.outcome):  # Old disks may yet ask that one for its verdict.
-            self._left[order.name] = _Left(until, order.peer, order.is_requester, offer_again)
-        if len(self._left) > MAX_LEAVINGS:
-            del self._left[next(iter(self._left))]
+            self[order.name] = _Left(until, order.peer, order.is_requester, offer_again)
+        if len(self) > MAX_LEAVINGS:
+            del self[next(iter(self))]
         self._out.send(LetGo(order.name, order.peer, offer_again, now=now))
 
-    def discard(self, name: str) -> None:
-        self._left.pop(name, None)
-
     def repeat(self, now: int) -> None:
-        self._left = {name: left for name, left in self._left.items() if left.until > now}
-        for name, left in self._left.items():
+        for name in [name for name, left in self.items() if left.until <= now]:
+            del self[name]
+        for name, left in self.items():
             self._out.send(LetGo(name, left.peer, left.offer_again, now=now))
 
     def welcome_back(self, now: int) -> None:
         """A new `accept` brings back the incoming orders. That is repeated until they have come."""
-        for name, left in self._left.items():
+        for name, left in self.items():
             if not (left.is_own or left.offer_again):
-                self._left[name] = left._replace(offer_again=True)
+                self[name] = left._replace(offer_again=True)
                 self._out.send(LetGo(name, left.peer, offer_again=True, now=now))

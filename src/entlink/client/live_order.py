@@ -13,6 +13,9 @@ from entlink.client.delivery import Delivery
 from entlink.client.order import ClientOrder, Outcome, OutcomeState
 from entlink.client.past import Past
 from entlink.client.stages import (
+    AWAITS_NOTHING,
+    AWAITS_RECORD,
+    AWAITS_STATUS,
     DECLINED,
     DETACHED,
     ENDED,
@@ -27,7 +30,6 @@ from entlink.client.stages import (
     RUNNING,
     UNSENT,
     WITHDRAWN,
-    Awaits,
     CancelState,
 )
 from entlink.client.stream import Cursor, Pairs
@@ -144,7 +146,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     def ask_what_followed(self) -> None:
         """The order is over, and a new connection will be asked about it in its turn."""
         if self.stage is ENDED:
-            self.awaits = Awaits.STATUS
+            self.awaits = AWAITS_STATUS
 
     # What the application does
 
@@ -260,7 +262,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         self._decline(message.quote)
         is_cut_off = message.quote.reason is Reason.LINK_DOWN and not message.final
         if is_cut_off or message.needs_verdict:  # The order may have been admitted.
-            self.awaits = Awaits.RECORD
+            self.awaits = AWAITS_RECORD
             self.send_verdict(now)
         self._out.events.append(events.OrderRefused(now, self, message.quote))
 
@@ -271,8 +273,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
                 self._fulfil(now)
 
     def _receive_recorded(self, _: wire.Recorded, now: int) -> None:
-        if self.awaits is Awaits.RECORD:
-            self.awaits = Awaits.NOTHING
+        if self.awaits is AWAITS_RECORD:
+            self.awaits = AWAITS_NOTHING
         if not self._keeps:  # Measured pairs that wait for the device may still follow.
             self.active_at = now
 
@@ -325,8 +327,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
     def _receive_status(self, status: wire.Status, now: int) -> None:
         if status.state == "catching_up" or status.claim not in (0, self.claim):
             return
-        if self.awaits is Awaits.STATUS or status.state == "unknown":
-            self.awaits = Awaits.NOTHING
+        if self.awaits is AWAITS_STATUS or status.state == "unknown":
+            self.awaits = AWAITS_NOTHING
         if self._request and self.outcome and not status.holding:
             return  # Another request made the order.
         if self.stream.terms is None:  # Old disks can bring pairs of an order that had ended.
@@ -410,7 +412,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
                 self.active_at = now
         if self.stream.waiting:
             self._report_losses(now)
-        if self.awaits is Awaits.RECORD:
+        if self.awaits is AWAITS_RECORD:
             self.send_verdict(now)
         if self._request and self._may_be_anothers:
             self._out.events.append(events.OrderUnanswered(now, self, reason))
@@ -424,7 +426,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             self._move(WITHDRAWN if self.stage is UNSENT else ENDED)
         self.is_over = True
         if self.role is HOLDER and self.stage is ENDED:
-            self.awaits = Awaits.RECORD
+            self.awaits = AWAITS_RECORD
 
     def _hold_until(self, deadline: int, margin_ns: int) -> None:
         self.role = HOLDER

@@ -1,12 +1,14 @@
 """What a client knows of one order. Events carry this record, and only `LiveOrder` changes it."""
 
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from msgspec import Struct, field
 
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
 from entlink.client.stages import (
+    AWAITS_NOTHING,
+    AWAITS_RECORD,
     DECLINED,
     DETACHED,
     ENDED,
@@ -29,6 +31,9 @@ from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.runs import Runs
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
+
+if TYPE_CHECKING:
+    from entlink.client.outbox import Outbox
 
 OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
 _FINAL_STAGES = frozenset((ENDED, WITHDRAWN, DECLINED, DETACHED))
@@ -55,11 +60,14 @@ class ClientOrder(Struct, eq=False):
     is_requester: bool
     stream: PairStream
     _clock: str
+    _out: "Outbox"
+    claim: int
+    """It tells the answers to this client's `resume` from those to one that it has given up."""
     stage: ClientStage = NEW
     is_over: bool = False
     """Whether the order has an outcome or was declined. Detaching it does not change that."""
     role: ClientRole = READER
-    awaits: Awaits = Awaits.NOTHING
+    awaits: Awaits = AWAITS_NOTHING
     cancel_state: CancelState = CancelState.NONE
     opened: int = 0
     """The node's number for the order, once it is known."""
@@ -134,7 +142,7 @@ class ClientOrder(Struct, eq=False):
 
     @property
     def unrecorded(self) -> bool:
-        return self.awaits is Awaits.RECORD
+        return self.awaits is AWAITS_RECORD
 
     def _move(self, stage: ClientStage) -> None:
         """Every change of stage comes here, once the other fields have been set for it."""
@@ -146,5 +154,5 @@ class ClientOrder(Struct, eq=False):
         if stage in _FINAL_STAGES:
             assert self.fail_at == NEVER and (self.is_over or stage is DETACHED)
         else:
-            assert not self.is_over and self.awaits is Awaits.NOTHING
+            assert not self.is_over and self.awaits is AWAITS_NOTHING
             assert (stage is PLACING or stage is UNSENT) == (self._request is not None)

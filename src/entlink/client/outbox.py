@@ -27,6 +27,8 @@ class Outbox:
         """Whether the node has answered on it."""
         self.is_behind = False
         """Whether the last read was so long that more is likely to be waiting."""
+        self.needs_sync = False
+        """Whether something has been said, or is yet to be, that no `sync` covers."""
         self.lifeline = ""
         self.due_at = NEVER
         """When the lines that are waiting for company must go alone."""

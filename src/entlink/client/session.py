@@ -133,8 +133,8 @@ class Session:
 
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
-        self._out.is_behind = len(data) >= LONG_READ_BYTES
-        orders = self._orders
+        out, orders = self._out, self._orders
+        out.is_behind = len(data) >= LONG_READ_BYTES
         message: Any
         for message in self._reader.feed(data):
             kind = type(message)
@@ -149,7 +149,7 @@ class Session:
                 orders.review(order)
         if orders.has_backlog:
             orders.work_off_backlogs(now)
-        if self._reports.needs_sync:
+        if out.needs_sync:
             self._reports.sync_if_due(now)
         if self.closed:
             self._finish_closing(now)
@@ -318,7 +318,7 @@ class Session:
         order.acknowledge(through, now)
         if (self.closed or order.detached) and order.stream.acknowledged > before:
             self._reports.keep(order, now, with_ack=order.detached)
-            self._reports.needs_sync = True
+            self._out.needs_sync = True
             self._reports.sync_if_due(now)
 
     def cancel(self, order: ClientOrder, now: int) -> None:
@@ -417,7 +417,8 @@ class Session:
         if order:  # The nodes have forgotten it, and its name is now another order's.
             order.end("unconfirmed", Reason.FORGOTTEN, now)
             self._orders.review(order)
-        self._leavings.discard(name)
+        if self._leavings:
+            self._leavings.pop(name, None)
         order = self._orders.add(name, incoming.peer, False, kind_of(incoming.terms))
         order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
@@ -456,7 +457,8 @@ class Session:
     def _open(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        self._leavings.discard(name)
+        if self._leavings:
+            self._leavings.pop(name, None)
         return self._orders.add(name, peer, is_requester, kind)
 
     def _let_go(self, order: LiveOrder, now: int, *, is_unseen: bool = False) -> None:

@@ -54,6 +54,9 @@ class Awaits(Enum):
     STATUS = "A new connection has yet to say what has become of the order."
 
 
+AWAITS_NOTHING, AWAITS_RECORD, AWAITS_STATUS = Awaits
+
+
 class Unsaved(Enum):
     """What is to become of the measured pairs that the application has not saved."""
 

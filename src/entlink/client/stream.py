@@ -147,27 +147,22 @@ class PairStream(Struct, eq=False, gc=False):
     def deliver(self, now: int) -> Block:
         """Hand over the next pairs in line, which must not have expired."""
         pairs = self._report_next()
-        order, at_requester = pairs.order, self.at_requester
-        head = (
-            order,
-            pairs.position,
-            pairs.prefix,
-            pairs.seqs,
-            pairs.bells,
-            now,
-            False,
-            at_requester,
-        )
+        order, position, is_own = pairs.order, pairs.position, self.at_requester
+        prefix, seqs, bells = pairs.prefix, pairs.seqs, pairs.bells
         if type(pairs) is wire.MeasuredPairs:
             self.bases = pairs.basis_set or self.bases
-            return MeasuredBlock(*head, self.bases, pairs.bases, pairs.outcomes, pairs.fidelity)
+            return MeasuredBlock(
+                order, position, prefix, seqs, bells, now, False, is_own,
+                self.bases, pairs.bases, pairs.outcomes, pairs.fidelity,
+            )  # fmt: skip
         assert type(pairs) is wire.StoredPairs and now < pairs.deliver_by
         self.acknowledged = self.reported
-        least = self.terms.min_at_delivery(pairs.decay_ms) if self.terms else 0
+        least = 0 if self.terms is None else self.terms.min_at_delivery(pairs.decay_ms)
         bounds = _fidelities(pairs, now, least)
         return StoredBlock(
-            *head, bounds, pairs.born, pairs.decay_ms, pairs.heralded, None, self.owner
-        )
+            order, position, prefix, seqs, bells, now, False, is_own,
+            bounds, pairs.born, pairs.decay_ms, pairs.heralded, None, self.owner,
+        )  # fmt: skip
 
     def lose(self, now: int) -> Block:
         """Report the next pairs in line as lost."""

@@ -7,6 +7,7 @@ left to ring when its timer is cancelled, and setting a later timer only notes i
 import asyncio
 import os
 import sys
+import threading
 from collections.abc import Callable
 from weakref import WeakValueDictionary
 
@@ -34,6 +35,8 @@ class Timers:
         """The alarm rings by then, and no timer is due sooner."""
         self.set_alarm: Callable[[int], None] = self._use_the_loop
         """A host with a timer of its own may replace this, and call `ring_overdue` in time."""
+        self.lock = threading.RLock()
+        """The loop's connections that no other thread uses share this, so that it stays warm."""
         self._due: dict[Ring, int] = {}
         self._loop, self._is_exact = loop, is_exact
         self._handle: asyncio.TimerHandle | None = None

@@ -15,7 +15,7 @@ from entlink.client.codec import check
 from entlink.client.errors import InvalidRequest
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
-from entlink.client.stages import Awaits
+from entlink.client.stages import AWAITS_STATUS
 from entlink.wire import client_messages as wire
 
 MAX_REPORTS = 65_536
@@ -44,8 +44,6 @@ class Reports:
     """The orders of the `OrderBook` repeat themselves. This class speaks for all others."""
 
     def __init__(self, out: Outbox, orders: OrderBook, owner: str, client_id: str) -> None:
-        self.needs_sync = False
-        """Whether something has been said, or is yet to be, that no `sync` covers."""
         self._sync_ref: int | None = None  # This connection has yet to answer that `sync`.
         self._behind: tuple[str, ...] = ()  # The last `sync` did not cover the links to these.
         # These go by each report's `id`. A report whose link was behind is only in the first.
@@ -57,7 +55,7 @@ class Reports:
 
     @property
     def are_synced(self) -> bool:
-        return self._sync_ref is None and not self.needs_sync
+        return self._sync_ref is None and not self._out.needs_sync
 
     def __contains__(self, report: Unrecorded) -> bool:
         return id(report) in self._kept
@@ -66,7 +64,7 @@ class Reports:
         """The session will not repeat this order to a new connection."""
         if report := self._report_of(order, with_ack=with_ack, with_verdict=False):
             self._add(report, self._said)
-            if order.awaits is Awaits.STATUS:  # Its `resume` may still wait in a backlog.
+            if order.awaits is AWAITS_STATUS:  # Its `resume` may still wait in a backlog.
                 self._say(report, now)
 
     def hand_in(self, reports: Iterable[Unrecorded], now: int) -> None:
@@ -86,22 +84,22 @@ class Reports:
 
     def repeat(self, now: int) -> None:
         """Tell a new connection, which must also be asked to `sync` anew."""
-        self.needs_sync = bool(self._kept) or not self.are_synced
+        self._out.needs_sync = bool(self._kept) or not self.are_synced
         self._sync_ref, self._syncing, self._said, self._unsaid = None, {}, {}, dict(self._kept)
         self._say_some(now)
 
     def close(self, now: int) -> None:
         """Make sure of every acknowledgement, and try again with links that were behind."""
-        self.needs_sync |= any(order.has_acknowledged for order in self._followed(now))
+        self._out.needs_sync |= any(order.has_acknowledged for order in self._followed(now))
         under_way = self._said | self._syncing
         self.hand_in([report for key, report in self._kept.items() if key not in under_way], now)
 
     def sync_if_due(self, now: int) -> None:
         """One `sync` is out at a time, and only after all that a new connection has to repeat."""
         is_free = self._sync_ref is None and self._out.online and not self._orders.is_repeating
-        if self.needs_sync and is_free:
+        if self._out.needs_sync and is_free:
             self._say_some(now)
-            self._sync_ref, self.needs_sync = self._out.next_ref(), bool(self._unsaid)
+            self._sync_ref, self._out.needs_sync = self._out.next_ref(), bool(self._unsaid)
             self._syncing, self._said = self._said, {}
             self._out.send(wire.Sync(ref=self._sync_ref, now=now))
 
@@ -142,7 +140,7 @@ class Reports:
 
     def _add(self, report: Unrecorded, table: dict[int, Unrecorded]) -> None:
         self._kept[id(report)] = table[id(report)] = report
-        self.needs_sync = True
+        self._out.needs_sync = True
         if len(self._kept) > MAX_REPORTS:
             self._forget(next(iter(self._kept)))
 

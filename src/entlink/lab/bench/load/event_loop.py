@@ -7,6 +7,8 @@ only when it has something to do itself, such as dialling. journal/lean-client.m
 import asyncio
 import selectors
 from collections.abc import Callable
+from functools import partial
+from types import MethodType
 from typing import Any, TypeVarTuple
 
 from entlink.model.time import MS, NEVER, SECOND
@@ -17,6 +19,11 @@ Ts = TypeVarTuple("Ts")
 
 MAX_TURN_NS = 100 * MS
 """Asyncio's next turn comes after all the readers that are ready, but waits no longer than this."""
+
+
+def _call(reader: Callable[[], object], _events: int) -> None:
+    """A closure for each reader would be four more objects to fetch from memory."""
+    reader()
 
 
 class _Selector(selectors.EpollSelector):
@@ -44,10 +51,7 @@ class LeanLoop(asyncio.SelectorEventLoop):
             self.wake_at = at
 
     def add_reader(self, fd: Any, callback: Callable[[*Ts], object], *args: *Ts) -> None:
-        def on_ready(_: int) -> None:
-            callback(*args)
-
-        self._poller.watch(fd, on_ready)
+        self._poller.watch(fd, MethodType(_call, partial(callback, *args) if args else callback))
         self._readers.add(fd)
 
     def remove_reader(self, fd: Any) -> bool:

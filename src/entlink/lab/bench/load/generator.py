@@ -9,6 +9,7 @@ import signal
 import sys
 import time
 from collections import Counter, deque
+from functools import partial
 from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
 from typing import Literal
@@ -137,19 +138,17 @@ class _Application:
     """A player on a connection."""
 
     def __init__(self, generator: "_Generator", credential: Credential, recorder: Recorder) -> None:
-        self._generator = generator
         self.alarm_at = NEVER
         self.connection = Connection(credential, self._handle)
         session, node, app = self.connection.session, credential.node, credential.app
         session.is_patient = True  # A player waits for no incoming order's outcome.
         self.player = Player(session, node, app, recorder.write, now_ns, tally=generator.tally)
+        self.player.on_earlier_wake = partial(generator.schedule_release, self)
 
     def _handle(self, event: Event) -> None:
         if type(event) is Rejected:
             sys.exit(f"{self.connection.session.credential} was rejected: {event.error}")
         self.player.handle(event)
-        if self.player.wake_at < self.alarm_at:
-            self._generator.schedule_release(self)
 
 
 class _Generator:

@@ -44,9 +44,13 @@ class Player:
         self.wake_at = NEVER
         self.tally: Counter[str] = Counter() if tally is None else tally
         """The orders placed here: `open`, or their outcome. Players may share one."""
+        self.on_earlier_wake: Callable[[], object] = int
+        """A host that does not look at `wake_at` after each event sets this."""
         self._session = session
         self._node, self._app = node, app
         self._record = record
+        self._note = record if true_time is None else self._record_in_true_time
+        """It takes a record whose `t` is on the application's clock."""
         self._clock = clock
         self._drifts = true_time is not None
         self._true_time = true_time or int
@@ -75,12 +79,24 @@ class Player:
         return [order.cursor for order in self._streams.values()]
 
     def submit(self, row: int, order: Order) -> None:
-        (terms, asked), now = _known(order.terms), self._clock()
-        placed = self._session.place(order.peer, self._app, terms, now, id=str(row))
+        terms, asked = _known(order.terms)
+        now, node, app, peer = self._clock(), self._node, self._app, order.peer
+        placed = self._session.place(peer, app, terms, now, id=str(row))
         self._hold(placed)
-        deadline_at = self._true_time(now + terms.deadline_ns) if self._drifts else None
-        about = self._about(placed.name, now)
-        self._record(records.Submitted(*about, order.peer, self._app, asked, row, deadline_at))
+        deadline_at = now + terms.deadline_ns if self._drifts else None
+        self._note(
+            records.Submitted(
+                now,
+                node,
+                app,
+                placed.name,
+                peer,
+                app,
+                asked,
+                row,
+                deadline_at and self._true_time(deadline_at),
+            )
+        )
 
     def advance(self) -> None:
         """Release the qubits that have been held for long enough."""
@@ -121,23 +137,28 @@ class Player:
         order = event.order
         if order.is_resumable:
             self._follow(order)
-        self._record(records.Acknowledged(*self._about(order.name), event.chance))
+        self._note(
+            records.Acknowledged(self._clock(), self._node, self._app, order.name, event.chance)
+        )
 
     def _on_incoming(self, event: events.OrderIncoming) -> None:
         order = event.order
         if order.is_resumable:
             self._follow(order)
-        self._record(records.Incoming(*self._about(order.name), _known(order.terms)[1]))
+        _, asked = _known(order.terms)
+        self._note(records.Incoming(self._clock(), self._node, self._app, order.name, asked))
         if self.has_predecessor:
             self._on_resumed(event)
 
     def _on_ended(self, event: events.OrderEnded) -> None:
         order, state, reason = event.order, event.outcome.state, event.outcome.reason
-        about = self._about(order.name)
         if order.is_requester and not order.holding:
+            about = self._about(order.name)
             self._record(records.LookedUp(*about, about[0], state, reason))
         else:
-            self._record(records.Outcome(*about, state, reason))
+            self._note(
+                records.Outcome(self._clock(), self._node, self._app, order.name, state, reason)
+            )
         self._close(order, state)
 
     def _on_refused(self, event: events.OrderRefused) -> None:
@@ -162,30 +183,31 @@ class Player:
         self._close(event.order, "unconfirmed")
 
     def _keep(self, order: ClientOrder, block: Block) -> None:
-        about = self._about(order.name, block.at_ns)
-        pairs = block.prefix, block.seqs, bytes(block.bells)
+        at, node, app, name = block.at_ns, self._node, self._app, order.name
+        prefix, seqs, bells = block.prefix, block.seqs, bytes(block.bells)
         if block.lost:
-            self._record(records.Lost(*about, *pairs, block.in_doubt))
-        elif isinstance(block, StoredBlock):
-            self._record(records.Stored(*about, *pairs, block.fidelities, block.period))
-            release_at = block.at_ns + order.terms.hold_ns
-            heapq.heappush(self._holds, (release_at, order.name, block.ids))
+            self._note(records.Lost(at, node, app, name, prefix, seqs, bells, block.in_doubt))
+        elif type(block) is StoredBlock:
+            bounds, period = block.fidelities, block.period
+            self._note(records.Stored(at, node, app, name, prefix, seqs, bells, bounds, period))
+            release_at = at + order.terms.hold_ns
+            heapq.heappush(self._holds, (release_at, name, block.ids))
             if release_at < self.wake_at:
                 self.wake_at = release_at
-        elif isinstance(block, MeasuredBlock):
-            self._record(
-                records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
-            )
+                self.on_earlier_wake()
+        elif type(block) is MeasuredBlock:
+            bases, bits = bytes(block.bases), bytes(block.outcomes)
+            self._note(records.Measured(at, node, app, name, prefix, seqs, bells, bases, bits))
             self._save(order, block.end)
 
     def _save(self, order: ClientOrder, through: int) -> None:
         now = self._clock()
-        self._record(records.Cursor(*self._about(order.name, now), through))
+        self._note(records.Cursor(now, self._node, self._app, order.name, through))
         self._session.acknowledge(order, through, now)
 
     def _release(self, name: str, pair_ids: list[str], at: int) -> None:
         self._session.release(pair_ids, self._clock())
-        self._record(records.Released(*self._about(name, at), len(pair_ids)))
+        self._note(records.Released(at, self._node, self._app, name, len(pair_ids)))
 
     def _follow(self, order: ClientOrder) -> None:
         self._streams[order.name] = order
@@ -200,6 +222,10 @@ class Player:
     def _hold(self, order: ClientOrder) -> None:
         self._open[order.name] = order
         self.tally["open"] += 1
+
+    def _record_in_true_time(self, record: Any) -> None:
+        record.t = self._true_time(record.t)
+        self._record(record)
 
     def _about(self, order: str, now: int | None = None) -> tuple[int, str, str, str]:
         now = self._clock() if now is None else now
