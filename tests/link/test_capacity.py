@@ -91,3 +91,15 @@ def test_a_long_path_is_not_late_but_a_wait_on_it_is():
     path = Excess()
     assert [path.of(delay_ms * MS) for delay_ms in (12, 12, 15)] == [0, 0, 3 * MS]
     assert [path.of(30 * MS) for _ in range(100)][-1] < 100 * US
+
+
+@pytest.mark.parametrize("is_excused", [False, True])
+def test_the_work_of_a_restart_is_not_taken_for_the_cost_of_orders(is_excused):
+    capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+    capacity.excuse(SECOND * is_excused)
+    for now in range(700 * MS, SECOND, MS):
+        capacity.spend(MS, now)
+        capacity.timer_ran(5 * MS, 1 / 30)
+    assert (capacity.wait_ns(20, SECOND) < 50 * MS) == is_excused
+    begun = flood(capacity, 5 * MS, 2, 3000)  # A real overload is still seen afterwards.
+    assert 160 < begun[2] < 194

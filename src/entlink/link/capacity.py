@@ -32,8 +32,8 @@ PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1)
 CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
-_LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE = range(7)
-_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(7, SHARED_CELLS)
+_LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO = range(8)
+_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(8, SHARED_CELLS)
 REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
 _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
@@ -94,6 +94,13 @@ class Capacity:
 
     def handed_over(self, late_ns: int, weight: float) -> None:
         self._cells[_HANDED] += (min(late_ns, _MOST_COUNTED_NS) - self._cells[_HANDED]) * weight
+
+    def excuse(self, until: int) -> None:
+        """Until then, work that will not recur fills the cores, and shows nothing about orders.
+
+        They keep their cost and still wait for their turns, but their backlog makes no gap.
+        """
+        self._cells[_EXCUSED_TO] = until
 
     def spend(self, cpu_ns: int, now: int) -> int:
         """Count CPU time that has been used. Returns the gap."""
@@ -160,6 +167,10 @@ class Capacity:
         cells, aims = self._cells, self._aims
         share, rate = min(cells[_CPU] / span_ns / self._cores, 1), cells[_ORDERS] / span_ns
         cells[_REVIEWED_AT], cells[_CPU], cells[_ORDERS] = now, 0, 0
+        if now - span_ns < cells[_EXCUSED_TO]:
+            cells[_LATE] = cells[_HANDED] = 0
+            cells[_ASKED_TO] = min(cells[_ASKED_TO], cells[_BOOKED_TO])
+            return
         weight = span_ns / (span_ns + _WINDOW_NS)
         cells[_SHARE] += (share - cells[_SHARE]) * weight
         cells[_RATE] += (rate - cells[_RATE]) * weight

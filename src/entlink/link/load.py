@@ -87,6 +87,12 @@ class Load(metaclass=Slotted):
             self._lately_ns, self._heavy_until = _MOST_COUNTED_NS, now + _HEAVY_FOR_NS
             self._follow_spell(now)
 
+    def note_recovery(self, until: int) -> None:
+        """A hub that has restarted keeps itself and all its neighbours busy until then."""
+        self._own.excuse(until)
+        if self._machine:
+            self._machine.excuse(until)
+
     def rest_ns(self, wanted_ns: int) -> int:
         """A pause between measurements hides a spell's end, so it is only as long as helps."""
         crowd_ns = int(_REST_PER_NODE_NS * self._nodes_per_core)

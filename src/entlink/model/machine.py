@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-SHARED_CELLS = 15
+SHARED_CELLS = 16
 
 
 class Machine(NamedTuple):

@@ -13,6 +13,7 @@ import msgspec
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.names import link_name
+from entlink.model.time import MS
 from entlink.node.node import Node, Output
 from entlink.node.workers import messages
 from entlink.node.workers.board import SharedIncoming
@@ -30,6 +31,9 @@ from entlink.wire.client_messages import Accept, Error, Hello
 
 WORKERS = ".workers"
 """Stands for the other workers, among the names of applications."""
+
+_SETTLING_NS, _LONGEST_RECOVERY_NS = 200 * MS, 1500 * MS
+"""After a start, clients come back for up to the second time, and each makes work for the first."""
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Message).decode
@@ -73,6 +77,7 @@ class Worker(Node):
         self._outlets: dict[int, int] = {}  # the stream of messages to each worker
         self._reserving: list[SharedIncoming] = []
         self._has_new_input = False
+        self._started_at = now
 
         links, tell = self.links, self._tell
         self._names = names = ClaimingOrdering(
@@ -105,6 +110,7 @@ class Worker(Node):
 
     def join(self, streams: Streams) -> None:
         self.streams = streams
+        self.load.note_recovery(self._started_at + 2 * _SETTLING_NS)
         for other in self._others:
             self._outlets[other] = streams.dial(other)
             self._tell(other, Greeting(self._share.worker))
@@ -112,6 +118,8 @@ class Worker(Node):
     def client_connected(self, connection: int, made_at: int, now: int) -> None:
         super().client_connected(connection, made_at, now)
         self._homed[connection] = _Client(self, connection)
+        if _SETTLING_NS < now - self._started_at < _LONGEST_RECOVERY_NS:
+            self.load.note_recovery(now + _SETTLING_NS)
 
     def worker_connected(self, stream: int) -> None:
         self._unread[stream] = b""

@@ -62,5 +62,4 @@ class WorkerHost(NodeHost):
         loop, worker, (_, _, sockets, door, paths) = self._loop, self._worker, self._post
         streams = WorkerStreams(loop, sockets.tcp, worker, self._settings.tls, door, paths)
         worker.join(streams)
-        worker.use_stopwatch(streams.cpu_ns_but_for_greetings)
         return UdpPort(loop, sockets.udp, worker.datagram_received), streams

@@ -6,7 +6,6 @@ import socket
 import ssl
 from contextlib import suppress
 from select import EPOLLIN
-from time import thread_time_ns
 
 from entlink.node.workers.worker import WORKERS, Worker
 from entlink.runtime.io.listener import MAX_CONNECTIONS, ClientListener, _Connection
@@ -44,7 +43,6 @@ class WorkerStreams(ClientListener):
         self._worker = worker
         self._door, self._door_paths = door, door_paths
         self._dialled: set[int] = set()
-        self._greetings_ns = 0
         loop.watch(door.fileno(), self._let_in)
 
     def dial(self, worker: int) -> int:
@@ -64,17 +62,6 @@ class WorkerStreams(ClientListener):
 
     def worker_lost(self) -> None:
         signal.raise_signal(signal.SIGTERM)
-
-    def cpu_ns_but_for_greetings(self) -> int:
-        """A crowd that reconnects would otherwise make orders seem dear, for a second after it."""
-        return thread_time_ns() - self._greetings_ns
-
-    def _take_turn(self, connection: _Connection) -> None:
-        party = connection.party
-        before_ns = party.took_ns
-        super()._take_turn(connection)
-        if connection.reads <= 1 or party is self._parties[WORKERS]:
-            self._greetings_ns += party.took_ns - before_ns
 
     def _let_in(self, _events: int) -> None:
         with suppress(OSError):
