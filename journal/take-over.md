@@ -52,14 +52,14 @@ orders at full size. That machine was short of CPU, so how much of the loss was 
 
 ## Results
 
-`python -m benchmarks.lost_hosts --seconds 12 --seed 601` ran the whole metro as eight hosts and a standby on 32 cores, at 4f992e74. There was time for only seven faults of the thirty.
+`python -m benchmarks.lost_hosts --seed 301` ran the whole metro as eight hosts and a standby on 32 cores, with the source of 26d6da29.
 None had a violation, a failed key order or a move by mistake. Times are from the fault.
 
 | Fault | Runs | Parts moved after | All links served after | Untouched links, against no fault |
 |---|---|---|---|---|
-| `lose_host` | 3 | 2.2 to 2.7 s | 2.7 to 3.3 s | 0.995 to 0.996 |
-| `pause_host` | 2 | 2.1 to 2.8 s | 2.9 to 3.4 s | 0.995 to 1.003 |
-| `cut_host` | 2 | 2.5 to 2.6 s | 3.0 to 3.2 s | 0.997 to 1.000 |
+| `lose_host` | 10 | 2.2 to 2.9 s | 2.8 to 3.5 s | 0.990 to 1.002 |
+| `pause_host` | 10 | 2.1 to 2.8 s | 2.7 to 3.4 s | 0.989 to 1.007 |
+| `cut_host` | 10 | 2.4 to 2.8 s | 3.0 to 3.5 s | 0.994 to 1.004 |
 
 Eight earlier faults, before the knocks were paced and on a machine that was short of CPU, served after 3.0 to 4.4 s, and once after 5.9 s. All these networks were seconds old, and so had almost no archive to copy.
 
