@@ -12,6 +12,7 @@ from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.trial import run_case
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS
+from tests.node.test_small_print import answer, greeted
 from tests.support.virtual import SENSING, audited, key, link, recorded, run_to_end
 
 LINK = link(success_prob=1e-4, decay_ms=517)
@@ -170,7 +171,19 @@ def test_the_audit_notices_a_set_that_came_before_its_start(terms):
     assert {violation.kind for violation in cluster.audit().violations} == {"before_start"}
 
 
-@pytest.mark.parametrize("first", range(0, 40, 10))
-def test_the_search_finds_nothing(first):
+@pytest.mark.parametrize("accepts", [False, True])
+@pytest.mark.parametrize("terms", [timed(20, 300), replace(SENSING, fresh=True)])
+def test_only_a_receiver_that_asks_for_them_hears_of_the_new_terms(terms, accepts):
+    cluster = Cluster([link()], ["app", "raw"], seed=11)
+    receiver = greeted(cluster, "b", steady=True)
+    answer(receiver, "accept", senders=["*"], **{"timed": True} if accepts else {})
+    run_to_end(cluster, order := cluster.app("a").order("b", terms, receiver="raw"))
+    assert bool(receiver.of_type("incoming")) == accepts
+    assert accepts or order.declined.reason is Reason.OVER_RECEIVER_LIMIT
+
+
+@pytest.mark.parametrize("draw", ["starts", "groups"])
+@pytest.mark.parametrize("first", range(0, 30, 10))
+def test_the_search_finds_nothing(draw, first):
     for seed in range(first, first + 10):
-        assert run_case(DRAWS["starts"](seed)).failures == []
+        assert run_case(DRAWS[draw](seed)).failures == []

@@ -96,6 +96,8 @@ class Accept(_Question):
     """It only repeats what this client said before it reconnected."""
     lifeline: Lifeline = ""
     """While it holds, the node keeps this client's unacknowledged pairs."""
+    timed: bool = False
+    """It also lets in orders with `start_ms` or `fresh`, such as the legs of groups."""
 
 
 class Order(_Request, omit_defaults=True):

@@ -297,6 +297,7 @@ def accept(
     max_hold_ms: float = MAX_HOLD_MS,
     max_open: int = 256,
     max_periods: int = MAX_PAIRS,
+    timed: bool = True,
     bases: Sequence[Basis] = wire.DEFAULT_BASES,
 ) -> Steps[None]:
     """Let orders in from senders named `node/application`, with `*` for anything; none, to stop.
@@ -310,7 +311,7 @@ def accept(
     limits = {"max_pairs": max_pairs, "max_hold_ms": max_hold_ms, "max_open": max_open}
     client.session.show_life()
     ref = client.session.accept(
-        senders, now_ns(), bases=tuple(bases), max_periods=max_periods, **limits
+        senders, now_ns(), bases=tuple(bases), max_periods=max_periods, timed=timed, **limits
     )
     client._accept_sent = turn
     client._accepting |= bool(senders)

@@ -113,7 +113,10 @@ class Gathering:
     def _book(self) -> GroupSteps[None]:
         """The first round goes alone, or the nodes' work on the others would delay its start."""
         life_ms = rounds.life_ms(self._links.values(), self._terms)
-        first, *later = rounds.timetable(self._terms, life_ms, len(self._links))
+        table = rounds.timetable(self._terms, life_ms, len(self._links))
+        if not (table := list(filter(self._has_time_for, table))):
+            raise Unanswered(self.name, Reason.DEADLINE)
+        first, *later = table
         self._place(first)
         until = self._submitted + min(later[0].start_ns // 3, _HEAD_START_NS) if later else 0
         while any(leg.is_unanswered for leg in self.legs) and self._clock() < until:
@@ -123,8 +126,11 @@ class Gathering:
         if reasons - {Reason.HOPELESS, Reason.OVERLOADED}:
             return  # No later round would get in either.
         self._probes = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(first))
-        for terms in later:
+        for terms in filter(self._has_time_for, later):
             self._place(terms)
+
+    def _has_time_for(self, leg: Terms) -> bool:
+        return self._clock() < self._submitted + leg.deadline_ns - leg.unanswered_margin_ns
 
     def _place(self, terms: Terms) -> None:
         for number, (peer, receiver) in enumerate(self._receivers.items()):
@@ -203,14 +209,15 @@ class Gathering:
         if not (is_final or any(map(_is_whole, self._rounds))):
             return
         chances, if_free = [_chance(legs) for legs in self._rounds], self._chance_if_free()
-        chance = rounds.chance_of(chances, if_free)
+        chance = rounds.chance_of(chances, if_free or 1.0)  # Without quotes, assume the worst.
         if chance >= self._terms.confidence and chance > 0:
             self.chance = chance
         elif is_final:
             raise (yield from self._refusal(chances, if_free, chance))
 
     def _chance_if_free(self) -> float:
-        return math.prod([quote.chance for quote in self._asker.quotes(self._probes)] or [0.0])
+        quotes = self._asker.quotes(self._probes)
+        return rounds.chance_if_free([quote.chance for quote in quotes] or [0.0])
 
     def _refusal(
         self, chances: list[float], if_free: float, chance: float

@@ -20,6 +20,8 @@ _FIRST_START_MS, _FIRST_START_MS_PER_LINK = 3, 0.5
 """The links need this long to admit the first round."""
 _GAP_MS = 3
 """The receivers need this long to hear that a round has failed, and to release its sets."""
+_AFTER_A_ROUND = 0.1
+"""A leg's risk is this much higher while the last round's sets are still being released."""
 
 
 def life_ms(links: Iterable[Calibration], terms: Terms) -> float:
@@ -62,9 +64,15 @@ def chance_of(rounds: Sequence[float], if_free: float) -> float:
     Fresh rounds have independent luck. But an order that holds up one round may hold up the next
     too, so whatever a round's chance lacks of `if_free` is taken to strike all rounds together.
     """
-    if_free = max(if_free, *rounds, 0.0)
-    likeliest_first = enumerate(sorted(rounds, reverse=True))
-    return min(sum([each * (1 - if_free) ** n for n, each in likeliest_first], 0.0), MOST_CONFIDENT)
+    chance, unlucky = 0.0, 1.0
+    for each in sorted(rounds, reverse=True):
+        chance, unlucky = chance + each * unlucky, unlucky * (1 - max(each, if_free))
+    return min(chance, MOST_CONFIDENT)
+
+
+def chance_if_free(legs: Iterable[float]) -> float:
+    """A round's chance on free links, given that of each leg by itself."""
+    return math.prod(max(leg - _AFTER_A_ROUND * min(1 - leg, leg), 0) for leg in legs)
 
 
 def on_a_free_link(leg: Terms) -> Terms:

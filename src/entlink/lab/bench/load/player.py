@@ -18,7 +18,7 @@ from entlink.model.orders import MAX_PAIRS, Quote, Terms
 from entlink.model.time import NEVER
 from entlink.wire import client_messages as wire
 
-LIMITS = {"max_open": MAX_OPEN_ORDERS, "max_periods": MAX_PAIRS}
+LIMITS = {"max_open": MAX_OPEN_ORDERS, "max_periods": MAX_PAIRS, "timed": True}
 
 
 class Player:

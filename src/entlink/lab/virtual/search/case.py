@@ -39,6 +39,14 @@ class CaseOrder(Struct, frozen=True):
     meddling: tuple[Meddling, ...] = ()
 
 
+class CaseGroup(Struct, frozen=True):
+    at_s: float
+    app: str
+    node: str
+    peers: tuple[str, ...]
+    terms: Terms
+
+
 class Strike(Struct, frozen=True):
     fault: Fault
     moment: Moment
@@ -61,6 +69,7 @@ class Case(Struct, frozen=True):
     processor: ProcessorSettings = DEFAULT_PROCESSOR
     copying: CopyBounds | None = None
     """In place of the real bounds: which archives an empty end copies late, and how slowly."""
+    groups: tuple[CaseGroup, ...] = ()
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -77,6 +86,7 @@ class Case(Struct, frozen=True):
         for r in self.requests:
             extras = "".join(f" {meddling}" for meddling in r.meddling)
             yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
+        yield from map(repr, self.groups)
         for strike in self.strikes:
             cue, step = strike.moment.cue, strike.moment.step
             after = f", after a record of {cue.__name__}" if cue else ""

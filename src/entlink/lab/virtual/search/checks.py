@@ -271,11 +271,14 @@ def _leaks_at(report: wire.Report) -> Iterator[Failure]:
 def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     """The audit checks that the answers agree with the outcomes."""
     start, links, damaged = len(cluster.history), {}, list[str]()
-    for request in case.requests:
-        name = order_name(request.node, request.app, request.id)
-        links[name] = link_name(request.node, request.peer)
-        for node in (request.node, request.peer):
-            cluster.app(node, request.app).player.look_up(name, on_error=damaged.append)
+    orders = [(order_name(r.node, r.app, r.id), r.app, r.peer) for r in case.requests]
+    for hub in cluster.applications.values():
+        legs = (leg for group in hub.groups for leg in group.gathering.legs)
+        orders += [(leg.name, hub.credential.app, leg.peer) for leg in legs]
+    for name, app, peer in orders:
+        links[name] = link_name(origin_of(name), peer)
+        for node in (origin_of(name), peer):
+            cluster.app(node, app).player.look_up(name, on_error=damaged.append)
     for application in cluster.applications.values():
         application.nudge()
     cluster.loop.run_until(cluster.loop.now + PROBE_ANSWER_NS)

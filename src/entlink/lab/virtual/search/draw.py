@@ -27,7 +27,7 @@ from entlink.lab.virtual.search.noise import with_noise
 from entlink.lab.virtual.search.overdue import with_overdue_order
 from entlink.lab.virtual.search.programs import with_programs
 from entlink.lab.virtual.search.standing import with_standing
-from entlink.lab.virtual.search.starts import with_starts
+from entlink.lab.virtual.search.starts import with_groups, with_starts
 from entlink.lab.virtual.search.strikes import (
     LOSES_DISK,
     both_disks_lost,
@@ -196,6 +196,10 @@ def draw_starts_case(seed: int) -> Case:
     return _with_enough_retention(with_starts(Random(f"starts/{seed}"), case))
 
 
+def draw_groups_case(seed: int) -> Case:
+    return _with_enough_retention(with_groups(Random(f"groups/{seed}"), draw_starts_case(seed)))
+
+
 def _perhaps_patient(draw: Callable[[int], Case], seed: int) -> Case:
     case, is_patient = draw(seed), Random(f"patience/{seed}").random() < 0.5
     return replace(case, timing=replace(case.timing, patient_clients=is_patient))
@@ -218,7 +222,10 @@ _DRAWS: dict[str, Callable[[int], Case]] = {
 }
 DRAWS: dict[str, Callable[[int], Case]] = {
     name: partial(_perhaps_patient, draw)
-    for name, draw in (_DRAWS | {"drains": draw_drains_case, "starts": draw_starts_case}).items()
+    for name, draw in (
+        _DRAWS
+        | {"drains": draw_drains_case, "starts": draw_starts_case, "groups": draw_groups_case}
+    ).items()
 }
 
 

@@ -1,12 +1,17 @@
-"""Gives a case sets that are fresh or name their start, and standing orders that name theirs."""
+"""Gives a case sets that are fresh or name their start, and standing orders that name theirs.
+
+Groups are made of such sets.
+"""
 
 from random import Random
 
 from msgspec.structs import replace
 
-from entlink.lab.virtual.search.case import Case
+from entlink.lab.virtual.search.case import Case, CaseGroup
 from entlink.lab.virtual.search.strikes import log_uniform
 from entlink.model.orders import MAX_START_MS, Terms
+from entlink.model.physics import werner_fidelity
+from entlink.model.time import MS
 
 
 def with_starts(rng: Random, case: Case) -> Case:
@@ -17,6 +22,28 @@ def with_starts(rng: Random, case: Case) -> Case:
         for request in case.requests
     )
     return replace(case, requests=tuple(requests))
+
+
+def with_groups(rng: Random, case: Case) -> Case:
+    """One node gets one more link, and orders groups on all its links just before the faults."""
+    first = case.links[0]
+    hub, apps = rng.choice((first.a, first.b)), sorted({r.app for r in case.requests})
+    links = (*case.links, replace(first, a=hub, b="z"))
+    own = [link for link in links if hub in (link.a, link.b)]
+    peers = tuple(link.b if link.a == hub else link.a for link in own)
+    pair_ms = max(1000 / (link.emitters * link.calibration.emitter_rate) for link in own)
+    groups = []
+    for at_s in (case.requests[0].at_s, *(strike.fault.at_s for strike in case.strikes[:6])):
+        pairs = rng.randint(1, max(min(link.qubits for link in own) // 2, 1))
+        life_ms = pairs * pair_ms * log_uniform(rng, 1, 6) + log_uniform(rng, 5, 50)
+        fidelity = min(werner_fidelity(k.fidelity, k.decay_ms, life_ms * MS) for k in own)
+        deadline_ms, hold_ms = round(life_ms * rng.uniform(1, 6) + 10), rng.choice((1, 20, 200))
+        holding = True, hold_ms, rng.choice((0, 0, 0.5, 0.95)), rng.choice((None, None, 1))
+        terms = Terms("keep", pairs, round(fidelity - 1e-4, 4), deadline_ms, *holding)
+        before_s = round(max(at_s - rng.uniform(0, life_ms / 1000), 0), 4)
+        groups.append(CaseGroup(before_s, rng.choice(apps), hub, peers, terms))
+    habits = case.habits | {f"z/{app}": case.habits[f"{hub}/{app}"] for app in apps}
+    return replace(case, links=links, habits=habits, groups=tuple(groups))
 
 
 def _timed(rng: Random, terms: Terms) -> Terms:

@@ -67,6 +67,8 @@ def _simplifications(case: Case) -> Iterator[Case]:
     for size in (size for size in (16, 8, 4, 2, 1) if size <= len(requests)):
         for i in range(0, len(requests), size):
             yield replace(case, requests=requests[:i] + requests[i + size :])
+    for i in range(len(case.groups)):
+        yield replace(case, groups=case.groups[:i] + case.groups[i + 1 :])
     for i in range(len(strikes)):
         yield replace(case, strikes=strikes[:i] + strikes[i + 1 :])
     for i, request in enumerate(requests):

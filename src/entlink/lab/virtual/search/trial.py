@@ -18,8 +18,9 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.hosts import strike_hosts
 from entlink.lab.virtual.search import checks
 from entlink.lab.virtual.search.attrition import bounds_of
-from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling
+from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, Meddler, Meddling
 from entlink.lab.virtual.search.checks import PROBE, Failure
+from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.repeats import SecondClients
 from entlink.lab.virtual.search.usage import jump_wall_clocks, usage_is_exact
 from entlink.model.names import order_name
@@ -65,6 +66,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.operations_done_once(cluster)
             failures += checks.swaps_are_right(cluster)
             failures += usage_is_exact(case, cluster)
+            failures += groups_are_true(cluster)
             failures += repeats.failures()
             failures += (Failure("served_in_two_places", k) for k in cluster.moves.served_twice)
             tally = _tally(cluster, report) + Counter({"IDs used again": len(repeats.placed)})
@@ -107,7 +109,12 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
                 continue
             who = _meddler(cluster, request, meddling.by)
             cluster.at(request.at_s + meddling.after_s, who.post, _meddle, who, meddling, name)
-    cluster.run(max((request.at_s for request in case.requests), default=0))
+    for group in case.groups:
+        hub = cluster.app(group.node, group.app)
+        cluster.at(group.at_s, hub.post, _place_group, hub, group)
+    cluster.run(
+        max([each.at_s for each in case.requests] + [g.at_s for g in case.groups], default=0)
+    )
     cluster.run_until(lambda: not cluster.faults.pending, within_s=checks.DAY_S)
     cluster.loop.run_until(cluster.faults.healed_at)
 
@@ -115,6 +122,11 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
 def _place(requester: ApplicationProcess, request: CaseOrder) -> None:
     if not requester.session.closed:
         requester.player.place(request.peer, request.terms, id=request.id)
+
+
+def _place_group(hub: ApplicationProcess, group: CaseGroup) -> None:
+    if not hub.session.closed:
+        hub.group(group.peers, group.terms)
 
 
 def _meddler(cluster: Cluster, request: CaseOrder, by: Meddler) -> ApplicationProcess:
@@ -140,6 +152,8 @@ def _tally(cluster: Cluster, report: AuditReport) -> Counter[str]:
     for periods in filter(None, (order.periods for order in report.orders)):
         tally.update({"periods reported": periods.reported, "periods served": periods.served})
     tally["swaps"] = sum(len(each.notebook.swaps) for each in cluster.applications.values())
+    groups = (group for each in cluster.applications.values() for group in each.groups)
+    tally.update(f"groups: {type(group.result).__name__}" for group in groups if group.result)
     tally["pairs delivered"] = report.pairs_delivered
     tally["pairs one-sided"] = report.pairs_one_sided
     tally.update(f"faults: {r.action}" for r in cluster.history if isinstance(r, records.Fault))
