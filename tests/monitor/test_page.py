@@ -1,7 +1,9 @@
 """The dashboard's page, in a real browser."""
 
+import os
 import random
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -301,7 +303,7 @@ def test_a_drained_link_and_a_restart_are_shown_as_planned_work(cluster, dashboa
         assert not any(thread.map(partial(command, cluster.layout, "drain"), ("a:b", "c")))
     expect(page.locator("#map line.drained")).to_have_attribute("data-name", "a:b")
     expect(page.locator("#map circle.draining")).to_have_attribute("data-name", "c")
-    cluster.kill_and_restart("c")
+    os.kill(cluster.supervisor.pids()["c"], signal.SIGTERM)
     expect(page.locator("#events .pill.planned_restart")).to_have_count(1)
     expect(page.locator("#health")).to_have_text("Planned work; all else serving")
     page.get_by_role("button", name="drained").click()

@@ -9,13 +9,15 @@ import sys
 
 import pytest
 
+from entlink import Client
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from entlink.monitor import sweep
+from entlink.monitor.events import Events
 from entlink.runtime import linux
 from entlink.wire import client_messages as wire
 from tests.support.cluster import FAST, eventually
-from tests.support.commands import command
+from tests.support.commands import await_link, command
 from tests.support.monitor import running_dashboard
 from tests.support.virtual import link
 
@@ -111,3 +113,21 @@ def test_only_a_few_nodes_are_asked_at_once_unless_they_are_slow(monkeypatch, sl
     monkeypatch.setattr(sweep, "_SLOW_S", slow_s)
     assert len(sweep.sweep(None, range(50), 1)) == 50
     assert max(counts) == most
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_restart_between_two_polls_is_planned_only_after_a_clean_stop(cluster, workers):
+    def poll():
+        await_link(cluster.layout, "a", "b")
+        with Client(cluster.credential("b", "operator")) as client:
+            return client.inspect()
+
+    assert command(cluster.layout, "workers", workers, "b") == 0
+    cluster.kill_and_restart("b")
+    events, first = Events(), poll()
+    assert command(cluster.layout, "restart", "b") == 0
+    events.compare_reports(first, second := poll(), 0)
+    cluster.kill_and_restart("b")
+    events.compare_reports(second, poll(), 0)
+    assert [event.kind for event in events.latest] == ["restarted", "planned_restart"]
+    assert events.unplanned_restarts == {"b": 1}

@@ -52,6 +52,7 @@ def test_a_drain_a_move_and_a_stop_are_shown_as_such_and_fire_no_alert(
     )
     assert f"drained a:b\nmoved   a to {SPARE}\n" in said
     assert events(dashboard) >= {("a:b", "drained"), ("a", "moved"), ("c", "stopped")}
+    assert ("a", "restarted") not in events(dashboard)
     site.said(capsys, "drain", "a:b", "--undo", status=0)
     await_link(site.first, "a", "b")
     assert_fired(tmp_path, [text for text in scrapes for _ in range(60)], [])

@@ -112,6 +112,7 @@ class NodeConfig(Struct, frozen=True):
     removed_links: tuple[LinkEnd, ...] = ()
     processor: ProcessorEnd | None = None
     incarnation: int = 0
+    follows_clean_stop: bool = False
 
 
 class StationConfig(Struct, frozen=True):

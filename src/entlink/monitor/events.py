@@ -15,7 +15,7 @@ from entlink.wire.client_messages import Report
 MAX_EVENTS = 500
 _OF_A_NODE = ("catching_up", "draining")
 _AFTERMATH_S = 30
-"""A restart this soon after planned work on the node or link is taken for a part of that."""
+"""A station's restart this soon after planned work on its link is taken for a part of that."""
 
 logger = logging.getLogger("entlink.monitor")
 
@@ -36,6 +36,12 @@ def has_restarted(old: Report, new: Report) -> bool:
     return new.run != old.run or new.uptime_s <= old.uptime_s
 
 
+def _kind_of_restart(old: Report, new: Report) -> str:
+    if old.links and new.links and old.links[0].incarnation != new.links[0].incarnation:
+        return "reset"  # The move or the take-over is an event of its own.
+    return "planned_restart" if new.counters.get("clean_starts") == new.workers else "restarted"
+
+
 class Events:
     def __init__(self) -> None:
         self.latest: deque[NetworkEvent] = deque(maxlen=MAX_EVENTS)
@@ -53,9 +59,8 @@ class Events:
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
         if is_new_run := has_restarted(old, new):
-            is_planned = old.draining or self._was_worked_on(new.node, time_s)
-            self.unplanned_restarts[new.node] += not is_planned
-            kind = "planned_restart" if is_planned else "restarted"
+            kind = _kind_of_restart(old, new)
+            self.unplanned_restarts[new.node] += kind == "restarted"
             self._add(NetworkEvent(time_s, new.node, kind, "its counters begin again"))
         earlier = {link.peer: link for link in old.links}
         named = {
@@ -89,7 +94,7 @@ class Events:
             view.name: time_s
             if is_upgrading or view.state in PLANNED
             else self._worked_on_s.get(view.name, -math.inf)
-            for view in views
+            for view in overview.links
         }
         for view in views:
             was = before.get(view.name, "serving")

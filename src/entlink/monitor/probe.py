@@ -11,7 +11,7 @@ from msgspec import Struct
 from entlink.client.aio import AsyncClient
 from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
-from entlink.client.errors import CredentialError, EntlinkError, InvalidRequest
+from entlink.client.errors import CredentialError, EntlinkError
 from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
@@ -50,14 +50,7 @@ class NodeProbe:
 
     async def inspect_afresh(self) -> Reading:
         """The report also shows a part of an idle link that has only just died."""
-
-        async def inspect(client: AsyncClient) -> Report:
-            try:
-                return await client.inspect(fresh=True)
-            except InvalidRequest:  # The node has yet to be upgraded.
-                return await client.inspect()
-
-        return await self.ask(inspect)
+        return await self.ask(lambda client: client.inspect(fresh=True))
 
     async def look_up(self, order: str) -> Status | NoAnswer:
         return await self.ask(lambda client: client.look_up(order))

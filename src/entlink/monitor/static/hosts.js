@@ -4,7 +4,7 @@ import { anchor, byId, html, patch, pill, table } from "./dom.js";
 import { hostTrait } from "./network.js";
 import { number, plural } from "./numbers.js";
 
-const MAX_NAMED = 6;
+const MAX_NAMED = 3;
 
 export const arrival = ({ moves, taken_from }) => (taken_from ? `taken over from ${taken_from}` : plural(moves, "move"));
 

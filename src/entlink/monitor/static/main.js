@@ -73,9 +73,10 @@ async function refreshNetwork() {
   const { health } = answer.overview, [colour, text] = HEALTH[health], { length } = network.restarts;
   const shaken = network.links.filter((link) => link.restarted).length;
   const unrest = [length && plural(length, "restart"), shaken && `a station's restart on ${plural(shaken, "link")}`];
-  if (!unrest.some(Boolean)) return showHealth(colour, text);
-  const lately = `${unrest.filter(Boolean).join(" and ")} in the last ${RECENT_S / 60} min`;
-  showHealth(health === "ok" ? "overloaded" : colour, `${text} · ${lately}`);
+  const lost = answer.overview.takeover?.hosts.filter((host) => host.state === "lost").length;
+  const lately = unrest.some(Boolean) && `${unrest.filter(Boolean).join(" and ")} in the last ${RECENT_S / 60} min`;
+  const worries = [lost && `${plural(lost, "host")} lost`, lately].filter(Boolean);
+  showHealth(worries.length && health !== "down" ? "overloaded" : colour, [text, ...worries].join(" · "));
 }
 
 function signIn(token, complaint = "Not signed in") {

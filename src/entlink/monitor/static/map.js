@@ -63,7 +63,7 @@ export class NetworkMap {
     const { nodes, links } = this.#network, { zoom, x, y } = this.#view;
     const { width, height } = this.root.getBoundingClientRect();
     const crowded = links.length > CROWD;
-    const margin = crowded ? 26 : Math.min(width, height) / Math.max(4, links.length / 2);
+    const margin = Math.max(26, crowded ? 0 : Math.min(width, height) / Math.max(4, links.length / 2));
     for (const node of nodes) {
       node.px = x + zoom * (margin + node.x * (width - 2 * margin));
       node.py = y + zoom * (margin + node.y * (height - 2 * margin));

@@ -35,6 +35,7 @@ class Console:
         self._host = host
         self._roll_call = RollCall(links)
         self._started_at = started_at
+        self._clean_starts = int(clients.config.follows_clean_stop)
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
     def handle(
@@ -119,7 +120,7 @@ class Console:
             len(self._clients.connections),
             self._host.draining,
             self._host.log.complaint,
-            {"syncs": self._host.log.syncs},
+            {"syncs": self._host.log.syncs, "clean_starts": self._clean_starts},
             reports_of(self._links.present),
             self._run,
             dict(self._clients.waits.buckets),

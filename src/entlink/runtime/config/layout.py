@@ -134,5 +134,9 @@ class Layout:
         """Lock files of the running processes, and their fault schedules."""
         return self.directory / "run"
 
+    def clean_stop(self, node: str, ledger: Path) -> Path:
+        """It exists from a clean stop of the process with that ledger, until its next start."""
+        return self.run / f"{node}.{ledger.name}.clean"
+
     def lock(self, name: str) -> Path:
         return self.run / f"{name}.lock"

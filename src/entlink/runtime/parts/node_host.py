@@ -5,6 +5,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from entlink.model.config import NodeConfig
 from entlink.model.machine import Machine
 from entlink.model.time import SECOND
@@ -51,7 +53,10 @@ class NodeHost:
         self._layout = layout
         self._settings = settings
         self._names = NameBook(loop, settings.address.host, self._configure)
-        config = self._config()
+        config, self._clean_stop = self._config(), layout.clean_stop(settings.name, folder)
+        with suppress(OSError):
+            self._clean_stop.unlink()
+            config = replace(config, follows_clean_stop=True)
         owner, self._started_at = settings.network.owner_of_disk(settings.name), now_ns()
         try:
             self._restored = folder / disk_swap.RESTORED
@@ -150,6 +155,8 @@ class NodeHost:
             self._syncer.finish()
             self.turn()
         self._ledger.close()
+        with suppress(OSError):
+            files.write(self._clean_stop, b"", files.PRIVATE)
 
     def abandon(self) -> None:
         """Its disk is left as a kill would leave it."""
