@@ -10,6 +10,7 @@ from entlink.lab.audit.promises.chances import tail
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.trial import run_case
+from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS
 from tests.node.test_small_print import answer, greeted
@@ -135,6 +136,38 @@ def test_timed_and_ordinary_orders_keep_each_others_chances(beside):
         assert_chances_hold(orders)
         assert sum(bool(order.chance) for order in orders) > 0.3 * len(orders)
     audited(cluster)
+
+
+def phase_spreads_ms(cluster, orders):
+    """By period, how far apart the hub got its sets. Warm memories deliver as a period starts."""
+    times = [{r.period: r.t for r in recorded(cluster, records.Stored, "h", o)} for o in orders]
+    periods = set.intersection(*map(set, times))
+    assert len(periods) > 0.95 * orders[0].terms.periods
+    return {n: (max(t[n] for t in times) - min(t[n] for t in times)) / MS for n in periods}
+
+
+@pytest.mark.parametrize(
+    ("seed", "period_ms", "restarted"),
+    [(1, 100, None), (2, 1000, None), (3, 200, None), (4, 100, "s"), (5, 100, "h")],
+)
+def test_standing_orders_share_a_phase_although_their_links_clocks_drift(
+    seed, period_ms, restarted
+):
+    links = [link(*sorted(("h", peer)), success_prob=1e-3) for peer in "abst"]
+    cluster, orders = Cluster(links, seed=seed, timing=Timing(max_drift_ppm=200)), []
+    cluster.run(9)
+    for number, peer in enumerate("abst"):
+        terms = Terms.standing(1, 0.9, period_ms, 40_000 // period_ms)
+        orders.append(cluster.app("h").order(peer, replace(terms, start_ms=400 - 37 * number)))
+        cluster.run(0.037)
+    if restarted:
+        cluster.run(5)
+        cluster.inject("kill", restarted, for_s=0.1)
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * 4
+    audited(cluster)
+    apart = [period for period, ms in phase_spreads_ms(cluster, orders).items() if ms >= 2]
+    # The restart empties a memory, so the first set after it can come later in its period.
+    assert not apart or (restarted and len(apart) == 1 and 47 <= apart[0] <= 50)
 
 
 def test_a_standing_order_that_cannot_be_ready_for_its_start_is_refused():

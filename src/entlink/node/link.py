@@ -167,6 +167,8 @@ class ServedLink(metaclass=Slotted):
         for order in end.book.open.values():
             if not order.record.verdict:
                 deadlines.refine(order, end.clock)
+                if order.standing:
+                    self.placing.phases.adopt(order, now)
             if order.record.ended and order.quiet_since is None:
                 order.quiet_since = now
             self._void_if_unread(order)

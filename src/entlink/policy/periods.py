@@ -23,6 +23,8 @@ LEEWAY = 0.25
 """An order's stated risk is higher than its own by at least this part, for others' holds."""
 _SPARE_RISK = 0.01
 _GRANT_NS, _LEAST_SETS = 4 * SECOND, 16
+_PHASED_GRANT_NS = 3 * SECOND // 2
+"""A grant keeps its phase, so an order that names its start gets a new one this often."""
 _LEADS = 0, 0.25, 0.5, 1, 2
 """A turn may start this long before its period, in units of the mean time to a set."""
 _STEPS, _ROUNDS = 8, 4
@@ -102,6 +104,8 @@ def _rhythms(link: Calibration, rate: float, terms: Terms, delays: Delays) -> It
     period_ns, grace_ns = terms.period_ns, terms.period_grace_ns
     window = max(GRANT_PAIRS, link.qubits)
     sets = max(min(max(_GRANT_NS // period_ns, _LEAST_SETS), window // terms.pairs), 1)
+    if terms.start_ms is not None:
+        sets = max(min(sets, _PHASED_GRANT_NS // period_ns), 1)
     switch_ns = MS // 4 + delays.herald.usual_ns + delays.grace_ns + delays.queueing_ns
     for worth in (EASY, TIGHT):
         plan = plan_for(link, rate, terms, delays, worth)

@@ -163,6 +163,14 @@ class CancelOrder(Struct, frozen=True, array_like=True, tag=41):
     reason: Reason
 
 
+class Rephase(Struct, frozen=True, array_like=True, tag=75):
+    """The link's clock has drifted from the ordering node's. The periods move with `deadline`."""
+
+    name: str
+    deadline: int
+    clock: int
+
+
 class TakeOver(Struct, frozen=True, array_like=True, tag=42):
     name: str
     client: str
@@ -290,6 +298,7 @@ class DeadlinesMoved(Struct, frozen=True, array_like=True, tag=59):
 Notice = (
     Request
     | CancelOrder
+    | Rephase
     | TakeOver
     | Attendance
     | Fenced

@@ -50,6 +50,7 @@ class Lead(metaclass=Slotted):
         self._notices: dict[type, Handler] = {
             peer.Request: self._admissions.take,
             peer.CancelOrder: self._on_cancel,
+            peer.Rephase: self._on_rephase,
             peer.TakeOver: self._on_take_over,
         }
 
@@ -308,11 +309,15 @@ class Lead(metaclass=Slotted):
         end = self._end
         for name, deadline in corrections.items() if self._epochs.is_equipped() else ():
             if (order := end.book.open.get(name)) and deadlines.is_outdated(order, end.clock):
-                self._decide(records.Rebased(name, self._epochs.stamp(), deadline, end.clock.name))
-                deadlines.note(order, end.clock, now)
-                if job := self._jobs.get(name):
-                    self._policy.move_deadline(job, order.due)
-                end.alarms[self._expire, order] = end.clock.local_after(order.due)
+                self._move_deadline(order, deadline, now)
+
+    def _move_deadline(self, order: LinkOrder, deadline: int, now: int) -> None:
+        end = self._end
+        self._decide(records.Rebased(order.name, self._epochs.stamp(), deadline, end.clock.name))
+        deadlines.note(order, end.clock, now)
+        if job := self._jobs.get(order.name):
+            self._policy.move_deadline(job, order.due)
+        end.alarms[self._expire, order] = end.clock.local_after(order.due)
 
     # The follower, or its own end
 
@@ -320,6 +325,14 @@ class Lead(metaclass=Slotted):
         if order := self._end.book.open.get(cancel.name):
             order.fail(cancel.reason)
             self.advance(order, now)
+
+    def _on_rephase(self, rephase: peer.Rephase, now: int) -> None:
+        """The order's next grant has the new phase."""
+        end, order = self._end, self._end.book.open.get(rephase.name)
+        if not (order and self._epochs.is_equipped()) or order.record.ended:
+            return
+        if order.record.clock == rephase.clock == end.clock.name:
+            self._move_deadline(order, rephase.deadline, now)
 
     def _on_take_over(self, take_over: peer.TakeOver, now: int) -> None:
         order = self._end.book.open.get(take_over.name)

@@ -16,6 +16,7 @@ from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, kept_waiting, refusal
 from entlink.model.time import MS, SECOND
 from entlink.node.connection import ClientConnection
+from entlink.node.service.phases import Phases
 from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
 from entlink.wire.client_messages import Quoted, Refused
@@ -55,6 +56,7 @@ class Placing:
         self._given_up = given_up
         self.asked: dict[str, _Asked] = {}
         self._by_flow: Counter[str] = Counter()
+        self.phases = Phases(end)
         self._end = end
         self._readers = readers
         self._tally = tally
@@ -167,6 +169,9 @@ class Placing:
             return
         end, connection = self._end, asked.connection
         order.note_stated_deadline(asked.deadline)
+        if order.standing and connection and (terms := asked.request.ticket.terms).start_ms:
+            starts = asked.deadline - terms.deadline_ns + terms.start_ns
+            self.phases.follow(order, connection.clock.expected_at(starts), now)
         if connection is None:
             self._close(order.name)
             end.cancel(order, asked.refusal.reason or Reason.LINK_DOWN, now)

@@ -1,0 +1,57 @@
+"""Holds the standing orders that name their start to their requester's node's clock.
+
+A link's own clock times its periods. Links' clocks drift apart, and their orders' phases would too.
+"""
+
+from entlink.link.end import End
+from entlink.link.order import LinkOrder
+from entlink.model.time import MS, SECOND, US
+from entlink.wire.peer_messages import Rephase
+from entlink.wire.records import REQUESTER
+
+_CHECK_EVERY_NS, _ANSWER_NS = SECOND, 20 * MS
+_LEAST_SHIFT_NS, _MOST_SHIFT_NS = 250 * US, MS
+
+
+class Phases:
+    def __init__(self, end: End) -> None:
+        self._end = end
+        self._starts: dict[str, int] = {}  # by order, on this node's clock
+
+    def follow(self, order: LinkOrder, starts: int, now: int) -> None:
+        if not self._starts:
+            self._end.alarms[self._read_clock, None] = now
+        self._starts.setdefault(order.name, starts)
+
+    def adopt(self, order: LinkOrder, now: int) -> None:
+        """After a restart, a standing order keeps the phase that it has by then."""
+        is_timed = order.side == REQUESTER and order.record.ticket.terms.start_ms is not None
+        if is_timed and (reading := self._link_time(order, now)) and reading[1] < _MOST_SHIFT_NS:
+            self.follow(order, now - (reading[0] - order.record.starts), now)
+
+    def _read_clock(self, _: None, now: int) -> None:
+        self._end.hardware.station.probe()
+        self._end.alarms[self._compare, None] = now + _ANSWER_NS
+
+    def _compare(self, _: None, now: int) -> None:
+        end = self._end
+        for name, starts in list(self._starts.items()):
+            order = end.book.open.get(name)
+            if order is None or order.record.ended:
+                del self._starts[name]
+            elif reading := self._link_time(order, now):
+                record, (link_now, error_ns) = order.record, reading
+                shift_ns = link_now - (now - starts) - record.starts
+                if abs(shift_ns) > max(error_ns, _LEAST_SHIFT_NS):
+                    shift_ns = min(max(shift_ns, -_MOST_SHIFT_NS), _MOST_SHIFT_NS)
+                    end.role.tell(Rephase(name, record.deadline + shift_ns, record.clock), now)
+        if self._starts:
+            end.alarms[self._read_clock, None] = now + _CHECK_EVERY_NS
+
+    def _link_time(self, order: LinkOrder, now: int) -> tuple[int, int] | None:
+        """The time on the clock of a running order's record, and how wrong that may be."""
+        clock = self._end.clock
+        if order.record.ended or not clock.known or order.record.clock != clock.name:
+            return None
+        least, most = clock.at_least(now), clock.at_most(now)
+        return (least + most) // 2, (most - least) // 2
