@@ -15,6 +15,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [What is left of the bugs about outcomes, and why](limits-of-outcomes.md)
 - [A clock that is not slewed](clocks.md)
 - [Standing orders](standing-orders.md)
+- [Groups, and named starts](groups.md)
 - [How messages cross the network](channel.md)
 - [The client library](client.md)
 - [How a node makes records durable](storage.md)

@@ -82,6 +82,13 @@ def test_the_first_program_swaps(cluster, tmp_path):
     assert re.search(r"found \[[01]\] \[[01]\]", shell("python swap.py", tmp_path, None))
 
 
+def test_the_first_group_gives_both_ends_the_same_number_of_bits(cluster, tmp_path):
+    (tmp_path / "network").symlink_to(cluster.layout.directory)
+    ((_, code),) = blocks("docs/groups.md")
+    (tmp_path / "group.py").write_text(code)
+    assert len(re.findall(r"\[[01](?:, [01]){3}\]", shell("python group.py", tmp_path, None))) == 4
+
+
 def test_every_reason_and_message_has_its_row():
     missing = [reason for reason in Reason if f"\n| `{reason}` |" not in page("docs/client.md")]
     for message in typing.get_args(wire.Request | wire.Event):

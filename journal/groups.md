@@ -1,0 +1,60 @@
+# Groups, and named starts
+
+## The problem
+
+A sensing array needs sets on all its hub's links at once. On links of 20 qubits and 200 pairs a second, whose pairs last 60 ms, one order on each link gave 3 × 8 pairs at
+one instant in 18% of tries, and 5 × 8 in 2%. Standing orders on different links were up to 62 ms apart.
+
+## Rounds of fresh sets
+
+A Monte Carlo model, made before this work, compared these ways. Each cell is the success within 200 ms on idle and on busy links.
+
+| Way | 3 × 8 | 5 × 8 | 5 × 4 |
+|---|---|---|---|
+| Independent orders | 15, 23% | 3, 7% | 93, 52% |
+| A perfect common start | 16, 41% | 4, 21% | 94, 96% |
+| Stations wait for a common signal | 59, 52% | 15, 16% | 97, 97% |
+| Rounds from an emptied memory, not booked | 76, 45% | 48, 18% | 100, 71% |
+
+An emptied memory has 8 pairs one life later in 70% of tries, and a warm one in about 40%. So rounds win on idle links, and a common start wins on busy ones. The product books rounds at named starts, which has both gains.
+
+The plan was to admit a named start like a standing order's turn, before all other orders. That was not built. An admitted sensing order can afford about 0.5% more risk, and a fresh turn destroys its set, so most legs on a busy link would have been refused.
+A timed set is instead queued by its deadline. Orders that are already there drain within 200 ms, and later ones may not harm it.
+
+## Telling the receivers
+
+The plan let every leg keep its own outcome, and left the hub to tell its receivers somehow. A new message for that could be lost, and a stored one would need rules for recovery. The verdict already is such a message, so the hub keeps it back, and
+only the winning round is `fulfilled`. The other complete legs fail as `unmatched`, which the audit counts as served, so its test of chances is not biased. For the same reason a round that has begun is left to run out.
+The price is that a receiver hears only after a sync.
+
+## One chance
+
+Rounds have independent luck, but one slow order in front can hold up several of them. The library therefore also asks for the chance of a leg one second ahead, when the queue has drained. What a booked round lacks of
+that is taken to strike all rounds together.
+
+A round must be no longer than a life, or whole rounds would not overlap. The client knows only the calibration, so a noisy link starts its leg later, and a tunable one picks a setting that lasts.
+
+## Shares
+
+These figures are from the virtual cluster. Each link has 5 sensing orders a second, of which 92% are admitted without groups.
+
+| Rule | What went wrong |
+|---|---|
+| Charge every leg in advance, and refund cancelled ones | The legs' long holds made the flow a hoarder. Five groups of 5 × 4 a second succeeded in 45% of tries. |
+| Charge the first round in advance, and the others as they end | A program that retried stayed over its share for ever, and got 8 groups in a minute. A patient one cut the sensing orders to 64%. |
+| Charge every leg as it ends, and limit the link time of groups that keep others out | Groups of one pair take hardly any time, but always had rounds booked. They cut the sensing orders to 15%. |
+| Limit the time with rounds booked too | This was kept. Floods leave the sensing orders 78 to 88%, and 5 × 4 succeeds in 94% of tries at that rate. |
+
+## Real processes
+
+The first version booked all rounds at once. On two busy cores the hub took 27 ms over 15 legs, and the first round's legs succeeded in 57% of tries, against 69% for later rounds. Sending the first round alone, with the spare time
+of the timetable, raised that to 68%.
+
+Rounds that are left over are cancelled 10 ms late, so that the node first does the application's work on the sets. They then blocked the client's own next group, of which 72% succeeded. A new group now cancels them first, and 97% do.
+
+## Phases
+
+A start follows from the order's deadline on the link's clock. An idle end hears its station only every 10 s, and its bound on that clock can then be 4 ms out, so it asks the station before it passes on such an order.
+
+Links' clocks also drift. At up to 200 ppm, four standing orders were 15 ms apart after 40 s. The requester's node now moves each order's recorded deadline, and the periods with it. The new phase takes effect with the next grant, because
+fencing a grant could cost a period. The worst spread is then 1.4 ms for periods of up to 1.5 s, and 2.5 ms for periods of 5 s.
