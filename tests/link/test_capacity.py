@@ -103,3 +103,14 @@ def test_the_work_of_a_restart_is_not_taken_for_the_cost_of_orders(is_excused):
     assert (capacity.wait_ns(20, SECOND) < 50 * MS) == is_excused
     begun = flood(capacity, 5 * MS, 2, 3000)  # A real overload is still seen afterwards.
     assert 160 < begun[2] < 194
+
+
+@pytest.mark.parametrize("given", [0.4, 0.6, 0.8])
+def test_a_process_whose_host_withholds_time_keeps_its_orders_in_proportion(given):
+    def lateness(capacity, wait_ns):
+        assert wait_ns < 400 * MS  # The first guess admits too many, but no backlog lasts.
+        capacity.timer_ran(3 * MS + wait_ns // 4, 1 / 30)
+
+    capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+    for begun in flood(capacity, 2 * MS, 1, 10_000, lateness, given)[6:]:
+        assert 0.65 < begun * 2 * MS / SECOND / given < 1.05

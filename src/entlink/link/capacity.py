@@ -26,9 +26,11 @@ class Aims(NamedTuple):
     """An order's cost on one core, before any load has shown it. Too high is the safe side."""
     ends: int
     """So many of an order's ends count here, and each has the cost."""
+    harmless_share: float = 0
+    """So much more than the least share causes little lateness, unless CPU time is withheld."""
 
 
-PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1)
+PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4)
 CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
@@ -179,7 +181,7 @@ class Capacity:
         error = max(self.late_ns / aims.late_ns, 1 / _MOST_ERROR)
         self._follow_cost(self._allowed(error, span_ns, now), span_ns, now)
         # The cost follows gently, so very late work raises what an order books at once.
-        surge = max(error / _SWAMPED, 1) ** 2 if cells[_SHARE] > aims.least_share else 1
+        surge = max(error / _SWAMPED, 1) ** 2 if cells[_SHARE] > self._least(error) else 1
         cells[_PRICE], cells[_BURST] = (
             min(cells[_COST] * surge, self._most_cost_ns),
             self._burst_ns(),
@@ -189,12 +191,20 @@ class Capacity:
         """Whether orders ask for about all of the time."""
         return self._cells[_ASKED_TO] > now + self._aims.burst_ns / 2
 
+    def _least(self, error: float) -> float:
+        """The share that is left however long work runs `error` times too late.
+
+        A host that withholds CPU time makes even an idle process late, so fewer orders need not
+        help. But a process that is full gets ever later, and so gives up the rest.
+        """
+        return self._aims.least_share + self._aims.harmless_share * (1 - error / _MOST_ERROR)
+
     def _allowed(self, error: float, span_ns: float, now: int) -> float:
         """The share of the cores that the nodes may use, if work runs `error` times too late.
 
         It moves slowly, as lateness is noisy.
         """
-        cells, least = self._cells, self._aims.least_share
+        cells, least = self._cells, self._least(error)
         allowed = cells[_ALLOWED]
         if error > 1 and cells[_SHARE] > least and cells[_RATE] * cells[_COST] > 0.1:
             allowed = min(allowed, max(1.25 * cells[_SHARE], 0.9 * allowed))
