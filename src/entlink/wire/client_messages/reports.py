@@ -1,0 +1,128 @@
+"""What a node reports to its operator."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from entlink.model.orders import Cause, Reason, Terms
+from entlink.model.physics import Measurements
+from entlink.wire.client_messages.events import BaseEvent, LinkState, Status
+
+WAIT_EDGES_MS = (2, 5, 10, 20, 35, 50, 75, 100, 125, 150, 200, 500, 1000, 5000)
+WAIT_BUCKETS = (*map(str, WAIT_EDGES_MS), "+Inf")
+
+
+class Setback(Struct):
+    """One refused or failed order."""
+
+    order: str
+    terms: Terms
+    chance: float
+    """As it was refused, or as it was admitted."""
+    age_s: float
+
+
+class Setbacks(Struct):
+    """One application's orders on a link that ended badly in the same way."""
+
+    app: str
+    """`*` for all those that a link has no room to count apart."""
+    outcome: Literal["refused", "failed"]
+    reason: Reason | None
+    count: int
+    recent: list[Setback]
+    """Newest first, within the retention time. Only one, unless `inspect` names the link."""
+    cause: Cause | None = None
+    receivers: list[str] = []
+    """The applications that the latest 16 of these orders were meant for."""
+
+
+Disagreement = Literal["wire_version", "own_files_old", "its_files_old"]
+"""Why two parts that hear each other begin no session. Old files lack a move."""
+
+
+class LinkReport(Struct):
+    """Counters run from the node's start, and count the orders placed at this end."""
+
+    peer: str
+    state: LinkState
+    leads: bool
+    epoch: int
+    open_orders: int
+    counters: dict[str, int]
+    """`acknowledged`, `fulfilled`, `pairs`, `refused:REASON` and `failed:REASON`."""
+    wait_ms_buckets: dict[str, int]
+    """Fulfilled stored orders by the time that they took, keyed by each bucket's upper edge.
+
+    Empty buckets are left out.
+    """
+    wait_ms_sum: float = 0
+    queue: list[Status] = []
+    held_qubits: int = 0
+    setbacks: list[Setbacks] = []
+    measured: Measurements | None = None
+    """At the lead."""
+    unsaved_outcomes: int = 0
+    """In a drain that pauses: those of running measured orders that only this end's disk has."""
+    stored_orders: int = 0
+    """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
+    standing_qubits: int = 0
+    """Of `held_qubits`, those of standing orders that still run."""
+    station_run: int = 0
+    """At the lead: it changes when the station restarts. 0 until one has been heard."""
+    unreached: list[str] = []
+    """Of `peer`, `station` and `device`, those that do not answer this end."""
+    far_qubits: int | None = 0
+    """In a drain: those held at the other end, but for `far_standing_qubits`. None: ask again."""
+    far_standing_qubits: int = 0
+    trouble: Reason | None = None
+    """Why this end would refuse any order now."""
+    disagreements: dict[str, Disagreement] = {}
+    """With `peer`, `station` or `device`."""
+    incarnation: int = 0
+    """This node's, which grows with each of its moves."""
+    has_whole_history: bool = False
+    """If so, the other end can move, and the link serves on."""
+    awaits_operator: bool = False
+    """After a move, neither end is sure to have the whole history. See `entlink vouch`."""
+    replaced_heard_s: float | None = None
+    """How long ago this end last told a replaced peer, station or device to stop."""
+    removals: int = 0
+    """How often the link has been removed. Each time it is added again, it has a new station."""
+    is_copying_archive: bool = False
+    """This end started with an empty disk, and serves before it has the link's finished orders."""
+    drains: int = 0
+    """How often the link has been drained, or that undone. It is drained while this is odd."""
+    rests: bool = False
+    """The drained link has no stored order left, and makes no attempts."""
+    retests: bool = False
+    """The link has rested for so long that it needs new test pairs."""
+    peer_drains: bool | None = None
+    """Whether the peer's node was drained when it was last heard. None if it has not been heard."""
+    hears_peer: bool = False
+    """In a `fresh` report: the peer has answered since the request."""
+
+
+class Report(BaseEvent):
+    ref: int
+    node: str
+    uptime_s: float
+    clients: int
+    draining: bool
+    disk_trouble: str | None
+    counters: dict[str, int]
+    links: list[LinkReport]
+    run: int = 0
+    """It changes when the node restarts."""
+    wait_ms_buckets: dict[str, int] = {}
+    """As each link's, but with those of links that have been removed."""
+    wait_ms_sum: float = 0
+    removed_links: list[LinkReport] = []
+    """Those with refusals or failures."""
+    workers: int = 1
+
+
+class Usage(BaseEvent):
+    ref: int
+    page: bytes
+    """It is for `entlink usage` of the same release, and is empty if the node lacks the link."""

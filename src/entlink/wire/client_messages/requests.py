@@ -1,0 +1,294 @@
+"""What a client says to its node."""
+
+from typing import Annotated, Literal
+
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Reason, Terms
+from entlink.model.physics import Basis, X, Z
+from entlink.wire.program_messages import Operation
+
+VERSION = 1
+MAX_REQUEST_BYTES = 64 * 1024
+DEFAULT_BASES = (Z, X)
+
+Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
+OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
+OrderName = Annotated[str, Meta(max_length=200)]
+"""`node/application/id`, the same at both ends."""
+Count = Annotated[int, Meta(ge=0, le=1 << 61)]
+Pattern = Annotated[
+    str,
+    Meta(pattern=r"^([A-Za-z0-9_/*-]{1,130}|([A-Za-z0-9_*-]{1,64}/){2}[A-Za-z0-9_.:-]{1,64})\Z"),
+]
+Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
+"""A position, and the ID of its pair."""
+Lifeline = Annotated[str, Meta(max_length=100)]
+"""A text by which another client can tell for sure that this one is gone."""
+MAX_WITHHELD = 1_000_000
+Outcome = Literal["fulfilled", "failed"]
+
+
+def snake_case(name: str) -> str:
+    return "".join(f"_{c.lower()}" if c.isupper() else c for c in name)[1:]
+
+
+class _Request(Struct, tag=snake_case, kw_only=True, forbid_unknown_fields=True):
+    now: Count
+
+
+class _Question(_Request, kw_only=True):
+    """A request with exactly one answer, which repeats `ref`. `error` can answer any."""
+
+    ref: Count
+
+
+class Hello(_Request):
+    """The first line. `client` is random, and stays the same when the client reconnects."""
+
+    version: int
+    app: Name
+    token: Annotated[str, Meta(max_length=256)]
+    client: OrderId
+    steady: bool | UnsetType = UNSET
+    """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
+    patient: bool = False
+    """The client can wait 2 s for a fulfilled order's `ended` or `recorded`."""
+
+
+class Hurry(_Request):
+    """The client is no longer `patient`."""
+
+
+class Pong(_Request):
+    """A fresh clock reading. Send it at once on `ping`: a hand-over may be waiting."""
+
+
+class Accept(_Question):
+    """Receive orders on this connection, including open ones that no connection is reading."""
+
+    senders: Annotated[tuple[Pattern, ...], Meta(max_length=256)]
+    """Each is `node/application`, where `*` stands for anything. None at all stops accepting.
+
+    `node/application/start` takes only the orders whose IDs begin with `start`.
+    """
+    max_pairs: Count = MAX_PAIRS
+    max_hold_ms: float = MAX_HOLD_MS
+    max_open: Count = 256
+    bases: Bases = DEFAULT_BASES
+    max_periods: Count = 0
+    """Of a standing order, all of whose sets count towards `max_pairs`."""
+    again: bool = False
+    """It only repeats what this client said before it reconnected."""
+    lifeline: Lifeline = ""
+    """While it holds, the node keeps this client's unacknowledged pairs."""
+    timed: bool = False
+    """It also lets in orders with `start_ms` or `fresh`, such as the legs of groups."""
+
+
+class Order(_Request, omit_defaults=True):
+    """Answered by `acknowledged` or `refused`; by `status` if an earlier request placed this ID."""
+
+    id: OrderId
+    peer: Name
+    receiver: Name
+    terms: Terms
+    submitted: Count
+    """When the deadline started to run. A retry repeats it."""
+    bases: Bases = DEFAULT_BASES
+    lifeline: Lifeline = ""
+    withheld: Annotated[int, Meta(ge=0, le=MAX_WITHHELD)] | UnsetType = UNSET
+    """How many orders for this peer the client has not sent since the last, for `stands_ms`."""
+    new_id: bool = False
+    """The ID starts with the client's own, and the client has used it for no other order."""
+
+
+class GetQuote(_Question):
+    peer: Name
+    terms: Terms
+
+
+class Ack(_Request, omit_defaults=True):
+    """The application has the pairs before position `through`, except for all those in `lost`."""
+
+    order: OrderName
+    through: Count
+    lost: tuple[Lost, ...] = ()
+    settled: Count = 0
+    """`lost` leaves out the runs that end before this position, as the node has allowed."""
+    void_saved: Count | None = None
+    """Every void before this position is saved. Without it, the order fails at 128 lost runs."""
+    period: Count = 0
+    """Of a standing order: the application has had the periods before this, served or missed."""
+    opened: Count = 0
+    """If given, it is ignored for any other order of this name."""
+    peer: Name | None = None
+    """If given, `sync` can say that the node has no link to this peer."""
+
+
+class Resume(_Request, omit_defaults=True):
+    """Carry on with an order on a new connection. It is an `ack` too, answered by `status`."""
+
+    order: OrderName
+    peer: Name
+    through: Count
+    lost: tuple[Lost, ...] = ()
+    send_from: Count = 0
+    """The first position that the client has not seen, if that is past `through`."""
+    take_over: bool = False
+    """The earlier client at this end is gone. A requester becomes the order's holder."""
+    deadline: Count | None = None
+    """From a holder, or a new one that knows it. The link may have lost track of the time."""
+    last_seen: Landmark | None = None
+    """Of stored pairs, or once the order is `doubted`. That position may have another pair now."""
+    settled: Count = 0
+    period: Count = 0
+    """Both as in `ack`."""
+    if_abandoned: bool = False
+    """With `take_over`: only if its holder has let go, or is `gone`."""
+    gone: Lifeline = ""
+    """That of a holder which this client knows to be gone."""
+    lifeline: Lifeline = ""
+    """This client's, with `take_over` or from a receiver."""
+    claim: Count = 0
+    """A number for the answer to repeat, to tell it from the answer to an earlier `resume`."""
+    submitted: Count | None = None
+    """Of an `order` that had no answer. If another request made the order, it is `unknown`."""
+    watching: bool = False
+    """From a client that was told that another has taken its place."""
+    opened: Count = 0
+    """The order's, if known. Another order of this name is then `unknown`."""
+
+
+class LetGo(_Request, omit_defaults=True):
+    """This client reads the order no more, and will never give its outcome. It goes on running."""
+
+    order: OrderName
+    peer: Name
+    offer_again: bool = False
+    """From a receiver: it may still be offered the order, if it accepts it."""
+
+
+class Verdict(_Request, omit_defaults=True):
+    """The holder's last word. Repeat it after each reconnection, until `recorded`.
+
+    From a receiver it recalls a failure, which two old disks could have undone.
+    """
+
+    order: OrderName
+    peer: Name
+    outcome: Outcome
+    reason: Reason | None = None
+    hurry: bool = False
+    """Has no effect. Only `patient` clients' verdicts are not synced at once."""
+    submitted: Count | None = None
+    """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
+    opened: Count = 0
+    """As in `resume`."""
+    client: OrderId | None = None
+    """A client that has closed, if this one only hands in its verdict."""
+    said_at: Count = 0
+    """With `client`: the `now` of that client's own `verdict`."""
+
+
+class Cancel(_Question, omit_defaults=True):
+    """Answered by `ok` once both disks have the order's end. Its outcome says which end that is.
+
+    An `ok` that says `unknown` speaks only for the links that it lists.
+    """
+
+    order: OrderName
+    if_abandoned: bool = False
+    """Only if the order is neither `attended` nor `awaited`. Otherwise the error is `busy`."""
+    gone: Lifeline = ""
+    """As in `resume`."""
+    peer: Name | None = None
+    """As in `look_up`."""
+    opened: Count = 0
+    """If given, no other order of this name is cancelled."""
+
+
+class LookUp(_Question, omit_defaults=True):
+    order: OrderName
+    peer: Name | None = None
+    """Look on this link first. A lost disk can let two links have orders of one name."""
+
+
+class Sync(_Question):
+    """Answered `ok` once the node's disk has this connection's `ack`s and `cancel`s so far."""
+
+
+class GetOrders(_Question):
+    """This application's orders on one link that are running, or have measured pairs to read."""
+
+    peer: Name
+
+
+class Rotation(Struct, tag="rotate", forbid_unknown_fields=True):
+    pair: str
+    axis: Literal["x", "y", "z"]
+    angle: float
+
+
+class Measurement(Struct, tag="measure", forbid_unknown_fields=True):
+    pair: str
+    basis: Basis
+
+
+class Operate(_Question):
+    """Act on stored qubits, in order. Repeating a `ref` after a reconnection is safe."""
+
+    actions: Annotated[list[Rotation | Measurement], Meta(min_length=1, max_length=256)]
+    after_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = 0
+    """Wait until this long after the latest of these pairs' heralds, on the link's clock."""
+
+
+class RunProgram(_Question):
+    """Work on qubits in the node's processor. Repeating a `ref` after a reconnection is safe."""
+
+    operations: Annotated[list[Operation], Meta(min_length=1)]
+
+
+class Release(_Request):
+    pairs: list[str]
+
+
+class GetLinks(_Question):
+    pass
+
+
+class Inspect(_Question, omit_defaults=True):
+    """Operators only: the node's state and counters, with one link's queue and memory if named."""
+
+    peer: Name | None = None
+    fresh: bool = False
+    """The node first finds out whether each link's other parts answer. That can take a second."""
+
+
+class GetUsage(_Question):
+    """Operators only: some days of one link's usage. Days count from 1970, in UTC."""
+
+    peer: Name
+    first_day: int
+    last_day: int
+    hourly: bool
+
+
+class Drain(_Question, omit_defaults=True):
+    """Operators only: refuse new orders, or stop refusing them."""
+
+    draining: bool = True
+    pause: bool = False
+    """The drain also holds measured orders back."""
+    peer: Name | None = None
+    """Drain only the link to this neighbour, at both its ends and across restarts."""
+    drains: Annotated[int, Meta(ge=0, le=1 << 30)] | None = None
+    """The link's count of drains and reversals, with this one. A late request then does nothing."""
+
+
+Request = (
+    Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
+    | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
+    | GetUsage
+)  # fmt: skip
