@@ -75,7 +75,7 @@ class Session:
         """Why the node last hung up."""
         self.incarnation = NO_INCARNATION
         """The latest of its node's that this client has met."""
-        self._steady = steady
+        self._steady, self._clock = steady, clock
         self.owner = f"{credential.node}/{credential.app}"
         """This end, as the handles of its qubits name it."""
         self._own_prefix = order_name(credential.node, credential.app, "")
@@ -105,7 +105,8 @@ class Session:
         self._reader = LineReader()
         out, orders, who = self._out, self._orders, self.credential
         out.online = True
-        habits = self._steady, self.is_patient
+        # A copy of a machine has the same name for its clock, but needs TLS to reach the original.
+        habits = self._steady, self.is_patient, "" if who.ca else self._clock
         out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, *habits, now=now))
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)

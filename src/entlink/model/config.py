@@ -113,6 +113,8 @@ class NodeConfig(Struct, frozen=True):
     processor: ProcessorEnd | None = None
     incarnation: int = 0
     follows_clean_stop: bool = False
+    clock: str = ""
+    """The name of the node's clock, if a client can tell that it reads the same one."""
 
 
 class StationConfig(Struct, frozen=True):

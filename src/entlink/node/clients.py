@@ -105,7 +105,10 @@ class Clients(metaclass=Slotted):
         connection.flow = f"{self.config.name}/{hello.app}"
         connection.token_digest, connection.greeted_at = digest, hello.now
         connection.clock.trust(steady=hello.steady is True)
-        connection.clock.doubt_ns = connection.heard_at - connection.made_at
+        if hello.steady is True and hello.clock == self.config.clock != "":
+            connection.clock.share(hello.now, connection.heard_at)
+        if not connection.clock.is_shared:
+            connection.clock.doubt_ns = connection.heard_at - connection.made_at
         connection.is_patient = hello.patient
         connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from entlink.model.orders import Terms
-from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER, SECOND
+from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER, SECOND, US
 from entlink.wire.clock import RemoteClock
 
 SUSPECT_NS = 5 * MS
@@ -13,6 +13,8 @@ TOGETHER_NS = 2 * MS
 """Lines that a node handles within this time of each other may have come in one read."""
 PONG_WITHIN_NS = 250 * MS
 """A client that leaves a ping unanswered for so long is not waited for."""
+_SHARED_WITHIN_NS = 5 * US
+"""Two processes' readings of one clock agree so well. Each works out the time suspended itself."""
 _SLOWEST = 1 - 2 * MAX_DRIFT
 
 
@@ -22,15 +24,37 @@ class ClientClock(RemoteClock):
     Each request bounds it from below, and each `pong` from above.
     """
 
-    __slots__ = ("_check_from", "_latest", "_latest_at", "_oldest_ping_at", "_pings", "doubt_ns")
+    __slots__ = (
+        "_check_from",
+        "_latest",
+        "_latest_at",
+        "_oldest_ping_at",
+        "_pings",
+        "doubt_ns",
+        "is_shared",
+    )
 
     def __init__(self) -> None:
         super().__init__(steady=False)
         self._doubted_drift = MAX_SLEW
+        self.is_shared = False
+        """Whether it is this node's own clock, as its client has said and nothing has belied."""
         self.doubt_ns = 0
         """Every reading so far may have waited this long. A prompt `pong` ends that doubt."""
         self._pings = self._oldest_ping_at = 0  # of those that are unanswered
         self._check_from = self._latest = self._latest_at = -NEVER
+
+    def share(self, reading: int, now: int) -> None:
+        """A `hello` with this reading has named this node's own clock."""
+        self.is_shared = reading <= now + _SHARED_WITHIN_NS
+        self.blur_ns(now, now)
+
+    def blur_ns(self, heard_at: int, now: int) -> float:
+        """How far the clock may have strayed since its last line. A shared one is read afresh."""
+        if not self.is_shared:
+            return (now - heard_at) * self.drift
+        self.sent_at(now - _SHARED_WITHIN_NS, now)
+        return 0
 
     def pinged(self, now: int) -> None:
         if not self._pings:
@@ -41,6 +65,10 @@ class ClientClock(RemoteClock):
         """Call after `heard`."""
         if self._pings:
             self._pings -= 1
+            if self.is_shared and reading < self._oldest_ping_at - _SHARED_WITHIN_NS:
+                self.is_shared = False
+                self._forget()
+                self.sent_at(reading, now)
             self.received_at(self._oldest_ping_at, reading)
             if now - self._oldest_ping_at < PONG_WITHIN_NS:
                 self.doubt_ns = 0
@@ -60,6 +88,10 @@ class ClientClock(RemoteClock):
 
         A client may keep a request that `can_wait` until it sends a release.
         """
+        if self.is_shared and reading <= now + _SHARED_WITHIN_NS:
+            self.sent_at(now - _SHARED_WITHIN_NS, now)
+            return False
+        self.is_shared = False
         if reading < self._latest and now - self._latest_at <= (TOGETHER_NS if can_wait else 0):
             return False  # The line has waited for a later one's company.
         self._latest, self._latest_at = reading, now
@@ -72,6 +104,7 @@ class ClientClock(RemoteClock):
     def showed(self, reading: int, at: int, now: int) -> None:
         """The clock showed at least this reading at an earlier time."""
         self.sent_at(reading + int((now - at) * (1 - self.drift)) - 1, now)
+        self.blur_ns(at, now)
 
     def births(self, attempts: Sequence[int], first_at: int, now: int) -> list[int]:
         """Readings from which pairs that are sent `now` age, if `decay_ms` is short by `drift`.

@@ -145,10 +145,8 @@ class ApplicationProcess(Process):
         self.post(self._hang_up, stream)
 
     def _boot(self) -> None:
-        steady = self.timing.steady_clients
-        self.session = Session(
-            self.credential, self.rng.randbytes(8).hex(), self.name, steady=steady
-        )
+        steady, clock = self.timing.steady_clients, self.timing.shared_clock or self.name
+        self.session = Session(self.credential, self.rng.randbytes(8).hex(), clock, steady=steady)
         self.session.is_patient = self.timing.patient_clients
         if self.timing.lifelines:
             self._node.living_clients.add(self.session.show_life(self.session.client_id))

@@ -253,6 +253,7 @@ class Cluster:
         network.bind(as_written(endpoint), self.processor)
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
+            own = replace(own, clock=self._timing.shared_clock)
             is_local = self._timing.local_devices
             own = replace(own, links=tuple(replace(e, device_is_local=is_local) for e in own.links))
             kind = HubProcess if self._timing.workers > 1 else NodeProcess

@@ -50,6 +50,13 @@ class Timing(Struct, frozen=True):
     """It matters only to faults that strike a whole host."""
     workers: int = 1
     """How many processes each node has."""
+    names_clocks: bool = False
+    """Whether an application and its node can tell if they read one clock, as on one machine."""
+
+    @property
+    def shared_clock(self) -> str:
+        is_one = self.steady_clients and not self.max_drift_ppm
+        return "true time" if self.names_clocks and is_one else ""
 
 
 def as_measured(

@@ -301,7 +301,7 @@ class Readers(metaclass=Slotted):
             last_seen = statements.landmark(self._end.link, order)
             period = order.cursor.period
             connection.send(client.Incoming(*offer, *past, period, last_seen, record.opened))
-            if 0 < order.margin_ns < 4 * (now - connection.heard_at) * connection.clock.drift:
+            if 0 < order.margin_ns < 4 * connection.clock.blur_ns(connection.heard_at, now):
                 connection.ping(now)
         reader.announced = True
         return True
@@ -350,7 +350,7 @@ class Readers(metaclass=Slotted):
                 if not end.peer_word.is_since(reader.came_at):
                     end.alarms[self.report, order] = min(now + MS, hold.limit)
                     return False
-                if (now - connection.heard_at) * connection.clock.drift > (hold.limit - now) / 4:
+                if connection.clock.blur_ns(connection.heard_at, now) > (hold.limit - now) / 4:
                     connection.ping(now)  # Its clock may have used up half of the time left.
                     end.alarms[self.report, order] = hold.limit
                     return False

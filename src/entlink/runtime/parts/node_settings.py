@@ -15,6 +15,7 @@ from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import server_context
+from entlink.system.clock import clock_name
 from entlink.system.paths import exists
 
 
@@ -32,7 +33,12 @@ class NodeSettings(NamedTuple):
 
     def config(self, locate: Locate) -> NodeConfig:
         config = node_config(self.network, self.name, self.keyring, locate)
-        return replace(config, max_clients=max_clients(), starts_drained=self.starts_drained)
+        return replace(
+            config,
+            max_clients=max_clients(),
+            starts_drained=self.starts_drained,
+            clock=clock_name(),
+        )
 
     @property
     def has_moved(self) -> bool:

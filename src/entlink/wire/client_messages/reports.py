@@ -1,5 +1,6 @@
 """What a node reports to its operator."""
 
+# ruff: noqa: RUF012 (msgspec copies an empty default)
 from typing import Literal
 
 from msgspec import Struct

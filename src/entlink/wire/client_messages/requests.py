@@ -55,6 +55,8 @@ class Hello(_Request):
     """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
     patient: bool = False
     """The client can wait 2 s for a fulfilled order's `ended` or `recorded`."""
+    clock: Annotated[str, Meta(max_length=200)] = ""
+    """The name of the client's clock. A node that reads the same clock need not allow for drift."""
 
 
 class Hurry(_Request):

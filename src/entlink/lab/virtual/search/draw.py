@@ -202,7 +202,9 @@ def draw_groups_case(seed: int) -> Case:
 
 def _perhaps_patient(draw: Callable[[int], Case], seed: int) -> Case:
     case, is_patient = draw(seed), Random(f"patience/{seed}").random() < 0.5
-    return replace(case, timing=replace(case.timing, patient_clients=is_patient))
+    names_clocks = Random(f"clocks/{seed}").random() < 0.5
+    timing = replace(case.timing, patient_clients=is_patient, names_clocks=names_clocks)
+    return replace(case, timing=timing)
 
 
 _DRAWS: dict[str, Callable[[int], Case]] = {
