@@ -10,6 +10,7 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.time import MS, US
 from entlink.policy import explanations
 from entlink.policy.plans import plan_for
+from entlink.policy.pooling import PooledHandOver
 from tests.policy.test_admission import NOW, QUICK, SERIAL, job, policy_for
 from tests.support.virtual import ONE_PAIR, SENSING, link
 
@@ -75,3 +76,13 @@ def test_a_measured_order_that_came_too_late_is_not_refused_as_cold():
     late.late_ns = 9 * MS
     assert policy_for(link()).quote(job(late.terms), NOW).reason is None
     assert policy_for(link()).quote(late, NOW).cause is Cause.DELAY
+
+
+def test_a_busy_link_gives_like_hand_overs_one_estimate_and_a_slower_one_its_own():
+    def taking(usual_us):
+        return QUICK._replace(taking=Delay(usual_us * US, 2 * usual_us * US))
+
+    pool, rng = PooledHandOver(taking(500)), Random(1)
+    assert {pool.smooth(taking(rng.randrange(430, 570))) for _ in range(100)} == {taking(500)}
+    assert pool.smooth(taking(1000)) == taking(1000)
+    assert [pool.smooth(taking(640)) for _ in range(40)][-1] == taking(640)

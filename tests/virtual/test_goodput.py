@@ -11,12 +11,12 @@ from entlink.lab.scenario.builtin import build
 
 HAND_OVER_MS = 0.6
 FLOORS = [  # a scenario, its load, which of its links are played, for how many seconds
-    ("overload", 1, slice(6), 30, {"goodput": 0.945, "kept": 0.98}),
-    ("overload", 2, slice(3), 20, {"goodput": 0.972, "kept": 0.968}),
-    ("rough", 1, slice(4), 25, {"goodput": 0.942, "kept": 0.98}),
-    ("uneven", 1, slice(12), 25, {"goodput": 0.92, "kept": 0.983}),
-    ("fleeting", 1, slice(5), 12, {"sense": 0.85, "kept": 0.98}),
-    ("crowded", 1, slice(3), 25, {"goodput": 0.79, "kept": 0.985, "modest": 0.92, "key": 1}),
+    ("overload", 1, slice(6), 30, {"goodput": 0.948, "kept": 0.98}),
+    ("overload", 2, slice(3), 20, {"goodput": 0.98, "kept": 0.975}),
+    ("rough", 1, slice(4), 25, {"goodput": 0.946, "kept": 0.98}),
+    ("uneven", 1, slice(12), 25, {"goodput": 0.922, "kept": 0.983}),
+    ("fleeting", 1, slice(5), 12, {"sense": 0.865, "kept": 0.98}),
+    ("crowded", 1, slice(3), 25, {"goodput": 0.795, "kept": 0.985, "modest": 0.92, "key": 1}),
     ("tunable", 1, slice(5, 12), 25, {"sense": 0.63, "weak": 0.85, "kept": 0.985}),
 ]
 
@@ -33,3 +33,9 @@ def test_sets_of_pairs_that_last_for_five_hand_overs_are_nearly_all_served():
     scenario = Scenario([hardware(8, 8, 3, 2e-3)], list(orders))
     found = figures([tally(scenario, HAND_OVER_MS, scenario.links[0])])
     assert found["brief"] > 0.9 and found["kept"] > 0.985
+
+
+def test_a_set_that_fills_the_memory_is_served_though_its_hold_outlasts_its_pairs():
+    orders = poisson(Random(1), "whole", ("keep", 4, 0.9, 200, True, 20), 60, 10)
+    scenario = Scenario([hardware(4, 4, 15, 1e-3)], list(orders))
+    assert figures([tally(scenario, 1.3, scenario.links[0])])["goodput"] > 0.6

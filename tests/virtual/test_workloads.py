@@ -179,8 +179,10 @@ def test_a_modest_application_gets_through_a_crowd_of_every_shape():
 
 
 def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serves_it():
-    run = Run(traffic(60, modest=(SENSING, 2)) + motley(60), 61, hardware(20, 20, 61))
-    assert run.share_fulfilled("modest") > 0.85
+    """One run's 120 orders are too few, as luck alone moves their share by 0.035."""
+    requests = traffic(60, modest=(SENSING, 2)) + motley(60)
+    runs = [Run(requests, 61, hardware(20, 20, 61), seed=seed) for seed in range(4)]
+    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > 0.85
 
 
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():

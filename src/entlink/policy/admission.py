@@ -209,8 +209,10 @@ class Admission(Schedule):
         if judgement.cause not in (Cause.QUEUE, Cause.RESERVE):
             return judgement
         is_light = self._shares.is_light(flow)
+        is_in_time = judgement.entry and judgement.entry.risk < 1 - job.terms.confidence
         for other in NARROW if is_light else (min(TIGHT, worth) if self.queue.entries else BARE,):
-            if other != worth and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
+            may_help = other < worth or (other > worth and is_in_time)
+            if may_help and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
                 judgement = self._judge_queued(job, self.plan(job, other), flow, now)
         if judgement.cause is Cause.QUEUE and self.standing.bookings and is_light:
             return standing_admission.before_the_turns(self, job, now) or judgement

@@ -31,9 +31,9 @@ from entlink.policy.service import (
 )
 from entlink.policy.tuning import fastest
 
-BARE, SCANT, TIGHT, FAIR, EASY = 4, 10, 30, 200, 2000
+BARE, SCANT, TIGHT, FAIR, EASY = 2, 5, 30, 200, 2000
 """How much link time, in orders, a missed hand-over is worth: to an order that would otherwise
-not get in at all, and on an overloaded, full, busy or calm link."""
+not get in at all, on a full link, to an order that is short of time, and on a busy or calm link."""
 NARROW = TIGHT, SCANT, BARE
 """An order's own chance is highest at one of these. Where pairs are scarce, it falls off fast."""
 CALM_LOAD = 0.35
@@ -42,7 +42,7 @@ MOST_CONFIDENT = 0.999
 GRANT_PAIRS = 256
 """A one-by-one order is granted at most this many pairs at a time, and about two seconds' worth."""
 BATCH_WAIT_NS = 30 * MS
-"""On a calm link, one-by-one pairs wait this long to share a herald."""
+"""On a calm link or a full machine, one-by-one pairs wait this long to share a herald."""
 _HERALD_GAP_NS, _WORTH_SHARING = 3 * MS, 4
 """On any link they wait this long, if so many come meanwhile. A herald for each would swamp it."""
 LONGEST_LIFE_NS = 60 * SECOND
@@ -232,7 +232,7 @@ class HandOver:
 
 
 def worth_at(load: float) -> int:
-    return EASY if load < CALM_LOAD else FAIR if load < 0.7 else TIGHT if load < 1.1 else SCANT
+    return EASY if load < CALM_LOAD else FAIR if load < 0.7 else SCANT
 
 
 @lru_cache(maxsize=256)
@@ -362,10 +362,10 @@ def _plan(
     if worth > BARE:
         margin_ns = max(
             margin_ns,
-            hand_over.with_excess((1 - min(terms.confidence, MOST_CONFIDENT)) / 4 / near_end),
+            hand_over.with_excess((1 - min(terms.confidence, MOST_CONFIDENT)) / 2 / near_end),
         )
     # Halves from under an earlier cut-off can be near their end, however long this one is.
-    margin_ns = max(margin_ns, min(hand_over.exceeded_by(1e-3), life_ns / 50))
+    margin_ns = max(margin_ns, min(hand_over.exceeded_by(max(1 / worth, 1e-3)), life_ns / 50))
     if worth == EASY:  # Now and then a process stalls for far longer.
         margin_ns = max(margin_ns, life_ns / 16)
     if worth > BARE:  # Life that gathering does not need goes to delays that pings have not shown.
@@ -386,9 +386,10 @@ def _plan(
     margin_ns = min(coarse(max(margin_ns, hand_over.usual_ns)), most_ns)
     usable_ns = max(life_ns - margin_ns - link.herald_delay_ns, 1)
     spare_ns = life_ns - int(hand_over.exceeded_by(_NEGLIGIBLE / terms.pairs))
-    patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * (worth > TIGHT), least_patience_ns(source))
+    is_batched = worth > TIGHT or delays.is_cpu_short
+    patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * is_batched, least_patience_ns(source))
     patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
-    fresh_ns = 0 if worth == EASY else max(usable_ns - 3 * margin_ns, 0)
+    fresh_ns = 0 if worth == EASY else usable_ns
     grace_ns = delays.grace_ns
     # An order with a short use shares the plain orders' cut-off. Rounds can share none.
     if terms.use_within_ms and not rise:

@@ -1,7 +1,7 @@
 """What a link remembers of the terms that it has lately been asked for.
 
 Planning is most of what an order costs the policy, and measured delays differ a little for every
-order. So a calm link judges an order with the delays of the last one that had its terms, for as
+order. So a link judges an order with the delays of the last one that had its terms, for as
 long as the difference is too small to matter to those terms.
 """
 
@@ -13,6 +13,7 @@ from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.job import Job
 from entlink.policy.plans import EASY, Plan
+from entlink.policy.pooling import PooledHandOver
 from entlink.policy.schedule import Schedule
 
 _REMEMBERED = 32
@@ -28,11 +29,15 @@ class _Shape:
     delays: Delays
     refusal: Quote | None
     """The answer, if the hardware cannot serve such an order at all."""
+    pool: PooledHandOver
+    worth: int
     was_warm: bool
     hand_over_leeway_ns: int
     other_leeway_ns: int
 
-    def suits(self, new: Delays) -> bool:
+    def suits(self, new: Delays, worth: int, is_warm: bool) -> bool:
+        if self.was_warm != is_warm if self.refusal else worth < self.worth:
+            return False
         old = self.delays
         hand_over_ns = new.herald[1] + new.taking[1] + new.keeping[1]
         hand_over_ns -= old.herald[1] + old.taking[1] + old.keeping[1]
@@ -56,9 +61,9 @@ class Shapes:
     def objection(self, job: Job, worth: int) -> Quote | None:
         """The refusal, if the job is beyond the hardware. This may give the job earlier delays."""
         shape, is_warm = self._known.get(job.terms), self._schedule.queue.warmth.cutoff_ns > 0
-        if shape and not shape.refusal and worth != EASY:
-            return None
-        if shape and shape.suits(job.delays) and not (shape.refusal and shape.was_warm != is_warm):
+        if shape and not shape.refusal and worth != EASY and shape.other_leeway_ns > 0:
+            job.delays = shape.pool.smooth(job.delays)
+        if shape and shape.suits(job.delays, worth, is_warm):
             job.delays = shape.delays
             return shape.refusal
         if len(self._known) >= _REMEMBERED:
@@ -87,4 +92,5 @@ class Shapes:
             hand_over_ns *= plan.miss < _NOTABLE_MISS
         if plan and plan.opening_ns + plan.closing_ns > terms.deadline_ns // 4:
             hand_over_ns = other_ns = -1  # The delays decide such an order's chance.
-        return _Shape(job.delays, refusal, is_warm, hand_over_ns, other_ns)
+        pool = earlier.pool if earlier else PooledHandOver(job.delays)
+        return _Shape(job.delays, refusal, pool, worth, is_warm, hand_over_ns, other_ns)

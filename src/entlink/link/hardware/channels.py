@@ -87,7 +87,7 @@ class Hardware:
         """A machine loses its own datagrams only when a socket is full, and then both copies."""
         self.is_local, link = end.device_is_local, end.calibration
         self.command_pace = Pace.ONCE if self.is_local else Pace.TWICE
-        self.emitter_rate = link.emitter_rate
+        self.calibration = link
         pairs_per_s = link.emitters * link.emitter_rate
         self.is_slow = pairs_per_s <= _SLOW_PAIRS_PER_S and not link.best_fidelity
         """Whether a rule that comes a few milliseconds late costs only a small part of one pair."""

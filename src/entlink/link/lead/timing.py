@@ -113,7 +113,7 @@ class Timings:
         if end.heralds.times_sets:
             link = end.calibration
             life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
-            if needs_set_timer(terms, life_ns, link.emitter_rate):
+            if needs_set_timer(terms, life_ns, link):
                 return _NONE
         own, far = end.heralds.keeping(now), self._follower.keeping
         if not is_recent and far.slow_ns > (grace_ns := self._follower.grace_ns):
