@@ -16,7 +16,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.timing import Timing
-from entlink.model.orders import group_of
+from entlink.model.orders import Terms, group_of
 from entlink.model.time import MS
 from tests.support.groups import (
     chances,
@@ -27,7 +27,7 @@ from tests.support.groups import (
     star,
     successes,
 )
-from tests.support.virtual import audited, recorded, tunable
+from tests.support.virtual import audited, recorded, run_to_end, tunable
 
 
 def checked(cluster, unverified=()):
@@ -90,6 +90,19 @@ def test_groups_can_follow_each_other_on_links_that_nobody_else_wants():
     cluster, peers = star(3, seed=4, timing=Timing(workers=2))
     results = run_groups(cluster, peers, group_terms(4, 400, 0.95), 5, pause_s=0)
     assert successes(results) == len(results) > 60
+    checked(cluster)
+
+
+@pytest.mark.parametrize(
+    "beside", [Terms("keep", 3000, 0.9, 45_000, hold_ms=20), Terms.standing(4, 0.9, 200, 100)]
+)
+def test_groups_get_in_beside_a_long_order(beside):
+    cluster, peers = star(2, seed=13)
+    others = [cluster.app("h", "other").order(peer, beside) for peer in peers]
+    results = run_groups(cluster, peers, group_terms(6, 200), 20, pause_s=0.3)
+    assert successes(results) > 0.8 * len(results)
+    assert_true_chances(results, most_too_low=0.4)
+    assert run_to_end(cluster, *others) == ["fulfilled"] * 2
     checked(cluster)
 
 

@@ -129,7 +129,7 @@ class Queue:
             waits = max(waits, self._held_back_until(plan, position) - now) + plan.opening_ns
         holds, bookings = self.holds(now + waits, position), self._bookings
         if 0 < plan.grant < job.remaining:
-            holds = sorted(holds + self.slipping(plan, position))
+            holds = sorted(holds + self._slipping(plan, position))
         chance, taken = self._unheard(plan, rank, waits, now)
         if chance > 0.5:
             chance, holds = 0.0, sorted(holds + taken)
@@ -202,19 +202,12 @@ class Queue:
         ends = [job.deadline for job in jobs if job.is_suspended and plan.kept_ns > BRIEF_HOLD_NS]
         return max([*ends, *(job.returns_by for job in jobs)], default=-NEVER)
 
-    def slipping(self, plan: Plan, position: int, before: int = NEVER) -> Holds:
-        """The qubits that granted jobs from `position` on may take between the plan's grants.
-
-        For a timed set, they are those that such jobs may take `before` its start.
-        """
+    def _slipping(self, plan: Plan, position: int) -> Holds:
+        """The qubits that granted jobs from `position` on may take between the plan's grants."""
         holds = []
         for entry in self.entries[position:]:
             granted, qubits = entry.job.remaining - entry.ungranted, plan.source.qubits
-            if before < NEVER:
-                slips = bool(entry.plan.recipe) and (entry.job.starts or 0) < before
-            else:
-                slips = entry.plan.outlasts_a_pause_of(plan)
-            if granted > 0 and slips:
+            if granted > 0 and entry.plan.outlasts_a_pause_of(plan):
                 holds.append((entry.plan.kept_ns * max(granted / qubits, 1), min(granted, qubits)))
         return holds
 

@@ -81,7 +81,7 @@ def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: 
     ahead, begins = queue.ahead(position, now), max(_start(job), now)
     in_front = queue.entries[:position]
     holds = _holds(queue, in_front, "", max(begins, now + ahead[0]), now)
-    work = plan.work(job.remaining, sorted(holds + queue.slipping(plan, position, begins)))
+    work = plan.work(job.remaining, sorted(holds + _slipping(queue.entries[position:], begins)))
     kept_ns = keep * max(expires - begins - NEWCOMER_WAITS_NS, 0)
     entry = Entry(job, plan, rank, expires, work, work.time, keep=keep, kept_ns=kept_ns)
     entry.start_ns, entry.counted = ahead[0], job.remaining
@@ -212,6 +212,12 @@ def _holds(queue: "Queue", in_front: Sequence[Entry], group: str, at: float, now
     return holds
 
 
+def _slipping(behind: Sequence[Entry], start: int) -> Holds:
+    """The most qubits that the granted jobs behind a timed set can hold at its start."""
+    early = (each for each in behind if (each.job.starts or 0) < start)
+    return [hold for each in early if each.ungranted < each.job.remaining for hold in each.fullest]
+
+
 def _late(plan: Plan, work: Work, limit: float) -> float:
     """Nobody knows how full the memory will be, unless the station empties it."""
     assert work.gathering is not None and plan.recipe is not None
@@ -231,7 +237,7 @@ def _risk(queue: "Queue", entry: Entry, in_front: Sequence[Entry], behind: int, 
     if (is_new or entry.ungranted) and (until := queue.granted_at(entry, now)):
         least_ns, most_ns = max(least_ns, until - now), most_ns + plan.regrant_ns
         ahead = plus(ahead, (plan.regrant_ns, 0, 0))
-    slipping = queue.slipping(plan, behind, _start(job))
+    slipping = _slipping(queue.entries[behind:], _start(job))
     prompt, delayed = (
         plan.work(plan.pairs, sorted(_holds(queue, in_front, job.group, at, now) + slipping))
         for at in (now + max(least_ns, ahead[0]), now + (ahead[0] or least_ns))
