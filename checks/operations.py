@@ -91,11 +91,12 @@ def kind_of(outcome, reason, cause):
 
 
 def agrees(key, shown, recorded):
-    """The library repeats a refusal for `cpu` by itself, and a node can fail an order unheard."""
-    kind, *where = key
-    if kind in ("cpu", "unanswered"):
-        return shown[key] <= recorded[key]
-    return 0 <= shown[key] - recorded[key] <= (kind == "failed") * recorded["unanswered", *where]
+    """The library repeats a refusal for `cpu` by itself, and can give up before a node answers."""
+    kind, where = key[0], key[1:]
+    if shown[key] <= recorded[key]:
+        return shown[key] == recorded[key] or kind in ("cpu", "unanswered")
+    unheard = sum(count for other, count in (shown - recorded).items() if other[1:] == where)
+    return kind != "fulfilled" and unheard <= recorded["unanswered", *where]
 
 
 def last_counters(dashboard, bench):

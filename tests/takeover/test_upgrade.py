@@ -18,7 +18,7 @@ def install(folder, release):
     (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: entlink\nVersion: {release}\n")
 
 
-def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, capsys):
+def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, capsys, monkeypatch):
     site = make_site(KEY_CHAIN)
     site.kill(*HOSTS)
     with ExitStack() as stack:
@@ -37,7 +37,9 @@ def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, c
                 install(tmp_path / "packages" / host, "99.0")
             assert f"{B} has 99.0 installed" in site.said(capsys, "upgrade", status=2)
             install(tmp_path / "packages" / A, "99.0")
+            monkeypatch.setattr("entlink.cli.upgrade._STARTING_S", 3600)
             assert "All have restarted" in site.said(capsys, "upgrade", status=0)
+            assert '"is_upgrading":true' in site.said(capsys, "status", "--json", status=0)
         await_link(site.first, "b", "c")
         assert {report.release for report in site.board.notices().reports.values()} == {"99.0"}
         assert site.latest.incarnations == {} and [up.poll() for up in ups] == [None] * 4
