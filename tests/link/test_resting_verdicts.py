@@ -56,6 +56,30 @@ def test_orders_in_a_row_take_one_sync_at_each_end(cluster, requester, receiver)
 
 
 @ENDS
+@pytest.mark.parametrize("company", ["nothing", "another order", "hurry"])
+def test_the_news_of_a_safe_verdict_waits_for_company_but_not_past_its_rest(
+    requester, receiver, company
+):
+    cluster = Cluster([link()], ("app", "other"), seed=1, timing=Timing(patient_clients=True))
+    cluster.run(2)
+    holder, waited = cluster.app(requester), 0
+    for _ in range(5):
+        order = fulfilled(cluster, requester, receiver)
+        cluster.app(requester, "other").order(receiver, ONE_PAIR)  # Its syncs cover the verdict.
+        cluster.run(0.1)
+        waited += not (heard(cluster, receiver, order) or holder.session.settled)
+        if company == "another order":
+            holder.order(receiver, ONE_PAIR)
+        for node in "ab" if company == "hurry" and waited else "":
+            lose_patience(cluster.app(node))
+        cluster.run(1.9 if company == "nothing" or not waited else PROMPT_S)
+        assert heard(cluster, receiver, order) == ["fulfilled"] and not order.unrecorded
+        cluster.run(0.3)
+    assert waited
+    audited(cluster)
+
+
+@ENDS
 @EITHER_NODE
 def test_one_client_that_waits_has_the_verdict_synced_at_once(cluster, requester, receiver, node):
     resting = fulfilled(cluster, requester, receiver)

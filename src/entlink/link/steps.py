@@ -44,6 +44,7 @@ class Steps:
     def __init__(self, end: End) -> None:
         self._end = end
         self._replica = end.replica
+        self._hurried_at = 0
 
     def handlers(self) -> dict[type, Handler]:
         catch_up = partial(recovery.catch_up, self._end)
@@ -102,6 +103,7 @@ class Steps:
             self._take_safe_facts(now)
 
     def _on_hurry(self, hurry: Hurry, now: int) -> None:
+        self._hurried_at = now
         self._replica.peer_hurries(hurry)
         self._take_safe_facts(now)
 
@@ -158,8 +160,9 @@ class Steps:
                 elif stamp:
                     end.applications.announce(order, now)
                 else:
-                    end.alarms.pop((self._end_rest, order), None)
-                    end.applications.fulfilled(order)
+                    tell_by = end.alarms.pop((self._end_rest, order), 0)
+                    is_awaited = tell_by - _REST_NS[order.side] <= self._hurried_at
+                    end.applications.fulfilled(order, 0 if is_awaited else tell_by)
                     end.role.advance(order, now)
             if stamp in end.grants.queue:
                 self._arm(stamp, now)

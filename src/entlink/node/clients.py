@@ -12,10 +12,10 @@ from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.orders import Reason, Terms
 from entlink.model.slotted import Slotted
-from entlink.node.connection import ClientConnection, wildcards_in
+from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
-from entlink.wire.client_messages import VERSION, Accept, Error, Event, Hello, Request, Welcome
+from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request, Welcome
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
@@ -47,7 +47,7 @@ class Clients(metaclass=Slotted):
         self.connections: dict[int, ClientConnection] = {}
         self.strangers: dict[ClientConnection, int] = {}
         """The connections that have yet to say `hello`, and by when they must."""
-        self.outbox: dict[ClientConnection, list[Event]] = {}
+        self.outbox = Outbox()
         self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
         self._wildcards: Counter[str] = Counter()  # by application
         self.lags = Lags(self._by_app, load)
@@ -68,6 +68,7 @@ class Clients(metaclass=Slotted):
     def forget(self, connection: ClientConnection) -> None:
         connection.closed = True
         connection.incoming.clear()
+        self.outbox.unhurried.pop(connection, None)
         if self.connections.pop(connection.number, None):
             count_down(self._wildcards, connection.app, connection.wildcards)
         self.strangers.pop(connection, None)

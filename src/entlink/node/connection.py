@@ -8,7 +8,7 @@ import msgspec
 from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
 from entlink.model.names import flow_of
 from entlink.model.slotted import Slotted
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.upgrade import first_release
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import (
@@ -32,10 +32,29 @@ MAX_AWAITED_LINKS = 256
 _log = logging.getLogger("entlink.clients")
 
 
+class Outbox(dict["ClientConnection", list[Event]]):
+    """By connection, the events that leave in this turn."""
+
+    __slots__ = ("next_round_at", "unhurried")
+
+    def __init__(self) -> None:
+        self.unhurried: dict[ClientConnection, list[Event]] = {}
+        """These leave with their connection's next event, or else in the next round."""
+        self.next_round_at = NEVER
+
+    def hurry(self, connection: "ClientConnection") -> None:
+        if events := self.unhurried.pop(connection, None):
+            self[connection] = events
+
+    def begin_round(self, next_at: int) -> None:
+        """The node is awake for its housekeeping, and will be again at that time."""
+        self.update(self.unhurried)
+        self.unhurried.clear()
+        self.next_round_at = next_at
+
+
 class ClientConnection(metaclass=Slotted):
-    def __init__(
-        self, number: int, outbox: "dict[ClientConnection, list[Event]]", made_at: int, now: int
-    ) -> None:
+    def __init__(self, number: int, outbox: Outbox, made_at: int, now: int) -> None:
         self.number = number
         self.made_at = made_at
         """When the kernel accepted the connection, as it does even while the node is paused."""
@@ -84,7 +103,18 @@ class ClientConnection(metaclass=Slotted):
 
     def send(self, event: Event) -> None:
         if not self.closed:
-            self._outbox.setdefault(self, []).append(event)
+            outbox = self._outbox
+            if (events := outbox.get(self)) is None:
+                events = outbox[self] = outbox.unhurried.pop(self, [])
+            events.append(event)
+
+    def send_by(self, at: int, event: Event) -> None:
+        """A patient client is not woken for this event alone, if another may come in time."""
+        outbox = self._outbox
+        if self.is_patient and at >= outbox.next_round_at and not (self.closed or self in outbox):
+            outbox.unhurried.setdefault(self, []).append(event)
+        else:
+            self.send(event)
 
     def await_link(self, peer: str) -> None:
         """This node's network file may be older than that link."""

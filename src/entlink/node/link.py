@@ -85,10 +85,10 @@ class ServedLink(metaclass=Slotted):
             self.placing.acknowledged(order, now)
         self.readers.announce(order, now)
 
-    def fulfilled(self, order: LinkOrder) -> None:
-        self.readers.fulfilled(order)
+    def fulfilled(self, order: LinkOrder, tell_by: int) -> None:
+        self.readers.fulfilled(order, tell_by)
         if order.side == REQUESTER:
-            self.verdicts.recorded(order)
+            self.verdicts.recorded(order, tell_by)
 
     def report(self, order: LinkOrder, now: int) -> None:
         end, record = self.end, order.record

@@ -138,6 +138,7 @@ class Requests:
 
     def _hurry(self, connection: ClientConnection, _: client.Hurry, now: int) -> None:
         was_patient, connection.is_patient = connection.is_patient, False
+        self._clients.outbox.hurry(connection)
         for link, order in self._orders_read_by(connection) if was_patient else ():
             link.end.changed(order, now)  # Only an ordinary order's verdict rests.
 

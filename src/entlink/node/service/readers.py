@@ -191,9 +191,10 @@ class Readers(metaclass=Slotted):
         elif reader.sent >= record.committed:
             self._conclude(order, reader)
 
-    def fulfilled(self, order: LinkOrder) -> None:
+    def fulfilled(self, order: LinkOrder, tell_by: int) -> None:
         if order.side == RECEIVER and not (reader := self._readers[order.name]).concluded:
-            self._conclude(order, reader)
+            ended = client.Ended(order.name, "fulfilled", None, order.record.committed)
+            reader.connection.send_by(tell_by, ended)
         self._unlink(order.name)
 
     def report(self, order: LinkOrder, now: int) -> None:
