@@ -49,7 +49,7 @@ static size_t *units_of(void *block) { return (size_t *)block - 1; }
 static void *take(size_t size) {
     if (!heap.is_on || size > MAX_UNITS * UNIT - WORD) return NULL;
     size_t units = (size + WORD + UNIT - 1) / UNIT;
-    units += -units % (units > 128 ? 64 : units > 32 ? 8 : 1);
+    units += -units & (units > 128 ? 63 : units > 32 ? 7 : 0);
     void *block = heap.freed[units];
     if (block) {
         heap.freed[units] = *(void **)block;

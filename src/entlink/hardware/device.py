@@ -82,7 +82,7 @@ class Stream(Struct, frozen=True, array_like=True):
     weight: int
     """Its part of the shared successes. With 0, it is served only when it goes first."""
     batch_ns: int
-    """A batch closes at this age or up to 5% sooner, at `until`, or at `MAX_BATCH` pairs."""
+    """A batch closes at this age, at `until`, or at `MAX_BATCH` pairs."""
     setting: float = 1.0
     """On a tunable link, of the attempts while it is this stream's turn."""
 

@@ -224,7 +224,7 @@ class End(metaclass=Slotted):
         order, now = hold.order, hold.since
         self.qubits.after_herald(hold)
         self.grants.after_herald(order, hold.herald)
-        self.watch.heralded(order, now)
+        self.watch.heralded(order, self.grants, now)
         self.role.heralded(order, hold, now)
 
     def settle(self, now: int) -> int:

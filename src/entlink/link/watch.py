@@ -11,7 +11,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.slot import Slot
 from entlink.model.slotted import Slotted
-from entlink.model.time import MAX_DRIFT, MS, SECOND
+from entlink.model.time import MAX_DRIFT, MS, NEVER, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.records import REQUESTER
 
@@ -29,6 +29,7 @@ class Watch(metaclass=Slotted):
         self._alarms = alarms
         self._peer = peer
         self._station = station
+        self._read_every_ns = 0
         self._since: dict[_Owed, int] = {}  # since when the peer has owed a word
 
     def expect_sync(self, sync_ns: int, now: int) -> None:
@@ -44,10 +45,15 @@ class Watch(metaclass=Slotted):
     def armed(self, slot: Slot, grants: Grants, link_now: int, now: int) -> None:
         every_ns = max(int(slot.recipe.margin_ns / 8 / MAX_DRIFT), 50 * MS)
         if slot.expires - link_now > every_ns:
-            self._alarms[self._read_clock, (grants, every_ns)] = now + every_ns
+            if (alarm := (self._read_clock, grants)) in self._alarms:
+                every_ns = min(every_ns, self._read_every_ns)
+            self._read_every_ns = every_ns
+            self._alarms[alarm] = min(self._alarms.get(alarm, NEVER), now + every_ns)
 
-    def heralded(self, order: LinkOrder, now: int) -> None:
+    def heralded(self, order: LinkOrder, grants: Grants, now: int) -> None:
         """After a grant's last herald comes the other application's acknowledgement, or verdict."""
+        if not grants.queue:
+            self._alarms.pop((self._read_clock, grants), None)
         if order.fenced and order.fenced.position == order.heralded:
             if order.side != REQUESTER:
                 hold_ns = order.record.ticket.terms.hold_ns  # A verdict may wait for a release.
@@ -77,9 +83,8 @@ class Watch(metaclass=Slotted):
         self._peer.probe()
         self._alarms[self._probe_peer, owed] = now + min(now - since, _LONGEST_WAIT_NS)
 
-    def _read_clock(self, waiting: tuple[Grants, int], now: int) -> None:
+    def _read_clock(self, grants: Grants, now: int) -> None:
         """In a long wait, drift would eat up the margin of the hand-over."""
-        grants, every_ns = waiting
         if grants.queue:
             self._station.probe()
-            self._alarms[self._read_clock, waiting] = now + every_ns
+            self._alarms[self._read_clock, grants] = now + self._read_every_ns

@@ -84,7 +84,10 @@ class Node(metaclass=Slotted):
 
     @property
     def may_block_on_sync(self) -> bool:
-        return self._log.is_quick and not self._is_handing_over()
+        """A slow link's herald seldom comes during a sync, if the node seldom syncs."""
+        return self._log.is_quick and not self._is_handing_over(
+            on_fast_links=self._log.is_mostly_idle
+        )
 
     def client_connected(self, connection: int, made_at: int, now: int) -> None:
         self._clients.open(connection, made_at, now)
@@ -253,14 +256,15 @@ class Node(metaclass=Slotted):
             self._processor.receive(data, now)
         return None
 
-    def _is_handing_over(self) -> bool:
+    def _is_handing_over(self, *, on_fast_links: bool = False) -> bool:
         """Whether a herald or a release may come at any moment, so the node should not block."""
         wake_at = self._links.wake_at
         for link in [*wake_at]:
             end = link.end
             if end.qubits.by_pair or (end.grants.queue and end.grants.is_armed):
-                return True
-            if wake_at[link] == NEVER:
+                if not (on_fast_links and end.hardware.is_slow):
+                    return True
+            elif wake_at[link] == NEVER:
                 del wake_at[link]  # It stays idle until it is next stirred.
         return bool(self._line.flows)
 

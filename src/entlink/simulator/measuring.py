@@ -9,7 +9,7 @@ from entlink._native import Successes
 from entlink.hardware.device import Rule, Streams
 from entlink.model.recent import Recent
 from entlink.model.time import NEVER
-from entlink.simulator.streams import StreamProgress, StreamTurns, ripens_at
+from entlink.simulator.streams import StreamProgress, StreamTurns
 from entlink.simulator.werner import Readings, StreamStatistics, are_usable
 
 _REMEMBERED_ACCOUNTS = 256
@@ -96,8 +96,7 @@ class Measuring:
             until_full = turns.until_full()
             for count, batch_ns in turns.openings():
                 if count < until_full:
-                    first_at = successes.time_of(count, min(soonest, until))
-                    soonest = min(soonest, ripens_at(first_at, batch_ns))
+                    soonest = min(soonest, successes.time_of(count, min(soonest, until)) + batch_ns)
             soonest = min(soonest, successes.time_of(until_full, min(soonest, until)))
         return soonest
 

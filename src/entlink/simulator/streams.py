@@ -9,18 +9,9 @@ from entlink.hardware.device import MAX_BATCH, Stream
 from entlink.model.time import NEVER
 from entlink.simulator.stride import StrideShare, deal, turns_until_any
 from entlink.simulator.werner import StreamStatistics
-from entlink.station.rate_meter import TICK_NS
 
 BatchClosed = Callable[["StreamProgress", list[int], int], None]
 """Called with the stream, its pairs' attempt times, and the closing time."""
-
-_LONG_BATCH_NS = 20 * TICK_NS
-
-
-def ripens_at(first_at: int, batch_ns: int) -> int:
-    """A long batch closes on a tick, so that all of a process's links share a wake-up."""
-    at = first_at + batch_ns
-    return at - at % TICK_NS if batch_ns >= _LONG_BATCH_NS else at
 
 
 class StreamProgress:
@@ -45,7 +36,7 @@ class StreamProgress:
     @property
     def ripe_at(self) -> int:
         """When the open batch closes by age; NEVER if there is none."""
-        return ripens_at(self._times[0], self.terms.batch_ns) if self._times else NEVER
+        return self._times[0] + self.terms.batch_ns if self._times else NEVER
 
     def revise(self, terms: Stream, statistics: StreamStatistics, now: int) -> None:
         self.terms = terms if terms.batch_ns >= 0 else replace(terms, batch_ns=0)
@@ -60,7 +51,7 @@ class StreamProgress:
         while start < len(times):
             if self.ripe_at < times[start]:
                 self.close(self.ripe_at)
-            ripe_at = min(self.ripe_at, ripens_at(times[start], self.terms.batch_ns))
+            ripe_at = min(self.ripe_at, times[start] + self.terms.batch_ns)
             full = start + self.room_in_batch
             stop = min(bisect_right(times, ripe_at, start), full)
             self._times += times[start:stop]

@@ -32,6 +32,8 @@ _RETIME_WITHIN_NS = SECOND // 2
 """Even a very slow disk is timed this often, since the orders that it stops bring no sync."""
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
+_BRIEF_NS, _IDLE_FACTOR, _BURST_NS = 2 * MS, 50, SECOND // 4
+"""A log is mostly idle if its syncs take a fiftieth of the time, apart from a short burst."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
 SOUND_DISK = DiskState()
 _NOTHING = Marks(0, 0, 0)
@@ -54,6 +56,9 @@ class SharedLog(metaclass=Slotted):
         self.budget = RepeatBudget()
         """The node gives the log the same budget as its channels."""
         self.is_quick = True
+        self.is_mostly_idle = False
+        """Whether syncs were brief and had taken little of the time, when the last one began."""
+        self._idle_from = now
         self.retry_at = 0
         self.syncs = 0
         self.saves = Saves()
@@ -159,6 +164,7 @@ class SharedLog(metaclass=Slotted):
         self._taken, self.links, self._wants_sync = self.links, {}, False
         self._followers_taken = len(self._followers)
         self._began_at, self._sync_at = now, NEVER
+        self.is_mostly_idle = now >= self._idle_from and self._times.delay.usual_ns <= _BRIEF_NS
         self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
         return self.ledger.begin_sync()
 
@@ -179,6 +185,8 @@ class SharedLog(metaclass=Slotted):
                 then()
             del self._followers[: self._followers_taken]
         self.syncs += 1
+        self._idle_from = max(self._idle_from, now - _BURST_NS) + _IDLE_FACTOR * took_ns
+        self._idle_from = min(self._idle_from, now + SECOND)
         before = self._times.delay
         has_changed = self._times.add(took_ns, now)
         is_news = self.saves.add(self._waited_ns + took_ns) and self._saves_are_news()

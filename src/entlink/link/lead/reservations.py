@@ -32,6 +32,8 @@ _ACK_WITHIN_NS = 250 * MS
 """An order loses its place if it waits for its readers longer than this and four round trips."""
 _RETURN_WITHIN_NS = 2 * SECOND
 """After an epoch starts, an order keeps its place this long while its readers return."""
+_SAME_BATCH_NS = 20 * MS
+"""A batch's syncs and acknowledgements come within this time, and tell the policy nothing new."""
 _TRIES_EVERY_NS = 250 * MS
 """An order whose qubits were promised to others asks for them this often."""
 _log = logging.getLogger("entlink.policy")
@@ -54,6 +56,8 @@ class Reservations:
         self._left = left
         self._pacing = Pacing(end.alarms, advance)
         self._is_restored = False  # in this epoch
+        self._paced: tuple[Job, int, int, bool] | None = None
+        self._paced_at = 0
         self._awaited: set[LinkOrder] = set()  # Their readers have yet to return in this epoch.
         self._vacated: set[LinkOrder] = set()
         self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
@@ -127,7 +131,10 @@ class Reservations:
             self._awaited.discard(order)
         attended |= order in self._awaited
         keeps_up = attended and record.committed - rules.acknowledged(record) < WINDOW
-        self._guarded(order, now, self.policy.pace, job, keeps_up, self._end.clock.at_least(now))
+        progress = job, job.remaining, job.made, keeps_up
+        if progress != self._paced or now >= self._paced_at + _SAME_BATCH_NS:
+            self._paced, self._paced_at, link_now = progress, now, self._end.clock.at_least(now)
+            self._guarded(order, now, self.policy.pace, job, keeps_up, link_now)
         self._follow(order, job)
 
     def streams(self, job: Job, now: int) -> None:
