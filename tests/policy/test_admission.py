@@ -247,3 +247,11 @@ def test_a_booking_that_the_gaps_keep_just_on_its_line_is_seldom_reviewed():
     for _ in range(50):
         policy.review(now := min(policy.review_at, NOW + SECOND))
     assert now == NOW + SECOND
+
+
+def test_a_booking_of_hours_is_not_refused_for_the_sake_of_an_order_of_seconds():
+    policy, hours = policy_for(SERIAL), job(key(50_000, 10_800_000), "a/key")
+    for flow in "a/one", "a/two":
+        assert policy.admit(job(Terms("keep", 2, 0.9, 5000, True, 5), flow), NOW).reason is None
+    assert policy.admit(hours, NOW).reason is None
+    assert policy.bookings.lines[hours].starts > policy.queue.entries[-1].expires

@@ -6,6 +6,7 @@
 """
 
 import math
+from functools import partial
 
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, SECOND
@@ -34,10 +35,23 @@ def judge(
     """The job's flow may book the part `share`. Light flows use the part `in_use` without booking.
 
     One that `is_light` may use queued orders' reserve, if all that it books would fit in that.
+    If they cannot afford its line, that starts only once they are over.
     """
+    starting = partial(_judge, schedule, job, share, in_use, is_light, now)
+    judgement, entries = starting(now), schedule.queue.entries
+    if judgement.cause is Cause.QUEUE and entries:
+        starts = max([entry.rank for entry in entries])
+        if now < starts <= now + BOOKING_NS and not (later := starting(starts)).cause:
+            return later
+    return judgement
+
+
+def _judge(
+    schedule: Schedule, job: Job, share: float, in_use: float, is_light: bool, now: int, starts: int
+) -> Judgement:
     queue, bookings, plan = schedule.queue, schedule.bookings, schedule.plan(job, TIGHT)
     own, others = schedule.booked(job.flow)
-    free, limit = max(1 - own - others, 1e-9), _limit(job, plan, now)
+    free, limit = max(1 - own - others, 1e-9), _limit(job, plan, starts)
     holds = queue.holds(now, len(queue.entries))
     time = measured_work(plan.source.faster(free), job.remaining, holds).time
     chance = min(1 - risk(*time, limit), MOST_CONFIDENT) if limit > 0 else 0.0
@@ -52,7 +66,8 @@ def judge(
     if bookings.speed < 1 - schedule.reserve and part > left:
         return Judgement(chance, Cause.QUBITS)
     spare_ns = limit - quantile(*time, 1 - MOST_CONFIDENT)
-    line = _line(job, plan, job.remaining, limit, spare_ns, now)
+    line = _line(job, plan, job.remaining, limit, spare_ns, starts)
+    line.heard_at = now
     line.booked, job.setting = min(line.booked, free), plan.setting
     is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)

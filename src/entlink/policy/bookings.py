@@ -43,10 +43,12 @@ class BookingLine:
     ends: float
     slack_ns: float
     """Pairs are due this long after their moment."""
-    counted: float
-    """The moment that the committed pairs have reached."""
+    starts: int
+    """The booking is owed no pace before this time."""
     heard_at: int
     made: int
+    counted: float = 0.0
+    """The moment that the committed pairs have reached."""
     expected: float = 0.0
     """The same with a guess at the open batch. It decides only reviews and newcomers' chances."""
     need: float = 0.0
@@ -94,7 +96,7 @@ class Bookings:
 
     def add(self, job: Job, line: BookingLine) -> None:
         assert job not in self.lines and line.booked >= 0
-        self.lines[job], line.expected = line, line.counted
+        self.lines[job], line.counted, line.expected = line, line.starts, line.starts
         line.need = job.remaining / max(line.ends - line.counted, MS)
         self.part += line.booked
 
@@ -114,7 +116,7 @@ class Bookings:
         """Count the job's new pairs. What an absence or an outage has cost it is not owed."""
         line = self.lines[job]
         if not (attended and line.attended):
-            line.counted = line.expected = now
+            line.counted = line.expected = max(now, line.starts)
             line.heard_at, line.attended = now, attended
         elif job.made > line.made and line.pace:
             counted = line.counted + (job.made - line.made) / line.pace
@@ -273,7 +275,7 @@ class Bookings:
         return max(ROUND_NS, _GAP_WASTES * waste_ns / max(1 - self.part / self.speed, 0.1))
 
     def _capped(self, line: BookingLine, moment: float, now: int) -> float:
-        return min(moment, now + max(self._ahead_ns, 1 / line.pace))
+        return min(moment, max(now, line.starts) + max(self._ahead_ns, 1 / line.pace))
 
     def _starts(self, round_ns: float) -> list[tuple[float, Job, BookingLine]]:
         quiet_ns = max(self._quiet_ns, round_ns)
