@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from entlink.lab.audit import records
 from entlink.model.names import flow_of, link_name, origin_of
+from entlink.model.refusals import GIVEN_UP
 from entlink.wire.usage import Figures
 
 Account = tuple[str, str, str]
@@ -22,6 +23,8 @@ class _Order:
     placed: records.Submitted | None = None
     is_admitted: bool = False
     is_refused: bool = False
+    is_refusal_recorded: bool = False
+    """False if the lead may have admitted the order, and failed it for another reason."""
     holder_says: str = ""
     nodes_say: str = ""
     """The last outcome that a look-up or the receiver was told."""
@@ -31,7 +34,8 @@ class _Order:
     def outcomes(self, is_holder_lost: bool) -> set[str]:
         """The ways in which the order may be counted. "" stands for not at all."""
         if self.is_refused:
-            return {"", "failed", "unconfirmed"} if self.nodes_say else {""}
+            is_unsure = is_holder_lost or not self.is_refusal_recorded
+            return {"", "failed", "unconfirmed"} if is_unsure else {""}
         if self.nodes_say in ("fulfilled", "failed"):
             return {self.nodes_say} if self.is_admitted else {self.nodes_say, ""}
         known = {self.holder_says} if self.holder_says else {*_OUTCOMES}
@@ -94,7 +98,9 @@ def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], 
             case records.Submitted():
                 orders[record.order].placed = record
             case records.Refused():
-                orders[record.order].is_refused = True
+                order = orders[record.order]
+                order.is_refused = True
+                order.is_refusal_recorded |= not (order.nodes_say or record.reason in GIVEN_UP)
             case records.Acknowledged():
                 orders[record.order].is_admitted = True
             case records.Stored() | records.Measured():
@@ -104,4 +110,5 @@ def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], 
                 orders[record.order].holder_says = record.state
             case records.Outcome() | records.LookedUp() if record.state in _OUTCOMES:
                 orders[record.order].nodes_say = record.state
+                orders[record.order].is_refusal_recorded = record.reason in GIVEN_UP
     return orders, lost_clients

@@ -4,6 +4,7 @@ from operator import add, sub
 
 from entlink.link.history import rules
 from entlink.model.orders import Lost
+from entlink.model.refusals import GIVEN_UP
 from entlink.model.runs import Runs, count_between, uncovered, union
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 from entlink.wire.usage import NOTHING, Amount, Figures
@@ -22,18 +23,17 @@ def amount_of(record: Record, is_open: bool) -> Amount:
     verdict, terms = record.verdict, record.ticket.terms
     halves = 2 if terms.mode == "keep" else 0
     pair_us = halves * round(terms.hold_ms * 1000)
-    if verdict and verdict.state == "fulfilled" and not terms.periods:
-        pairs, made = terms.pairs, max(record.committed, terms.pairs)
-        return 1, 0, 0, 0, pairs, 0, made - pairs, pairs * pair_us, 0, halves * made
-    if verdict and verdict.refused:
+    is_whole = verdict and verdict.state == "fulfilled" and not terms.periods
+    if is_whole and record.committed <= (pairs := terms.pairs):
+        return 1, 0, 0, 0, pairs, 0, 0, pairs * pair_us, 0, halves * pairs
+    if _was_refused(record):
         return NOTHING
     state = verdict.state if verdict else "running" if is_open else "failed"
     made = max(record.committed, *(cursor.through for cursor in record.cursors))
-    settled, confirmed = record.settled, rules.acknowledged(record)
-    pairs = confirmed - rules.lost_before(record, confirmed)
-    lacked = union(_surely_lacked(record, REQUESTER), _surely_lacked(record, RECEIVER))
+    confirmed = rules.acknowledged(record)
+    pairs = terms.pairs if is_whole else confirmed - rules.lost_before(record, confirmed)
     judged = confirmed if state == "running" else made  # Later pairs may be on their way.
-    lost = settled.lost + count_between(lacked, settled.position, judged)
+    lost = min(_surely_lost(record, judged), judged - pairs)
     figures = Figures(
         pairs=pairs,
         pairs_in_doubt=judged - pairs - lost,
@@ -42,6 +42,24 @@ def amount_of(record: Record, is_open: bool) -> Amount:
         qubits_untimed=halves * made,
     )
     return tuple(figures._replace(**{state: 1}))
+
+
+def _was_refused(record: Record) -> bool:
+    """Whether the requester's node refused the order, though the lead had admitted it."""
+    verdict = record.verdict
+    is_given_up = (verdict.reason if verdict else record.failure) in GIVEN_UP
+    was_served = rules.acknowledged(record) or not all(each.in_doubt for each in record.commits)
+    return bool(verdict and verdict.refused) or (is_given_up and not was_served)
+
+
+def _surely_lost(record: Record, before: int) -> int:
+    """Settled losses have no positions, so as many of them are in doubt as can be."""
+    settled = record.settled
+    doubtful = sum(
+        max(0, min(end, settled.position) - start) for start, end in record.notes.in_doubt
+    )
+    listed = union(_surely_lacked(record, REQUESTER), _surely_lacked(record, RECEIVER))
+    return max(0, settled.lost - doubtful) + count_between(listed, settled.position, before)
 
 
 def _surely_lacked(record: Record, side: int) -> Runs:
