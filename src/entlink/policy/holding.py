@@ -2,6 +2,7 @@
 
 from entlink.policy.bookings import ROUND_NS
 from entlink.policy.entries import Entry
+from entlink.policy.hoards import beside_ration, long_held
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many
@@ -25,11 +26,11 @@ def takes_reserved_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
     """Whether the entry would hold qubits that are reserved for newcomers."""
     plan, queue, reserve = entry.plan, schedule.queue, schedule.reserve_for(entry.job)
     is_slow = plan.kept_ns > BRIEF_HOLD_NS and not plan.is_rationed
-    if is_slow and (held := queue.beside_ration(entry, now)):
+    if is_slow and (held := beside_ration(queue, entry, now)):
         return holds_too_many(schedule.link.qubits, *held, reserve)
     if plan.kept_ns <= NEWCOMER_WAITS_NS:
         return False
-    own, others = queue.long_held(entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
+    own, others = long_held(queue, entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
     return holds_too_many(schedule.link.qubits, own + entry.most_held, others, reserve)
 
 

@@ -17,14 +17,12 @@ from entlink.policy.interruptions import Interruptions, shares_halves, waste_to_
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
-from entlink.policy.shares import own_and_others
-from entlink.policy.standing import Booking, Standing
+from entlink.policy.standing import Standing
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
 _PLAN = attrgetter("plan")
 BEFORE_THE_TURNS = -NEVER
 """The rank of a job that goes before the standing orders too."""
-_SURE_SPREADS, _SURE_ROUNDS = 6, 4
 _BURST_NS = 4 * SECOND
 """Newcomers can use so much of a long job's reserve ahead of its time."""
 
@@ -32,7 +30,7 @@ _BURST_NS = 4 * SECOND
 class Queue:
     def __init__(self, standing: Standing, bookings: Bookings, held: HeldQubits, now: int) -> None:
         """The queue is served in the gaps between the turns of the `standing` orders."""
-        self._standing = standing
+        self.standing = standing
         self._bookings = bookings
         self.entries: list[Entry] = []
         self.by_job: dict[Job, Entry] = {}
@@ -109,7 +107,7 @@ class Queue:
 
     def turns_at(self, plan: Plan, at: int) -> Interruptions | None:
         """The standing orders' turns that would interrupt this plan from that time on, if any."""
-        return self._standing.interruptions([plan], at) if self._standing.bookings else None
+        return self.standing.interruptions([plan], at) if self.standing.bookings else None
 
     def first_awake(self, now: int) -> Entry | None:
         return next((e for e in self.entries if e.job.starts is None or e.job.starts < now), None)
@@ -141,7 +139,7 @@ class Queue:
         own, limit = work.time, expires - now - waits - taken_ns
         is_first, is_warm = not (position or variance), not (self.entries or bookings.active)
         warm_ns = self._warmth_for(plan, now + waits) if is_first and is_warm else 0.0
-        if self._standing.bookings and rank > BEFORE_THE_TURNS:
+        if self.standing.bookings and rank > BEFORE_THE_TURNS:
             plans = [plan, *map(_PLAN, self.entries[:position])]
             ahead = waits + taken_ns, variance, third
             late = self._risk_in_gaps(plans, work, ahead, warm_ns, expires - now, now)
@@ -161,7 +159,7 @@ class Queue:
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, warm_ns))
         in_a_gap = False
-        if self.timed and plan.recipe and not (is_held_back or self._standing.bookings):
+        if self.timed and plan.recipe and not (is_held_back or self.standing.bookings):
             time = plus(own, (plan.arming_ns + taken_ns, 0, 0))
             sooner = starts.risk_in_a_gap(self, position, time, expires - now, now)
             in_a_gap, late = sooner < late, min(sooner, late)
@@ -255,14 +253,14 @@ class Queue:
         if self.timed:
             self.ahead(len(entries), now)
         before = self.ahead(position, now)
-        after, changes, ago, standing = plus(before, new.time), [], 0.0, self._standing
+        after, changes, ago, standing = plus(before, new.time), [], 0.0, self.standing
         if now < self.held.late_until:
             after = plus(after, self._lateness(new, now))
         if new.plan.recipe and not entries[position].plan.recipe:
             after = plus(after, (self._pause_ns(new.plan, before[0], now), 0, 0))
         risks: tuple[Risk, Risk] = risk, risk
         if standing.bookings:
-            risks = self._risk(now), self._risk(now, new.plan)
+            risks = self.risk_rule(now), self.risk_rule(now, new.plan)
         claims = self.claims(now, new.plan)
         for behind, entry in enumerate(entries[position:], position):
             old = entry.time if behind else self._needs_of_first(now)
@@ -305,58 +303,11 @@ class Queue:
         until = max(plan.arming_ns, waits) + plan.herald_ns
         return max(until - max(waits, self._stores_until - now), 0)
 
-    def interrupting(self, new: Booking, now: int) -> list[Change] | None:
-        """What a new standing order costs each job. None if one cannot afford it."""
-        if not self.entries:
-            return []
-        if any(entry.expires > new.cadence.turn(0, now).wakes for entry in self._untouchable()):
-            return None
-        after = self._standing.interruptions(list(map(_PLAN, self.entries)), now, new).risk
-        claims = self.claims(now)
-        return self._charge(claims, claims, (self._risk(now), after), 0.0, now)
-
-    def squeezing(self, before: list[Cumulants], most: float, now: int) -> list[Change] | None:
-        """What larger claims cost each job. Bookings may use the part `most` of a job's reserve."""
-        if not self.entries:
-            return []
-        late, after = self._risk(now), self.claims(now)
-        for position in map(self.entries.index, self._untouchable()) if self.timed else ():
-            if after[position] > before[position]:
-                return None
-        return self._charge(before, after, (late, late), most, now)
-
-    def _untouchable(self) -> list[Entry]:
-        """No claim may delay these entries, as their risk does not follow from sums of times."""
-        return [entry for entry in self.entries if entry.in_a_gap or entry in self.timed]
-
-    def _risk(self, now: int, *more: Plan) -> Risk:
+    def risk_rule(self, now: int, *more: Plan) -> Risk:
         """How to work out an entry's risk, given the turns that will interrupt the queue."""
-        if not self._standing.bookings:
+        if not self.standing.bookings:
             return risk
-        return self._standing.interruptions([*more, *map(_PLAN, self.entries)], now).risk
-
-    def _charge(
-        self,
-        before: list[Cumulants],
-        after: list[Cumulants],
-        risks: tuple[Risk, Risk],
-        most: float,
-        now: int,
-    ) -> list[Change] | None:
-        changes, ahead = [], self.ahead(min(len(self.entries), 1), now)
-        for position, entry in enumerate(self.entries):
-            ahead = plus(ahead, entry.time) if position else ahead
-            if entry.job.starts is not None:
-                continue
-            ends = plus(ahead, before[position]), plus(ahead, after[position])
-            added, kept_ns, keep = added_risk(entry, ends, risks, now), entry.kept_ns, entry.keep
-            if added is None:
-                kept_ns, more_ns = entry.reserve_ns(now), ends[1][0] - ends[0][0]
-                if not 0 < more_ns <= most * kept_ns:
-                    return None
-                kept_ns, keep = kept_ns - more_ns, keep * (1 - more_ns / kept_ns)
-            changes.append(Change(entry, entry.work, entry.time, added or 0.0, kept_ns, keep))
-        return changes
+        return self.standing.interruptions([*more, *map(_PLAN, self.entries)], now).risk
 
     def change(self, changes: Sequence[Change]) -> None:
         for entry, work, time, added, kept_ns, keep in changes:
@@ -422,50 +373,6 @@ class Queue:
         self.entries, self.since, self._warm_ns = state
         entry.time = time
 
-    def long_held(self, flow: str, until: int, longer_ns: int) -> tuple[int, int]:
-        """The qubits held past that time, or to be held for longer: this flow's, and others'."""
-        holds = [held for held in self.held.by_half.values() if held.kept_ns > BRIEF_HOLD_NS]
-        counts = [(held.flow, held.count) for held in holds if held.free_at > until]
-        for entry in self.entries:
-            if entry.plan.kept_ns > longer_ns:
-                counts.append((entry.job.flow, entry.most_held))
-        return own_and_others(flow, counts)
-
-    def urgency(self, entry: Entry, now: int) -> float:
-        """The part of its speed at which the entry, and all behind it, surely end in time."""
-        position, claims, urgency = self.entries.index(entry), self.claims(now), 0.0
-        end = self.ahead(position, now)
-        for each, claim in zip(self.entries[position:], claims[position:], strict=True):
-            end = plus(end, each.work.time)
-            spare_ns = _SURE_SPREADS * math.sqrt(end[1]) + _SURE_ROUNDS * entry.plan.kept_ns
-            limit = (each.expires - now - each.reserve_ns(now)) * self._standing.free - claim[0]
-            urgency = max(urgency, (end[0] + spare_ns) / max(limit, 1))
-        return urgency
-
-    def rationed_held(self, now: int) -> int:
-        return sum(
-            [h.count for h in self.held.by_half.values() if h.is_rationed and h.free_at > now]
-        )
-
-    def beside_ration(self, entry: Entry, now: int) -> tuple[int, int] | None:
-        """The qubits in slow holds if this entry gets in: those of its flow, and those of others.
-
-        They include a rationed order's, since that leaves the link to any job between its rounds.
-        None if there is no such order.
-        """
-        rationed = [each for each in self.entries if each.plan.is_rationed]
-        if not rationed:
-            return None
-        largest = max(rationed, key=lambda each: each.plan.grant)
-        counts = [(largest.job.flow, largest.plan.grant)]
-        for held in self.held.by_half.values():
-            if held.free_at > now and held.kept_ns > BRIEF_HOLD_NS and not held.is_rationed:
-                counts.append((held.flow, held.count))
-        for each in (*self.entries, entry):
-            if each.plan.kept_ns > BRIEF_HOLD_NS and not each.plan.is_rationed:
-                counts.append((each.job.flow, each.most_held))
-        return own_and_others(entry.job.flow, counts)
-
     def cool(self, now: int) -> None:
         """The link has been measuring, and so has not filled its memory."""
         if not self.entries:
@@ -524,13 +431,13 @@ class Queue:
         self, plans: list[Plan], work: Work, ahead: Cumulants, warm_ns: float, limit: int, now: int
     ) -> float:
         """The first plan's risk between turns. A warm memory helps only until a turn spoils it."""
-        turns, own, late = self._standing.interruptions(plans, now), work.time, 1.0
+        turns, own, late = self.standing.interruptions(plans, now), work.time, 1.0
         if (gathering := work.gathering) and not ahead[1]:
             free_ns = min(turns.free_ns, limit) - ahead[0] - work.shift
             late = gathering.risk(free_ns / work.stretch, 0, warm_ns)
             if turns.free_ns >= limit:
                 return late
-            others = [booking.rhythm.plan for booking in self._standing.bookings.values()]
+            others = [booking.rhythm.plan for booking in self.standing.bookings.values()]
             if warm_ns and all(shares_halves(plans[0], other) for other in others):
                 own = gathering.left(0, warm_ns)
         time = plus(own, ahead)
@@ -549,7 +456,7 @@ class Queue:
             e.fullest for e in self.entries if e.plan.kept_ns > BRIEF_HOLD_NS and not e.plan.is_set
         ]
         total_ns = 0.0
-        for booking in self._standing.bookings.values():
+        for booking in self.standing.bookings.values():
             if (wakes := booking.cadence.turn(booking.job.period, now).wakes) < now + limit:
                 total_ns += max(
                     map(booking.held_up_ns, (self.holds(max(wakes, now)), *renewed[:1]))

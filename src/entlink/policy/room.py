@@ -9,6 +9,7 @@ from entlink.policy import explanations
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.duration import risk
 from entlink.policy.entries import Entry
+from entlink.policy.hoards import long_held
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NARROW, Plan
 from entlink.policy.schedule import Schedule
@@ -97,7 +98,7 @@ def _hoards(schedule: Schedule, entry: Entry, now: int) -> bool:
     """Whether the entry and the slow holds before it together take the reserve of qubits."""
     if entry.plan.kept_ns <= BRIEF_HOLD_NS:
         return False
-    others = sum(schedule.queue.long_held("", now + int(entry.start_ns), BRIEF_HOLD_NS))
+    others = sum(long_held(schedule.queue, "", now + int(entry.start_ns), BRIEF_HOLD_NS))
     own = entry.most_held
     return others > 0 and holds_too_many(schedule.link.qubits, own + others, 0, schedule.reserve)
 

@@ -21,6 +21,7 @@ from entlink.policy import starts
 from entlink.policy.bookings import BookingLine, Bookings, batch_ns
 from entlink.policy.entries import Change, Entry
 from entlink.policy.held import HeldQubits
+from entlink.policy.hoards import long_held, rationed_held, urgency
 from entlink.policy.job import Job
 from entlink.policy.lobby import Lobby
 from entlink.policy.periods import Rhythm, most_for, rhythm_for
@@ -36,6 +37,7 @@ from entlink.policy.plans import (
 from entlink.policy.queue import Queue
 from entlink.policy.service import Holds, speed_beside
 from entlink.policy.shares import allowed, own_and_others, ration
+from entlink.policy.squeezes import squeezing
 from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
@@ -135,7 +137,7 @@ class Schedule(ABC):
         """The qubits that others hold for long. Later orders cannot shrink a job's ration."""
         if job.reservation and job.reservation.place is Place.HELD:
             return job.reservation.held
-        return sum(self.queue.long_held("", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
+        return sum(long_held(self.queue, "", self._counted_until + SECOND, NEWCOMER_WAITS_NS))
 
     def reserve_for(self, job: Job) -> float:
         return job.reservation.reserve_within(self.reserve) if job.reservation else self.reserve
@@ -207,7 +209,7 @@ class Schedule(ABC):
             return []
         before = self.queue.claims(now)
         with self.bookings.supposing(job, line):
-            return self.queue.squeezing(before, (1 - self.reserve) * is_light, now)
+            return squeezing(self.queue, before, (1 - self.reserve) * is_light, now)
 
     def _book(self, job: Job, line: BookingLine, now: int) -> None:
         job.setting = self.link_for(job).highest_setting(job.terms.min_fidelity)
@@ -331,7 +333,7 @@ class Schedule(ABC):
             bookings.share_out(more)
             if bookings.part <= part:
                 break
-            if (changes := queue.squeezing(before, of_reserve, now)) is not None:
+            if (changes := squeezing(queue, before, of_reserve, now)) is not None:
                 queue.change(changes)
                 break
         else:
@@ -344,8 +346,8 @@ class Schedule(ABC):
         first = next(e for e in queue.entries if e.plan.is_rationed and not e.job.is_suspended)
         most = min(self._spare_qubits(job, now), plan.grant)
         if most < plan.grant:  # It still gets what it needs to end in time.
-            most = min(max(most, math.ceil(plan.grant * queue.urgency(entry, now)), 1), plan.grant)
-        count, free = min(count, most), most - queue.rationed_held(now) if first is entry else 0
+            most = min(max(most, math.ceil(plan.grant * urgency(queue, entry, now)), 1), plan.grant)
+        count, free = min(count, most), most - rationed_held(queue, now) if first is entry else 0
         job.grant_at = now + int(plan.kept_ns / 8)
         return min(count, free) if 2 * free >= count else 0
 

@@ -44,6 +44,7 @@ from entlink.policy.plans import (
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import has_place
+from entlink.policy.squeezes import interrupting
 from entlink.policy.standing import Booking, Trial
 
 PLACES = 128
@@ -120,7 +121,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         new.cadence = replace(soonest, starts=soonest.starts + wait_ms * MS)
         if new.cadence.ends + rhythm.plan.regrant_ns * 2 > latest:
             break
-        if (changes := queue.interrupting(new, now)) is not None:
+        if (changes := interrupting(queue, new, now)) is not None:
             return StandingRuling(Quote(share), new, changes, trial)
         cause = Cause.QUEUE
     return _refuse(schedule, job, share, cause, now)
