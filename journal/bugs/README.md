@@ -649,6 +649,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A kill tore the example driver's file](torn-example-table.md)
 - [An order that a second old disk brought back was called forgotten](second-old-disk.md)
 - [A paused node misjudged a new connection's deadlines](stale-greeting.md)
+- [Opening pings outweighed an application's first hand-overs](pings-outweigh-hand-overs.md)
 - [Ctrl-C lost a blocking client's verdict](interrupt-loses-verdict.md)
 - [A holder forgot which request had made an order](put-away-forgets-request.md)
 - [`fulfilled` hid pairs that a measured order had replaced](fulfilled-hides-replaced-pairs.md)
