@@ -15,7 +15,7 @@ from random import Random
 
 from msgspec import msgpack
 
-from entlink import Client
+from entlink import Client, Refused
 from entlink.link.usage import sheets
 from entlink.link.usage.meter import Meter
 from entlink.model.names import ends_of, link_name, links_at
@@ -24,6 +24,7 @@ from entlink.monitor.usage import DAY_S
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.storage.ledger import open_ledger
+from entlink.wire.records import Marks
 from entlink.wire.usage import EVER, FOLLOWER_HOLDS, LEAD_HOLDS, ORDERS, Figures, UsageIndex
 
 LINK = Calibration(
@@ -52,23 +53,28 @@ def fill_disk(folder, links, days):
             meter.apply(UsageIndex({}, ((EVER, days[0] * DAY_S),)))
             for day in days:
                 meter.apply(sheet_of(link, day))
-            records += (msgpack.encode((link, entry)) for entry in meter.snapshot())
+            entries = Marks(1, 0, 0), *meter.snapshot()
+            records += (msgpack.encode((link, entry)) for entry in entries)
         ledger.checkpoint(records, 0)
 
 
 def time_orders(layout, node, peer, is_over):
-    waits_ms = []
+    waits_ms, refused = [], 0
     with Client(layout.credential(node, "app")) as a, Client(layout.credential(peer, "app")) as b:
         b.accept("*/app")
         while len(waits_ms) < 2 or not is_over():
+            time.sleep(0.005)
             began = time.monotonic()
-            order = a.create_keep(peer, "app", pairs=1, min_fidelity=0.8, deadline_ms=5000)
+            try:
+                order = a.create_keep(peer, "app", pairs=1, min_fidelity=0.8, deadline_ms=5000)
+            except Refused:
+                refused += 1
+                continue
             for each in b.receive(), order:
                 next(iter(each))
             waits_ms.append(1000 * (time.monotonic() - began))
-            time.sleep(0.002)
     median, p99 = statistics.quantiles(waits_ms, n=100, method="inclusive")[49::49]
-    return f"{len(waits_ms)} orders: median {median:.1f} ms, p99 {p99:.1f} ms"
+    return f"{len(waits_ms)} orders, {refused} refused: median {median:.1f} ms, p99 {p99:.1f} ms"
 
 
 def main(folder, count, days=90):

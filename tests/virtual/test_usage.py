@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from entlink.lab.usage_check import disagreements
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.sweep import sweep
 from entlink.lab.virtual.search.usage import accounts_of, usage_at
 from entlink.lab.virtual.timing import Timing
+from entlink.link.lead.epochs import Epochs
 from entlink.link.usage import meter
 from entlink.model.time import SECOND
 from entlink.storage import shelf
@@ -16,6 +18,7 @@ from entlink.wire import client_messages as wire
 from entlink.wire.channel import KEEPALIVE_NS
 from entlink.wire.records import Notes
 from entlink.wire.usage import HOUR_NS, Figures
+from tests.support.defects import wrap
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_archive_copy import end_of, filed
 
@@ -161,8 +164,8 @@ def test_a_disk_that_archived_an_order_alone_may_return_while_it_is_open(others,
         )
         restart(cluster, a=before)
         fulfil(cluster, others)
-        cluster.run(5)
-        assert [*end_of(cluster, "a").book.open] == [name]
+        cluster.run(20)
+        assert [*end_of(cluster, "a").book.open] == [*end_of(cluster, "b").book.open] == [name]
     restart(cluster, a=after)
     agreed(cluster)
 
@@ -222,6 +225,54 @@ def test_records_begin_anew_once_both_disks_are_empty():
         cluster.inject("wipe", node, for_s=0.01)
     cluster.run(1)
     assert usage_at(cluster, "b", "a:b").since_s >= lost_at_s
+
+
+def test_a_first_catch_up_that_breaks_off_leaves_no_gap(monkeypatch):
+    cluster = Cluster([link()])
+    with monkeypatch.context() as patch:
+        patch.setattr(Epochs, "open_if_due", lambda *_: None)
+        for action in "wipe", "kill":
+            for node in "ab":
+                cluster.inject(action, node, for_s=0.01)
+            cluster.run(2)
+    cluster.inject("kill", "a", for_s=0.01)
+    cluster.run(1)
+    fulfil(cluster)
+    agreed(cluster)
+
+
+def test_an_order_that_was_admitted_and_then_refused_is_not_counted():
+    cluster = Cluster([link()])
+    cluster.inject("pause", "b", for_s=2)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    cluster.run(5)
+    assert order.declined and end_of(cluster, "b").book.has(order.name)
+    assert agreed(cluster).amounts() == {}
+
+
+def test_pairs_that_a_lost_client_never_confirmed_are_in_doubt():
+    cluster = Cluster([link()])
+    cluster.app("a").order("b", replace(ONE_PAIR, pairs=8, together=True))
+    cluster.run_until(lambda: end_of(cluster, "b").qubits.by_pair)
+    cluster.inject("kill_app", "b/app", for_s=1000)
+    cluster.run(10)
+    assert total(cluster, "a")[:7] == total(cluster, "b")[:7] == (0, 1, 0, 0, 0, 8, 0)
+
+
+def test_an_order_whose_holder_dies_before_its_verdict_is_unconfirmed():
+    cluster = Cluster([link()])
+    name = cluster.app("a").order("b", key(20)).name
+    cluster.run_until(lambda: (o := end_of(cluster, "a").book.open.get(name)) and o.record.ended)
+    cluster.inject("kill_app", "a/app", for_s=1000)
+    cluster.run(150)
+    assert total(cluster, "a") == total(cluster, "b") == Figures(unconfirmed=1, pairs=20)
+
+
+@pytest.mark.parametrize("factor", [0, 2])
+def test_the_search_finds_orders_that_are_not_counted_once(monkeypatch, factor):
+    wrap(monkeypatch, meter, "amount_of", lambda of, *args: tuple(factor * n for n in of(*args)))
+    failures = (each for result in sweep(range(3), 1, "mixed") for each in result.failures)
+    assert "wrong_usage" in {failure.kind for failure in failures}
 
 
 def test_an_end_that_has_yet_to_catch_up_does_not_vouch_for_its_figures():

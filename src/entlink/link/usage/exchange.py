@@ -53,7 +53,7 @@ class UsageExchange:
         gaps = joined(meter.gaps, theirs.gaps)
         if not gaps:
             gaps = ((EVER, now_s),)
-        elif are_disks_old:
+        elif are_disks_old and (self.summary.stamp or theirs.stamp):  # The link has served.
             last_s = max(meter.last_hour_s(now_s), *(end for _, end in gaps))
             gaps = joined(gaps, ((min(last_s, now_s), now_s),))
         return UsageIndex({}, gaps) if gaps != meter.gaps else None
