@@ -119,9 +119,9 @@ static PyObject *use_compact_heap(PyObject *Py_UNUSED(module), PyObject *is_on) 
     return PyBool_FromLong(was_on);
 }
 
-/* The newest blocks are the busiest, so a page that is half full is worth its memory. */
+/* The newest blocks are the busiest, so a page that is mostly full is worth its memory. */
 static PyObject *use_huge_pages(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    size_t pages = (heap.used + HUGE_BYTES / 2) / HUGE_BYTES;
+    size_t pages = (heap.used + HUGE_BYTES / 4) / HUGE_BYTES;
     if (pages) madvise(heap.start, pages * HUGE_BYTES, MADV_COLLAPSE);
     return PyLong_FromSize_t(heap.used);
 }

@@ -14,7 +14,7 @@ from typing import Protocol
 
 import msgspec
 
-from entlink._native import use_compact_heap, use_huge_pages
+from entlink._native import use_compact_heap
 from entlink.model.incarnations import Replaced
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND
@@ -173,7 +173,7 @@ class _Part:
         self._host = host = make_host(loop)
         self._read_schedule(host)
         gc.freeze()
-        use_huge_pages()
+        heap.give_back()
         gc.set_threshold(GC_THRESHOLD)
         log.info("started", extra={"pid": os.getpid()})
 
