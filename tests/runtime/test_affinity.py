@@ -23,7 +23,10 @@ class Machine:
     def __init__(self, wait_ns=100_000, cpus=CPUS):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.affinity = CpuAffinity(cpus, self.idle_ns.copy, self.waits, self.confined.__setitem__)
+        self.interrupts = Counter()
+        self.affinity = CpuAffinity(
+            cpus, self.idle_ns.copy, self.waits, self.confined.__setitem__, self.interrupts.copy
+        )
         self.affinity.assign("a", 10)
         self.affinity.assign("b", 20)
         self.affinity.assign("c", 21)
@@ -51,9 +54,9 @@ def test_each_process_of_a_calm_machine_has_a_cpu_of_its_own(machine):
     assert machine.confined == {10: [2], 20: [0], 21: [3]}
 
 
-def large_machine(nodes=40):
-    """It has 12 CPUs, a station whose process is 1, and nodes whose processes count from 100."""
-    machine = Machine(wait_ns=5_000, cpus=list(range(12)))
+def large_machine(nodes=40, cpus=12):
+    """It has a station whose process is 1, and nodes whose processes count from 100."""
+    machine = Machine(wait_ns=5_000, cpus=list(range(cpus)))
     machine.affinity.assign("station.0", 1)
     for number in range(nodes):
         machine.affinity.assign(f"n{number}", 100 + number)
@@ -81,6 +84,18 @@ def test_the_busier_side_gets_more_cpus(stations_cores, expected):
         machine.run(0.25, busy=[ours] * apart + [theirs] * (12 - apart))
     assert len(machine.confined[1]) == expected
     assert sorted(machine.confined[1] + machine.confined[100]) == list(range(12))
+
+
+@pytest.mark.parametrize(("cpus", "per_s", "is_left"), [(18, 9000, 1), (18, 900, 0), (12, 9000, 0)])
+@pytest.mark.parametrize("disks_cpu", [0, 11])
+def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left, disks_cpu):
+    machine = large_machine(60, cpus)
+    machine.interrupts[disks_cpu] += per_s // 4
+    machine.run(1, busy=[0.7] * cpus)
+    used = machine.confined[1] + machine.confined[100]
+    assert used == [cpu for cpu in range(cpus) if not (is_left and cpu == disks_cpu)]
+    machine.run(0.25, busy=[0.1] * cpus)
+    assert machine.confined[100] == list(range(cpus))
 
 
 def test_a_busy_machine_with_few_nodes_is_not_divided():

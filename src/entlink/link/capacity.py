@@ -36,7 +36,7 @@ MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
 _LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO = range(8)
 _HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(8, SHARED_CELLS)
-REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
+_REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
 _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
 _LEARNING_NS, _SLACK_FILL, _SLACK_NS = 2500 * MS, 0.7, 100 * MS
@@ -47,7 +47,7 @@ _BURST_ORDERS, _MOST_COST_NS = 6, 24 * MS
 _USUAL_LOAD, _DRAINING_LOAD = 0.9, 0.75
 """The gap holds the bookings to this part of the time, and to less while any order has to wait."""
 _EXCESS_NS, _EXCESS_ORDERS = 100 * MS, 20
-_UNIT_GAP_NS, _WIDEST_GAP_NS, _SURELY = 250 * MS, 16 * SECOND, 2
+_UNIT_GAP_NS, WIDEST_GAP_NS, _SURELY = 250 * MS, 16 * SECOND, 2
 
 
 class Excess:
@@ -112,7 +112,7 @@ class Capacity:
             cells[_PRICE] = cells[_COST] = self._aims.first_guess_ns / self._cores
             cells[_NAME] = cells[_REVIEWED_AT] = now
             cells[_ALLOWED], cells[_BURST] = self._aims.first_share, self._burst_ns()
-        elif (span_ns := now - cells[_REVIEWED_AT]) >= REVIEW_EVERY_NS and (
+        elif (span_ns := now - cells[_REVIEWED_AT]) >= _REVIEW_EVERY_NS and (
             cells[_CPU] + cells[_ORDERS] * MS >= _REVIEW_CPU_NS or span_ns >= _IDLE_REVIEW_EVERY_NS
         ):
             self._review(span_ns, now)
@@ -137,7 +137,7 @@ class Capacity:
         asked_ns = cells[_PRICE] / (_DRAINING_LOAD if wait_ns > 0 else _USUAL_LOAD)
         now = max(now, int(cells[_REVIEWED_AT]))  # This process may have been kept from its CPU.
         if (excess_ns := max(cells[_ASKED_TO] - now, 0) + asked_ns) > _EXCESS_NS / 2:
-            widest = min(_SURELY * cells[_FLOWS] * asked_ns, _WIDEST_GAP_NS) / _UNIT_GAP_NS
+            widest = min(_SURELY * cells[_FLOWS] * asked_ns, WIDEST_GAP_NS) / _UNIT_GAP_NS
             excess_ns = min(excess_ns, (0.5 + widest ** (1 / 3)) * self._unit_ns())
         cells[_ASKED_TO] = now + excess_ns
         return wait_ns
@@ -179,7 +179,7 @@ class Capacity:
         cells[_HANDED] *= _STALE_NS / (span_ns + _STALE_NS)
         cells[_FLOWS] *= _FORGETTING_NS / (span_ns + _FORGETTING_NS)
         error = max(self.late_ns / aims.late_ns, 1 / _MOST_ERROR)
-        self._follow_cost(self._allowed(error, span_ns, now), span_ns, now)
+        self._follow_cost(error, span_ns, now)
         # The cost follows gently, so very late work raises what an order books at once.
         surge = max(error / _SWAMPED, 1) ** 2 if cells[_SHARE] > self._least(error) else 1
         cells[_PRICE], cells[_BURST] = (
@@ -216,14 +216,15 @@ class Capacity:
         cells[_ALLOWED] = allowed = min(max(allowed, least), _MOST_SHARE)
         return min(max(allowed / error**_GENTLY, least), _MOST_SHARE)
 
-    def _follow_cost(self, allowed: float, span_ns: float, now: int) -> None:
+    def _follow_cost(self, error: float, span_ns: float, now: int) -> None:
         """Move towards the cost at which orders would use just the allowed share.
 
         That is measured for each order, so it does not depend on how many are let in. A cost that
         followed the share alone would swing, together with the gap.
         """
         cells, cost_ns, within_ns = self._cells, self._cells[_COST], _FOLLOWING_NS
-        fill, is_booked_up = cells[_SHARE] / allowed, cells[_BOOKED_TO] - now > cells[_BURST] / 2
+        fill = cells[_SHARE] / self._allowed(error, span_ns, now)
+        is_booked_up = cells[_BOOKED_TO] - now > cells[_BURST] / 2
         due_ns = (1 if is_booked_up else _USUAL_LOAD) * fill / max(cells[_RATE], 1 / _FORGETTING_NS)
         if fill <= 1 and self._is_wanted(now):
             due_ns = min(due_ns, cost_ns, cost_ns * fill / _SLACK_FILL)

@@ -7,14 +7,7 @@ docs/protocol.md has the whole rule.
 from collections import deque
 from collections.abc import Callable
 
-from entlink.link.capacity import (
-    CROWDED_MACHINE,
-    MACHINE,
-    PROCESS,
-    REVIEW_EVERY_NS,
-    Capacity,
-    Excess,
-)
+from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity, Excess
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -23,7 +16,7 @@ from entlink.wire.peer_messages import Strain
 
 CALM = Strain()
 _SMOOTHING_NS, _MOST_COUNTED_NS, _NOTICEABLY_LATE_NS = 30 * MS, 5 * MS, MS // 2
-_PUNCTUAL_NS, _CALM_REVIEW_EVERY_NS = MS // 3, 500 * MS
+_PUNCTUAL_NS, _REVIEW_EVERY_NS, _CALM_REVIEW_EVERY_NS = MS // 3, 10 * MS, 500 * MS
 _CALM_CPU_NS, _BUSY_SHARE, _SLACK_PER_WAIT = 25 * MS, 0.35, 16
 _LATELY = 12
 """A slower mean lasts so many times as long, like the delays that the lateness has swollen."""
@@ -33,7 +26,7 @@ _IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
 """The probes of many idle nodes would by themselves keep their machine late."""
 _REST_PER_NODE_NS, _REST_PER_WAIT = 12 * MS, 4
 """Rests of this length, for each node on a core, leave that core nearly idle."""
-_LOOK_AGAIN_NS = 150 * MS
+_LOOK_AGAIN_NS, _BUSY_LOOK_NS = 150 * MS, 500 * MS
 _SHORT_SPELL_NS = 3 * SECOND
 _WAITS_PER_SYNC, _BUSY_SYNC_NS = 4, 250 * MS
 _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
@@ -128,16 +121,24 @@ class Load(metaclass=Slotted):
 
     def handed_over(self, path: Excess, delay_ns: int, now: int) -> None:
         """A station or an application that waits for the machine's CPUs shows only in this."""
-        if self._machine and (late_ns := path.of(delay_ns)) and now >= self._handed_at:
-            self._handed_at = now + _SMOOTHING_NS // 4
-            self._machine.handed_over(late_ns, self._part / 4)
+        if self._machine:
+            if (late_ns := path.of(delay_ns)) and now >= self._handed_at:
+                self._handed_at = now + _SMOOTHING_NS // 4
+                self._machine.handed_over(late_ns, self._part / 4)
             if now >= self._review_at:
                 self._review(now)
 
     def is_own_machine(self, name: int) -> bool:
         return self._machine is not None and name == self._machine.name != 0
 
-    def follow_gap(self, now: int) -> None:
+    def renew_gap(self, now: int) -> None:
+        """Call while there is a gap. A node that only refuses orders uses CPU time too."""
+        if now >= self._review_at:
+            self._review(now)
+        else:
+            self._follow_gap(now)
+
+    def _follow_gap(self, now: int) -> None:
         own_ns = gap_ns = self._own.gap_ns(now)
         if self._machine and (shared_ns := self._machine.gap_ns(now)) > own_ns:
             gap_ns = shared_ns
@@ -163,7 +164,7 @@ class Load(metaclass=Slotted):
         if self._machine:
             shared_ns = self._machine.ask(pause_ns, weight, now)
             wait_ns = shared_ns if is_own and shared_ns > wait_ns else wait_ns
-        self.follow_gap(now)
+        self._follow_gap(now)
         return wait_ns
 
     def wait_ns(self, is_own: bool, orders_ahead: int, now: int) -> int:
@@ -189,7 +190,7 @@ class Load(metaclass=Slotted):
 
     def _review(self, now: int) -> None:
         """Count the CPU used since the last call. A nearly idle process seldom reviews itself."""
-        self._review_at = now + REVIEW_EVERY_NS
+        self._review_at = now + _REVIEW_EVERY_NS
         if not (spent_ns := self.cpu_ns()):
             return
         new_ns, self._spent_ns = spent_ns - (self._spent_ns or spent_ns), spent_ns
@@ -202,9 +203,11 @@ class Load(metaclass=Slotted):
         if self._machine:
             self._machine.spend(new_ns, now)
             late_ns = self._machine.late_ns
+            if self._was_late and self._machine.share > _BUSY_SHARE and not self._probes:
+                self.probe_at = now + _BUSY_LOOK_NS
         self.slack_ns = int(_SLACK_PER_WAIT * late_ns) if late_ns > _PUNCTUAL_NS / 2 else 0
         if self.strain.gap_ns:
-            self.follow_gap(now)
+            self._follow_gap(now)
 
     def _follow_spell(self, now: int) -> None:
         """A late node sets a timer if it has none, unless nobody has needed it for long.
@@ -218,7 +221,8 @@ class Load(metaclass=Slotted):
             if not is_late:
                 self._calm(now)
         if is_late and now - max(self._asked_at, self._late_since) < _IDLE_AFTER_NS:
-            pause_ns = max(self.rest_ns(_IDLE_PROBE_EVERY_NS), _LOOK_AGAIN_NS * (1 + 2 * is_busy))
+            pause_ns = _BUSY_LOOK_NS if is_busy else _LOOK_AGAIN_NS
+            pause_ns = max(self.rest_ns(_IDLE_PROBE_EVERY_NS), pause_ns)
             self.probe_at = self.probe_at if self._probes else now + pause_ns
 
     def _calm(self, now: int) -> None:

@@ -10,6 +10,7 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
+from entlink.link.capacity import WIDEST_GAP_NS
 from entlink.link.load import CALM, Load
 from entlink.model.delays import slower
 from entlink.model.names import flow_of
@@ -97,7 +98,7 @@ class Ration:
         Its client has `withheld` so many orders since the last, because a refusal still stood.
         """
         if self._load.strain.gap_ns:
-            self._load.follow_gap(now)
+            self._load.renew_gap(now)
         if self.theirs.gap_ns and now > self._theirs_until:
             self._end_their_gap()
         if gap_ns := max(self._load.strain.gap_ns, self.theirs.gap_ns):
@@ -111,9 +112,10 @@ class Ration:
         since = self._since
         if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
             # Flows start with unlike credits, or a crowd of them would all pass at one moment.
-            flow = self._flows[name] = _Flow(
-                crc32(ticket.name.encode()) / 2**32, gap_ns, now - since, since
-            )
+            credit = crc32(ticket.name.encode()) / 2**32
+            if ticket.terms.deadline_ns > WIDEST_GAP_NS:  # Such a flow may never order again.
+                credit = 1
+            flow = self._flows[name] = _Flow(credit, gap_ns, now - since, since)
         pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
         flow.pause_ns += (pause_ns // (1 + withheld) - flow.pause_ns) // 4
         flow.refused += withheld

@@ -88,6 +88,15 @@ def idle_ns_by_cpu() -> dict[int, int]:
     }
 
 
+def disk_interrupts_by_cpu() -> dict[int, int]:
+    """How many of the disks' answers each CPU has handled. It is empty if the kernel hides that."""
+    with suppress(OSError):
+        for line in Path("/proc/softirqs").read_bytes().splitlines():
+            if line.lstrip().startswith(b"BLOCK:"):
+                return dict(enumerate(map(int, line.split()[1:])))
+    return {}
+
+
 def cpu_waits(pid: int) -> tuple[int, int]:
     """How long a process has waited for a CPU, and how often it has run. Zeros if it is gone."""
     _, waited_ns, runs, *_ = _read_proc(pid, "schedstat").split() or (0, 0, 0)
@@ -95,10 +104,10 @@ def cpu_waits(pid: int) -> tuple[int, int]:
 
 
 def set_affinity(pid: int, cpus: Iterable[int]) -> None:
-    """Widening it also frees the threads and workers that had inherited the narrow one."""
+    """Threads and workers that had inherited the old CPUs follow, unless there is only one."""
     old, new = os.sched_getaffinity(pid), set(cpus)
     os.sched_setaffinity(pid, new)
-    for thread in _threads_under(pid) if old < new else ():
+    for thread in _threads_under(pid) if len(new) > 1 and old != new else ():
         with suppress(OSError):  # It has just ended.
             if os.sched_getaffinity(thread) == old:
                 os.sched_setaffinity(thread, new)

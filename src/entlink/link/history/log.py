@@ -30,6 +30,8 @@ _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
 _RETIME_WITHIN_NS = SECOND // 2
 """Even a very slow disk is timed this often, since the orders that it stops bring no sync."""
+_REST_PER_SLACK = 64
+"""A busy machine's nodes must not slow their disk further by timing it, or by telling of it."""
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
 _BRIEF_NS, _IDLE_FACTOR, _BURST_NS = 2 * MS, 50, SECOND // 4
@@ -202,6 +204,7 @@ class SharedLog(metaclass=Slotted):
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
             if took_ns < _DELAYS_ORDERS_NS:  # The sync may only have waited for a CPU.
                 idle_ns += self._load.rest_ns(self.budget.idle_pause_ns)
+                idle_ns += min(_REST_PER_SLACK * self._load.slack_ns, _RETIME_WITHIN_NS)
             self._sync_at = min(self._sync_at, now + idle_ns)
         self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
@@ -214,7 +217,7 @@ class SharedLog(metaclass=Slotted):
         elif self.complaint and was.sync_ns < ANSWER_PATIENCE_NS:
             _logger.error("refusing orders: %s", self.complaint)
         lower, higher = sorted((self._told_ns, self._times.delay.slow_ns))
-        if higher <= max(2 * lower, _SLOW_SYNC_NS // 2):
+        if higher <= max(2 * lower, _SLOW_SYNC_NS // 2 + self._load.slack_ns):
             return self.disk != was
         self._told_ns = self._times.delay.slow_ns
         return True
@@ -226,7 +229,7 @@ class SharedLog(metaclass=Slotted):
     def _saves_are_news(self) -> bool:
         """Whether every link must hear. A link with measured orders hears smaller changes too."""
         lower, higher = sorted((self._told_saves_ns, self.saves.delay.usual_ns))
-        if is_news := higher - lower > max(lower // 4, _SLOW_SYNC_NS // 2):
+        if is_news := higher - lower > max(lower // 4, _SLOW_SYNC_NS // 2 + self._load.slack_ns):
             self._told_saves_ns = self.saves.delay.usual_ns
         return is_news
 

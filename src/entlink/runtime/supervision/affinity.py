@@ -3,7 +3,8 @@
 Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves. But a busy machine's many nodes would wait behind the long turns of its
-stations, so those two get separate CPUs. journal/cpu-affinity.md has the measurements.
+stations, so those two get separate CPUs. They also keep off a CPU that the disk keeps interrupting.
+journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -29,6 +30,7 @@ _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
 LEAST_CPUS_TO_DIVIDE = 8
 _DIVIDED_FROM, _UNEVEN = 0.45, 0.15
+_MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
 
 
 class Crowding:
@@ -67,6 +69,7 @@ class CpuAffinity:
         idle_ns: Callable[[], Mapping[int, int]],
         waits: Callable[[int], tuple[int, int]],
         set_affinity: Callable[[int, Iterable[int]], None] = linux.set_affinity,
+        disk_interrupts: Callable[[], Mapping[int, int]] = dict,
     ) -> None:
         self.review_at = 0
         self._cpus = cpus
@@ -78,13 +81,15 @@ class CpuAffinity:
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
         self._apart = 0  # how many of the CPUs the nodes leave to the stations
+        self._disk_interrupts, self._interrupts = disk_interrupts, disk_interrupts()
+        self._disks_cpu: int | None = None  # which the nodes leave too, while they are apart
         self._retry_at = dict.fromkeys(cpus, 0)
         self._last: tuple[int, Mapping[int, int]] | None = None
 
     @property
     def cpus_beside_nodes(self) -> list[int]:
         """The CPUs on which stations and busy applications should run."""
-        return self._cpus[: self._apart] or self._cpus
+        return self._usable(self._cpus[: self._apart]) or self._cpus
 
     def assign(self, part: str, pid: int) -> None:
         """A part has the same CPU after a restart."""
@@ -107,8 +112,9 @@ class CpuAffinity:
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}
         busy = {cpu: 1 - ns / (now - then) for cpu, ns in idled_ns.items()}
         machine, before = fmean(busy.values()), self._pinned.copy()
-        if (apart := self._cpus_to_leave(machine, [*busy.values()])) != self._apart:
-            self._apart = apart
+        apart, disks_cpu = self._cpus_to_leave(machine, busy), self._find_disks_cpu(now - then)
+        if (division := (apart, disks_cpu if apart else None)) != (self._apart, self._disks_cpu):
+            self._apart, self._disks_cpu = division
             self._apply(self._pids, set(self._cpus))
         if not self._crowding.found:
             # The stations, which wake most often, come first.
@@ -126,7 +132,19 @@ class CpuAffinity:
         if changed := before ^ self._pinned:
             self._apply(self._pids, changed)
 
-    def _cpus_to_leave(self, machine: float, busy: list[float]) -> int:
+    def _find_disks_cpu(self, span_ns: int) -> int | None:
+        """The kernel wakes every process that has synced on the CPU that the disk interrupts."""
+        earlier, self._interrupts = self._interrupts, self._disk_interrupts()
+        count, cpu = max((self._interrupts.get(c, 0) - earlier.get(c, 0), c) for c in self._cpus)
+        is_swamped = count * SECOND > _MANY_INTERRUPTS_PER_S * span_ns
+        return (
+            cpu if is_swamped and len(self._cpus) >= _LEAST_CPUS_TO_SPARE_ONE else self._disks_cpu
+        )
+
+    def _usable(self, cpus: list[int]) -> list[int]:
+        return [cpu for cpu in cpus if cpu != self._disks_cpu]
+
+    def _cpus_to_leave(self, machine: float, busy: Mapping[int, float]) -> int:
         """How many CPUs the nodes should leave to the stations. The busier side gains one."""
         cpus, apart = len(self._cpus), self._apart
         if cpus < LEAST_CPUS_TO_DIVIDE or len(self._pids) < 3 * cpus:
@@ -135,7 +153,9 @@ class CpuAffinity:
             return 0
         if not apart:
             return cpus // 3
-        excess = fmean(busy[:apart]) - fmean(busy[apart:])
+        sides = self._usable(self._cpus[:apart]), self._usable(self._cpus[apart:])
+        stations, nodes = (fmean([busy[cpu] for cpu in side]) for side in sides)
+        excess = stations - nodes
         step = round(excess / abs(excess)) if abs(excess) > max(_UNEVEN, 2 / cpus) else 0
         return min(max(apart + step, 2), cpus // 2)
 
@@ -147,6 +167,6 @@ class CpuAffinity:
                 elif is_hardware(part):
                     allowed = self.cpus_beside_nodes
                 else:
-                    allowed = self._cpus[self._apart :]
+                    allowed = self._usable(self._cpus[self._apart :])
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)

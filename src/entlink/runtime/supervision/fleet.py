@@ -126,7 +126,12 @@ class Fleet:
         self._options = options
         self._news = News(self._cpus)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
-        self._affinity = CpuAffinity(cpus, linux.idle_ns_by_cpu, linux.cpu_waits)
+        self._affinity = CpuAffinity(
+            cpus,
+            linux.idle_ns_by_cpu,
+            linux.cpu_waits,
+            disk_interrupts=linux.disk_interrupts_by_cpu,
+        )
         # Under a quota, processes wait for their allowance and not for each other.
         if not pin or linux.cpu_quota() < len(cpus):
             self._affinity.review_at = NEVER
