@@ -351,6 +351,16 @@ def test_an_empty_disk_brings_no_order_back(run, losses, found):
     assert run.found() == found
 
 
+@pytest.mark.parametrize("lacks", [None, "outcome", "kill", "reason"])
+def test_nodes_may_forget_only_an_outcome_that_a_dead_receiver_had(run, lacks):
+    name, reason = run.key_order(), None if lacks == "reason" else "forgotten"
+    if lacks == "outcome":
+        run.drop(r.Outcome, "b")
+    run.history += [] if lacks == "kill" else [r.Killed(5 * SECOND, "b", "x")]
+    run.history.append(r.Outcome(70 * SECOND, "b", "x", name, "unconfirmed", reason))
+    assert run.found() == ({"needless_unconfirmed"} if lacks else set())
+
+
 def test_a_running_order_that_a_look_up_does_not_know(run):
     name = run.key_order()
     run.history.append(r.LookedUp(2 * SECOND, "a", "x", name, 2 * SECOND, "unknown"))

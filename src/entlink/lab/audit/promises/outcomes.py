@@ -118,13 +118,26 @@ def _check_single(
         if told.state == "failed" and not told.reason:
             findings.violation(Kind.NO_REASON, "failed without a reason", story.name)
         elif told.state == "unconfirmed" and not (
-            _holder_seemed_lost(story, told.at, disruptions) or disruptions.history_lost(story)
+            _holder_seemed_lost(story, told.at, disruptions)
+            or disruptions.history_lost(story)
+            or _was_told_before(story, told, disruptions)
         ):
             detail = "reported unconfirmed, though the requesting client was not lost"
             findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
         elif told.state == "unconfirmed" and _is_hasty(story, told, disruptions):
             detail = "reported unconfirmed before its deadline"
             findings.violation(Kind.NEEDLESS_UNCONFIRMED, detail, story.name)
+
+
+def _was_told_before(story: Story, told: Told, disruptions: Disruptions) -> bool:
+    """Whether the nodes have forgotten an outcome that an earlier client of the receiver got."""
+    outcomes = story.receiver.outcomes if story.receiver else ()
+    if told.reason != "forgotten" or not any(each is told for each in outcomes):
+        return False
+    return any(
+        each.state != "unconfirmed" and disruptions.killed(applications(story)[1], each.at, told.at)
+        for each in outcomes
+    )
 
 
 def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
