@@ -190,6 +190,16 @@ def test_a_damaged_day_is_named_and_then_fetched_from_the_peer(node):
     agreed(cluster)
 
 
+def test_an_emptied_end_knows_of_the_days_that_its_peer_cannot_read():
+    cluster = Cluster([link()], retention_s=1)
+    use_for_days(cluster, 3)
+    cluster.run(130)
+    rot(cluster, "b", "usage-")
+    cluster.inject("wipe", "a", for_s=0.01)
+    cluster.run(1)
+    assert usage_at(cluster, "a", "a:b").gaps == usage_at(cluster, "b", "a:b").gaps != []
+
+
 def test_a_lead_adds_to_a_day_that_it_cannot_read_without_losing_it():
     cluster = Cluster([link()])
     use_for_days(cluster, 3)

@@ -9,7 +9,6 @@ from msgspec import Struct
 from entlink.link.usage import sheets
 from entlink.link.usage.amounts import plus
 from entlink.wire.usage import (
-    EVER,
     HOUR_S,
     HOURS_A_DAY,
     Amount,
@@ -68,15 +67,20 @@ class LinkUsage(Struct):
         if not self.pages or not (page := self.pages[-1]).gaps:
             return None
         began_s = page.gaps[0][1]
-        kept = (day * DAY_S for day in page.days if page.is_full and day >= began_s // DAY_S)
-        return max(began_s, min(kept, default=EVER))
+        if began_s > page.wall_s + HOUR_S:  # A clock was wrong then, or is now.
+            began_s = min([began_s, *(day * DAY_S for day in page.days)])
+        if page.oldest_day is None:
+            return began_s
+        return max(began_s, min(page.oldest_day * DAY_S, page.wall_s))
 
     @property
     def gaps(self) -> list[Gap]:
         """The later times that were asked for, and whose orders may be missing."""
         if (since_s := self.since_s) is None:
             return []
-        gaps = [(max(start, since_s), end) for start, end in self.pages[-1].gaps[1:]]
+        last = self.pages[-1]
+        earliest_s = min([since_s, *(day * DAY_S for day in last.days)])
+        gaps = [(max(start, earliest_s), end) for start, end in last.gaps[1:]]
         gaps += (
             (day * DAY_S, (day + 1) * DAY_S) for page in self.pages for day in page.unreadable_days
         )

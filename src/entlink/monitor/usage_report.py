@@ -90,16 +90,17 @@ class UsageReport(NamedTuple):
     def write_csv(self, out: TextIO) -> None:
         """A link or a time with unknown use gets a row whose figures are empty."""
         writer = csv.writer(out, lineterminator="\n")
-        writer.writerow(_FIELDS)
+        writer.writerow((*_FIELDS, "records_since"))
         for usage in self.links:
+            since = "" if usage.since_s is None else moment(usage.since_s)
             for period, *cells in map(msgspec.structs.astuple, self.rows(usage)):
                 cells[:4] = map(_as_text, cells[:4])
                 cells[-3:-1] = f"{cells[-3]:.6f}", f"{cells[-2]:.6f}"
-                writer.writerow((period, *cells))
+                writer.writerow((period, *cells, since))
             unknown = [(f"{moment(a)}/{moment(b)}", "incomplete") for a, b in usage.gaps]
             for period, state in unknown if usage.is_verified else [*unknown, ("", usage.state)]:
                 blanks = [""] * len(Figures._fields)
-                writer.writerow((period, _as_text(usage.link), "", "", "", state, *blanks))
+                writer.writerow((period, _as_text(usage.link), "", "", "", state, *blanks, since))
 
     def write_json(self, out: TextIO) -> None:
         """The rows are written link by link, as there can be millions."""

@@ -97,6 +97,8 @@ class UsageSummary(Struct, frozen=True, array_like=True):
     stamp: int = 0
     """It has counted no order that was archived after this."""
     wall_s: int = 0
+    unreadable: dict[int, SheetLabel] = {}
+    """A peer that lacks these days too must know that they are missing."""
 
 
 class UsagePage(Struct, array_like=True):
@@ -108,8 +110,8 @@ class UsagePage(Struct, array_like=True):
     gaps: tuple[Gap, ...]
     days: list[int]
     """Every day for which the link has figures, whether it was asked for or not."""
-    is_full: bool
-    """Whether the link has as many days as it keeps, and so may have dropped earlier ones."""
+    oldest_day: int | None
+    """The day that is dropped next, if the link has as many as it keeps."""
     sheets: list[Sheet] = []
     """One that has no rows is not changed by `recent`, so its totals are the day's."""
     recent: list[Row] = []

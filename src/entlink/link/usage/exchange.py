@@ -20,7 +20,11 @@ class UsageExchange:
     def __init__(self, book: Book) -> None:
         self._book = book
         self._meter = meter = book.meter
-        self.summary = UsageSummary(meter.digests(), meter.gaps, book.counted_through, book.wall_s)
+        digests = meter.digests()
+        unreadable = {day: label for day, label in meter.labels.items() if day not in digests}
+        self.summary = UsageSummary(
+            digests, meter.gaps, book.counted_through, book.wall_s, unreadable
+        )
         self._theirs = UsageSummary()
         self.unsent_days: deque[int] = deque()
 
@@ -54,6 +58,7 @@ class UsageExchange:
         if not gaps:
             gaps = ((EVER, now_s),)
         elif are_disks_old and (self.summary.stamp or theirs.stamp):  # The link has served.
-            last_s = max(meter.last_hour_s(now_s), *(end for _, end in gaps))
-            gaps = joined(gaps, ((min(last_s, now_s), now_s),))
-        return UsageIndex({}, gaps) if gaps != meter.gaps else None
+            last_s = max([meter.last_hour_s(now_s), *(end for _, end in gaps if end <= now_s)])
+            gaps = joined(gaps, ((last_s, now_s),))
+        missing = {day: each for day, each in theirs.unreadable.items() if day not in meter.labels}
+        return UsageIndex(missing, gaps) if missing or gaps != meter.gaps else None

@@ -142,6 +142,11 @@ class Meter(metaclass=Slotted):
 
     # Sheets
 
+    @property
+    def oldest_day(self) -> int | None:
+        """None while no sheet can have been dropped."""
+        return min(self.labels, key=self._age) if len(self.labels) >= KEPT_DAYS else None
+
     def last_hour_s(self, now_s: int) -> int:
         """The start of the last hour with any use. A wrong clock's later hours are left out."""
         hours = [key[0] for key in self.recent] + [each.last_hour for each in self.labels.values()]
@@ -173,12 +178,14 @@ class Meter(metaclass=Slotted):
         self.is_untidy = False
         if len(labels) > KEPT_DAYS:
             idle = labels.keys() - {hour // HOURS_A_DAY for hour in busy if hour is not None}
-            oldest_first = sorted(idle, key=lambda day: (labels[day].rank, day))
-            for day in oldest_first[: len(labels) - KEPT_DAYS]:
+            for day in sorted(idle, key=self._age)[: len(labels) - KEPT_DAYS]:
                 del labels[day]
             for link, day in shelf:
                 if link == self._link and day not in labels:
                     shelf.drop((link, day))
+
+    def _age(self, day: int) -> tuple[int, int]:
+        return self.labels[day].rank, day
 
     def _read(self, day: int) -> Sheet | None:
         """After damage, the shelf can have an earlier sheet in place of the right one."""

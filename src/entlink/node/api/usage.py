@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from entlink.link.end import End
 from entlink.link.usage.amounts import amount_of, minus
-from entlink.link.usage.meter import KEPT_DAYS
 from entlink.wire.usage import HOURS_A_DAY, NOTHING, Amount, UsagePage
 
 _DAYS_A_PAGE = 32
@@ -24,7 +23,7 @@ def page_of(end: End, first_day: int, last_day: int, *, is_hourly: bool) -> Usag
         wall_s=book.wall_s,
         gaps=meter.gaps,
         days=every,
-        is_full=len(meter.labels) >= KEPT_DAYS,
+        oldest_day=meter.oldest_day,
     )
     days, size = set[int](), 0
     for day in (day for day in every if first_day <= day <= last_day):
