@@ -19,7 +19,8 @@ DAYS = range(JANUARY_30, JANUARY_30 + 4)
 
 def usage_of(flow="a/app", gaps=(), hours=ALL_HOURS):
     """One order in each hour of four days."""
-    rng, page = Random(0), UsagePage(True, 0, ((EVER, DAYS[0] * DAY_S), *gaps), [*DAYS], None)
+    rng, gaps = Random(0), ((EVER, DAYS[0] * DAY_S), *gaps)
+    page = UsagePage(True, DAYS.stop * DAY_S, gaps, [*DAYS], None)
     for day in DAYS:
         rows = {
             (24 * day + hour, flow, "bob", ORDERS): (1, Figures(1, pairs=rng.randrange(9)))

@@ -71,7 +71,7 @@ class LinkUsage(Struct):
             began_s = min([began_s, *(day * DAY_S for day in page.days)])
         if page.oldest_day is None:
             return began_s
-        return max(began_s, min(page.oldest_day * DAY_S, page.wall_s))
+        return max(began_s, page.oldest_day * DAY_S)
 
     @property
     def gaps(self) -> list[Gap]:
