@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from types import SimpleNamespace
 
-from entlink.lab.bench.load import generator
+from entlink.lab.bench.load import generator, pool
 from entlink.lab.bench.load.event_loop import LeanLoop
 from entlink.lab.scenario import Order
 from entlink.model.time import MS, NEVER, SECOND, US
@@ -61,6 +61,13 @@ def test_an_idle_generator_wakes_often_only_just_after_a_freeze(tmp_path):
     found = []
     run(gaps())
     assert found == [2 * MS, 10 * MS]
+
+
+def test_generators_get_a_cpu_each_only_if_many_are_left():
+    many = list(range(4, 36))
+    (one,), (other,) = pool.cpus_for(2, many)
+    assert one != other and {one, other} < set(many)
+    assert pool.cpus_for(10, many) == [many] * 10
 
 
 def test_a_burst_of_submissions_lets_the_loop_run_between_them(tmp_path):

@@ -36,6 +36,8 @@ MOST_HANDOVERS = {"keep": 100, "measure": 4}
 """Counted for one order. Measured pairs come in batches."""
 CPUS_PER_PROCESS = 3
 """A node that wakes on a generator's CPU waits for it, so most CPUs must have none."""
+CPUS_PER_PINNED_PROCESS = 8
+"""Among so many, a process would wake on another idle CPU each time, and find its caches cold."""
 SEATS_PER_PROCESS = 2000
 BURST_PER_PROCESS = 16
 """Orders that are due in one millisecond."""
@@ -69,6 +71,14 @@ def deal(scenario: Scenario, nodes: Collection[str], processes: int | None) -> l
         shares[index].append(seat)
         heapq.heapreplace(loads, (load + handovers, index))
     return shares
+
+
+def cpus_for(processes: int, cpus: list[int]) -> list[list[int]]:
+    """The CPUs of each process. Two replays on one machine are unlikely to pin to the same."""
+    if len(cpus) < CPUS_PER_PINNED_PROCESS * processes:
+        return [cpus] * processes
+    # Neighbouring numbers can be two threads of one core.
+    return [[cpus[(os.getpid() + 2 * index) % len(cpus)]] for index in range(processes)]
 
 
 @dataclass
@@ -109,11 +119,12 @@ class Pool:
             worker.process.join()
             worker.pipe.close()
 
-    def run_on(self, cpus: Collection[int]) -> None:
-        for worker in self._workers:
+    def run_on(self, cpus: list[int]) -> None:
+        workers = self._workers
+        for worker, own in zip(workers, cpus_for(len(workers), cpus), strict=True):
             with suppress(OSError):  # It has just been killed.
                 if worker.process.pid:
-                    os.sched_setaffinity(worker.process.pid, cpus)
+                    os.sched_setaffinity(worker.process.pid, own)
 
     def cpu_s(self) -> float:
         return sum(progress.cpu_s for progress in self.poll()) + self._dead_cpu_s
