@@ -1,11 +1,13 @@
-"""Holds the standing orders that name their start to their requester's node's clock.
+"""Holds the standing orders that name their start to their requester's clock.
 
 A link's own clock times its periods. Links' clocks drift apart, and their orders' phases would too.
+The node's clock stands in while the client that placed the order is silent, unsteady or gone.
 """
 
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
-from entlink.model.time import MS, SECOND, US
+from entlink.model.time import MAX_DRIFT, MS, SECOND, US
+from entlink.node.service.readers import Readers
 from entlink.wire.peer_messages import Rephase
 from entlink.wire.records import REQUESTER
 
@@ -14,8 +16,10 @@ _LEAST_SHIFT_NS, _MOST_SHIFT_NS = 250 * US, MS
 
 
 class Phases:
-    def __init__(self, end: End) -> None:
+    def __init__(self, end: End, readers: Readers) -> None:
         self._end = end
+        self._readers = readers
+        self._acknowledged: dict[str, int] = {}  # by order, as at the last comparison
         self._starts: dict[str, int] = {}  # by order, on this node's clock
 
     def follow(self, order: LinkOrder, starts: int, now: int) -> None:
@@ -35,18 +39,32 @@ class Phases:
 
     def _compare(self, _: None, now: int) -> None:
         end = self._end
-        for name, starts in list(self._starts.items()):
+        for name in list(self._starts):
             order = end.book.open.get(name)
             if order is None or order.record.ended:
                 del self._starts[name]
+                self._acknowledged.pop(name, None)
             elif reading := self._link_time(order, now):
+                self._follow_holder(order, now)
                 record, (link_now, error_ns) = order.record, reading
-                shift_ns = link_now - (now - starts) - record.starts
+                shift_ns = link_now - (now - self._starts[name]) - record.starts
                 if abs(shift_ns) > max(error_ns, _LEAST_SHIFT_NS):
                     shift_ns = min(max(shift_ns, -_MOST_SHIFT_NS), _MOST_SHIFT_NS)
                     end.role.tell(Rephase(name, record.deadline + shift_ns, record.clock), now)
         if self._starts:
             end.alarms[self._read_clock, None] = now + _CHECK_EVERY_NS
+
+    def _follow_holder(self, order: LinkOrder, now: int) -> None:
+        """A new acknowledgement shows that the reading of the holder's clock is recent."""
+        record, reader = order.record, self._readers.connection_of(order)
+        is_recent = self._acknowledged.get(order.name) != order.cursor.through
+        self._acknowledged[order.name] = order.cursor.through
+        if not (reader and is_recent) or record.submitted is None:
+            return
+        is_first_holder = (record.holder.generation, record.holder.client) == (0, reader.client)
+        if is_first_holder and reader.clock.drift <= MAX_DRIFT:
+            start = record.submitted + record.ticket.terms.start_ns
+            self._starts[order.name] = now - (reader.clock.at_least(now) - start)
 
     def _link_time(self, order: LinkOrder, now: int) -> tuple[int, int] | None:
         """The time on the clock of a running order's record, and how wrong that may be."""

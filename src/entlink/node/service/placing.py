@@ -56,7 +56,7 @@ class Placing:
         self._given_up = given_up
         self.asked: dict[str, _Asked] = {}
         self._by_flow: Counter[str] = Counter()
-        self.phases = Phases(end)
+        self.phases = Phases(end, readers)
         self._end = end
         self._readers = readers
         self._tally = tally
