@@ -58,3 +58,5 @@ A start follows from the order's deadline on the link's clock. An idle end hears
 
 Links' clocks also drift. At up to 200 ppm, four standing orders were 15 ms apart after 40 s. The requester's node now moves each order's recorded deadline, and the periods with it. The new phase takes effect with the next grant, because
 fencing a grant could cost a period. The worst spread is then 1.4 ms for periods of up to 1.5 s, and 2.5 ms for periods of 5 s.
+
+At first the phase was held to the node's clock, which a restart loses. One restart then left links over 2 ms apart for good. It now follows the clock of the client that placed the order, and the worst of 20 restarts is 1.6 ms.
