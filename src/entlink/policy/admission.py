@@ -93,13 +93,17 @@ class Admission(Schedule):
             return self._admit_standing(job, now)
         if self.standing.is_stale:
             self.standing.review()
-        if wait := self.lobby.waits.pop(job, None):
-            flow = wait.flow
+        lobby, shares = self.lobby, self._shares
+        if wait := lobby.waits.get(job):
+            is_behind = self.queue.entries and lobby.has_like_before(job, wait.flow, shares)
+            if is_behind and now < wait.judge_at:
+                return None
+            flow = lobby.waits.pop(job).flow
         elif refusal := self._shapes.objection(job, worth_at(self._shares.load)):
             return refusal
         else:
             flow = self._note(job, now)
-        lobby, shares, wait = self.lobby, self._shares, self._may_wait(job, flow, wait, now)
+        wait = self._may_wait(job, flow, wait, now)
         if wait and lobby.has_like_before(job, flow, shares) and lobby.add(job, wait, shares, now):
             return None
         is_choosy = wait is not None and not shares.is_modest(flow)
@@ -194,7 +198,7 @@ class Admission(Schedule):
         self.count_gap(now)
         if now < self.held.late_until:
             self.held.settle(now)
-        if self._has_no_place(job):
+        if self._shares.seated and self._has_no_place(job):
             return Judgement(0, Cause.PLACES)
         if is_booking(job.terms):
             self.follow_holds(now)
@@ -364,7 +368,7 @@ class Admission(Schedule):
         chance = min(max(chance - entry.allowance, confidence), MOST_CONFIDENT)
         if takes_the_reserve(self, entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
-        is_behind = not shares.is_modest(flow) and self.lobby.has_modest(shares)
+        is_behind = self.lobby.has_modest_before(flow, shares) if self.lobby.waits else False
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0

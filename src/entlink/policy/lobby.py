@@ -46,7 +46,10 @@ class Lobby:
                 return True
         return False
 
-    def has_modest(self, shares: Shares) -> bool:
+    def has_modest_before(self, flow: Flow, shares: Shares) -> bool:
+        """Whether the flow is over its share, and an order of one that is not waits."""
+        if shares.is_modest(flow):
+            return False
         return any(shares.is_modest(wait.flow) for wait in self.waits.values())
 
     def add(self, job: Job, wait: Wait, shares: Shares, now: int) -> bool:

@@ -21,7 +21,7 @@ class PooledHandOver:
         self._count = 0
 
     def smooth(self, delays: Delays) -> Delays:
-        """The delays with the typical hand-over, unless their own is clearly different."""
+        """The delays with the typical hand-over, or the same object if theirs clearly differs."""
         own = _total(delays)
         self._count = min(self._count + 1, _ORDERS)
         self._usual_ns += (own.usual_ns - self._usual_ns) / self._count

@@ -12,12 +12,13 @@ from entlink.model.orders import Quote, Terms
 from entlink.model.time import MS
 from entlink.policy import explanations
 from entlink.policy.job import Job
-from entlink.policy.plans import EASY, Plan
+from entlink.policy.plans import EASY, FAIR, MOST_CONFIDENT, Plan
 from entlink.policy.pooling import PooledHandOver
 from entlink.policy.schedule import Schedule
 
 _REMEMBERED = 32
 _MOST_LEEWAY_NS = 2 * MS
+_AMPLE_LEEWAYS = 6
 _NOTABLE_MISS = 0.001
 """A plan whose hand-overs are late this often is made afresh whenever they change."""
 _OF_MARGIN, _OF_DEADLINE = 12, 100
@@ -32,21 +33,18 @@ class _Shape:
     pool: PooledHandOver
     worth: int
     was_warm: bool
-    hand_over_leeway_ns: int
-    other_leeway_ns: int
+    hand_over: range
+    other: range
+    overstay: range
+    """The slow delays that the plan suits. They are empty if any change matters."""
 
     def suits(self, new: Delays, worth: int, is_warm: bool) -> bool:
-        if self.was_warm != is_warm if self.refusal else worth < self.worth:
-            return False
         old = self.delays
-        hand_over_ns = new.herald[1] + new.taking[1] + new.keeping[1]
-        hand_over_ns -= old.herald[1] + old.taking[1] + old.keeping[1]
-        other_ns = new.sync[1] + new.saving[1] + new.peer_ns + new.queueing_ns
-        other_ns -= old.sync[1] + old.saving[1] + old.peer_ns + old.queueing_ns
         return (
-            abs(hand_over_ns) <= self.hand_over_leeway_ns
-            and abs(other_ns) <= self.other_leeway_ns
-            and abs(new.overstay[1] - old.overstay[1]) <= self.other_leeway_ns
+            (self.was_warm == is_warm if self.refusal else worth >= self.worth)
+            and _hand_over_ns(new) in self.hand_over
+            and _other_ns(new) in self.other
+            and new.overstay.slow_ns in self.overstay
             and new.grace_ns == old.grace_ns
             and new.is_cpu_short == old.is_cpu_short
             and new.is_sealed_at_holder == old.is_sealed_at_holder
@@ -61,8 +59,10 @@ class Shapes:
     def objection(self, job: Job, worth: int) -> Quote | None:
         """The refusal, if the job is beyond the hardware. This may give the job earlier delays."""
         shape, is_warm = self._known.get(job.terms), self._schedule.queue.warmth.cutoff_ns > 0
-        if shape and not shape.refusal and worth != EASY and shape.other_leeway_ns > 0:
-            job.delays = shape.pool.smooth(job.delays)
+        if worth != EASY and shape and shape.other and not shape.refusal:
+            if (delays := shape.pool.smooth(job.delays)) is job.delays:
+                return None  # The shape stays that of the typical order.
+            job.delays = delays
         if shape and shape.suits(job.delays, worth, is_warm):
             job.delays = shape.delays
             return shape.refusal
@@ -77,9 +77,8 @@ class Shapes:
         plan: Plan | None = None
         if not (earlier.refusal if earlier else explanations.impossible(schedule.link, terms)):
             plan = schedule.plan(job, worth)
-        is_possible = plan and (
-            earlier or explanations.alone(plan, terms, is_warm=False) >= terms.confidence
-        )
+        chance = explanations.alone(plan, terms, is_warm=False) if plan else 0.0
+        is_possible = plan and (earlier or chance >= terms.confidence)
         refusal = None
         if not is_possible:
             refusal = explanations.beyond_the_hardware(schedule, schedule.reserve, job)
@@ -93,4 +92,22 @@ class Shapes:
         if plan and plan.opening_ns + plan.closing_ns > terms.deadline_ns // 4:
             hand_over_ns = other_ns = -1  # The delays decide such an order's chance.
         pool = earlier.pool if earlier else PooledHandOver(job.delays)
-        return _Shape(job.delays, refusal, pool, worth, is_warm, hand_over_ns, other_ns)
+        # With so much time to spare, shorter delays would gain nothing.
+        less = _AMPLE_LEEWAYS if worth >= FAIR and chance >= MOST_CONFIDENT else 1
+        suited = [
+            range(ns - less * leeway_ns, ns + leeway_ns + 1)
+            for ns, leeway_ns in (
+                (_hand_over_ns(job.delays), hand_over_ns),
+                (_other_ns(job.delays), other_ns),
+                (job.delays.overstay.slow_ns, other_ns),
+            )
+        ]
+        return _Shape(job.delays, refusal, pool, worth, is_warm, *suited)
+
+
+def _hand_over_ns(delays: Delays) -> int:
+    return delays.herald.slow_ns + delays.taking.slow_ns + delays.keeping.slow_ns
+
+
+def _other_ns(delays: Delays) -> int:
+    return delays.sync.slow_ns + delays.saving.slow_ns + delays.peer_ns + delays.queueing_ns
