@@ -115,14 +115,15 @@ async def _serve(
         while frozen:
             recorder.write(frozen.popleft())
 
-    while True:
+    def report() -> None:
         record_freezes()
         if select.select([], [pipe], [], 0)[1]:  # A busy parent can do without.
             pipe.send(generator.progress())
-        try:
-            command = await asyncio.wait_for(commands.get(), PROGRESS_EVERY_S)
-        except TimeoutError:
-            continue
+        loop.call_later(PROGRESS_EVERY_S, report)
+
+    report()
+    while True:
+        command = await commands.get()
         if isinstance(command, BeginLoad):
             generator.begin(command)
         elif command == "cancel":
