@@ -48,6 +48,17 @@ def test_a_line_that_has_waited_draws_a_ping_only_if_its_clock_is_another(cluste
     assert len(client.of_type("ping")) == pings
 
 
+def test_a_pong_that_waits_in_its_node_does_not_make_its_application_seem_slow():
+    cluster = Cluster([link()], seed=1, timing=TIMING)
+    cluster.run(2)
+    client = ShiftedClient(cluster, TIMING.shared_clock)
+    cluster.run_until(lambda: client.of_type("ping"))
+    cluster.inject("pause", "a", for_s=0.015)
+    lags = cluster.nodes["a"].node._clients.lags.by_app
+    with pytest.raises(TimeoutError):
+        cluster.run_until(lambda: "app" in lags, within_s=0.1)
+
+
 def test_an_order_that_has_waited_with_its_hello_is_judged_by_the_shared_clock(cluster):
     cluster.inject("pause", "a", for_s=0.3)
     client = ShiftedClient(cluster, TIMING.shared_clock)

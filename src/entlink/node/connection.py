@@ -189,8 +189,7 @@ class ClientConnection(metaclass=Slotted):
 
         The rate goes by when lines were sent, as a pause or a cut delivers many at once.
         """
-        lines = (self._partial + data).split(b"\n")
-        self._partial = lines.pop()
+        *lines, self._partial = (self._partial + data).split(b"\n")
         for line in lines:
             if self._paid_until < self._sent_at:
                 self._paid_until = self._sent_at
@@ -214,7 +213,7 @@ class ClientConnection(metaclass=Slotted):
             if is_suspect:
                 self.ping(now)
             handlers[kind if self.app else None](self, request, now)
-        if len(self._partial) > MAX_REQUEST_BYTES:
+        if self._partial and len(self._partial) > MAX_REQUEST_BYTES:
             self._enforce_limits(self._partial)
             self._partial = b""
 

@@ -112,14 +112,14 @@ class Lags:
                 )
                 connection.ping(now)
 
-    def ponged(self, connection: ClientConnection, now: int) -> None:
+    def ponged(self, connection: ClientConnection, reading: int, now: int) -> None:
         """The best so far counts, so a crowd that dials at once is soon forgotten."""
         pinging = self._pinging.get(connection)
         if pinging is None or pinging.sent_at is None:
             return
-        round_trip_ns, believed_ns = now - pinging.sent_at, 0
+        round_trip_ns, believed_ns = connection.clock.answered_by(reading, now) - pinging.sent_at, 0
         if round_trip_ns <= _UNREAD_NS:
-            believed_ns = self._weigh(connection.app, pinging, now)
+            believed_ns = self._weigh(connection.app, pinging, round_trip_ns, now)
             is_best = round_trip_ns < pinging.best_ns or not pinging.pause_ns
             pinging.best_ns = round_trip_ns if is_best else pinging.best_ns
         if self.shared:
@@ -132,11 +132,13 @@ class Lags:
             pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
             self.wake_at = min(self.wake_at, pinging.next_at)
 
-    def ordered(self, connection: ClientConnection, now: int) -> None:
+    def ordered(self, connection: ClientConnection, reading: int, now: int) -> None:
         """An order that answers the welcome can overtake the first pong, and says as much."""
         pinging = self._pinging.get(connection)
-        if pinging and not pinging.pause_ns and 0 < now - (pinging.sent_at or now) <= _UNREAD_NS:
-            self._weigh(connection.app, pinging, now)
+        if pinging and pinging.sent_at and not pinging.pause_ns:
+            took_ns = connection.clock.answered_by(reading, now) - pinging.sent_at
+            if 0 < took_ns <= _UNREAD_NS:
+                self._weigh(connection.app, pinging, took_ns, now)
 
     def advance(self, now: int) -> None:
         """Call at `wake_at`."""
@@ -152,8 +154,8 @@ class Lags:
             if lag.taking.slow_ns > _SWOLLEN_NS:
                 self.retime(app, now)
 
-    def _weigh(self, app: str, pinging: _Pinging, now: int) -> int:
-        round_trip_ns = min(now - (pinging.sent_at or now), pinging.best_ns)
+    def _weigh(self, app: str, pinging: _Pinging, took_ns: int, now: int) -> int:
+        round_trip_ns = min(took_ns, pinging.best_ns)
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
         self.believe(app, round_trip_ns, not pinging.pause_ns, now)

@@ -56,6 +56,10 @@ class ClientClock(RemoteClock):
         self.sent_at(now - _SHARED_WITHIN_NS, now)
         return 0
 
+    def answered_by(self, reading: int, now: int) -> int:
+        """When a line that has just been read was written, at the latest."""
+        return min(reading + _SHARED_WITHIN_NS, now) if self.is_shared else now
+
     def pinged(self, now: int) -> None:
         if not self._pings:
             self._oldest_ping_at = now

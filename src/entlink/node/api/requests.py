@@ -166,7 +166,7 @@ class Requests:
         name = order_name(self._clients.config.name, connection.app, request.id)
         link = self._links.to(request.peer)
         if link and connection.owes_pong:
-            self._clients.lags.ordered(connection, now)
+            self._clients.lags.ordered(connection, request.now, now)
             link.end.role.new_lags([connection.app], now)
         is_retry = request.submitted < connection.greeted_at
         if link and (
@@ -294,11 +294,11 @@ class Requests:
             return False
         return origin_of(name) == link.end.config.peer or connection.may_place(name)
 
-    def _pong(self, connection: ClientConnection, _: client.Pong, now: int) -> None:
+    def _pong(self, connection: ClientConnection, pong: client.Pong, now: int) -> None:
         """Hand-overs may have been waiting for a pong, but only if the node asked for one."""
         if connection.owes_pong:
             connection.owes_pong, connection.backlog_sent = False, 0
-            self._clients.lags.ponged(connection, now)
+            self._clients.lags.ponged(connection, pong.now, now)
             for link, order in self._orders_read_by(connection):
                 link.readers.report(order, now)
         for end in self._parking.ends_of(connection):
@@ -397,7 +397,7 @@ def _is_meant(order: LinkOrder, connection: ClientConnection, request: _AboutPai
     """Whether the request is about this order, and comes from a client that may make it."""
     if isinstance(request, client.LetGo):
         return True
-    if request.opened and not is_about(order, request):
+    if request.opened and request.opened != order.record.opened:
         return False
     if type(request) is client.Verdict and order.side == REQUESTER:
         who, holder = request.client or connection.client, order.record.holder

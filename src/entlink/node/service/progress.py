@@ -39,9 +39,9 @@ class Progress:
         if not (order.stored or displaces) and self._is_read_by_another(order, connection):
             return order
         through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
-        if ack.settled > order.cursor.through:
+        if ack.settled > (known := order.cursor.through):
             return order  # Old disks have lost runs that the client no longer lists.
-        if through <= order.cursor.through and not _makes_room(order, through, ack):
+        if through <= known and not _makes_room(order, through, ack):
             return order
         for_good = False
         if order.stored:
@@ -54,7 +54,7 @@ class Progress:
         else:
             cursor = _cursor(order, through, lost, ack)
             acked = rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))
-        is_pressing = lost or through == order.cursor.through
+        is_pressing = lost or through == known
         pace = Pace.URGENT if is_pressing else self._pace(order, acked.cursor)
         if lost:
             losses.note_reported(end, order, connection.client, lost)

@@ -292,16 +292,16 @@ class Readers(metaclass=Slotted):
             self._tally.counters["acknowledged"] += 1
             connection.send(client.Acknowledged(order.name, record.chance, record.opened))
         else:
-            offer = order.name, self._end.config.peer, record.ticket.terms, order.bases
-            past = (
-                reader.sent,
-                order.cursor.lost,
-                record.both_ends_restarted,
-                record.settled.position,
+            offer = client.Incoming(
+                order.name, self._end.config.peer, record.ticket.terms, order.bases
             )
-            last_seen = statements.landmark(self._end.link, order)
-            period = order.cursor.period
-            connection.send(client.Incoming(*offer, *past, period, last_seen, record.opened))
+            offer.opened, offer.doubted = record.opened, record.both_ends_restarted
+            offer.period = order.cursor.period
+            if reader.sent or order.cursor.through:  # An earlier client has had some pairs.
+                offer.position, offer.lost = reader.sent, order.cursor.lost
+                offer.settled = record.settled.position
+                offer.last_seen = statements.landmark(self._end.link, order)
+            connection.send(offer)
             if 0 < order.margin_ns < 4 * connection.clock.blur_ns(connection.heard_at, now):
                 connection.ping(now)
         reader.announced = True
@@ -348,7 +348,7 @@ class Readers(metaclass=Slotted):
             # Pairs that were voided while the order had no reader stay lost.
             is_next = reader.sent == hold.position >= order.record.notes.voided_through[order.side]
             if is_next and now < hold.limit:
-                if not end.peer_word.is_since(reader.came_at):
+                if reader.came_at > -NEVER and not end.peer_word.is_since(reader.came_at):
                     end.alarms[self.report, order] = min(now + MS, hold.limit)
                     return False
                 if connection.clock.blur_ns(connection.heard_at, now) > (hold.limit - now) / 4:
