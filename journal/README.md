@@ -65,6 +65,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Moving a node without serving a link twice](moves.md)
 - [Taking over from a lost host](take-over.md)
 - [Serving before the archive is copied](late-archive.md)
+- [Usage](usage.md)
 - [Draining one link](link-drains.md)
 - [What cheaper orders have gained so far](gains-against-0.3.0.md)
 - [The scenarios' figures for 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)

@@ -15,6 +15,7 @@ _BYTES_A_PAGE = 48 << 10
 
 def page_of(end: End, first_day: int, last_day: int, *, is_hourly: bool) -> UsagePage:
     end.hold_times.save()
+    end.peer.probe()  # An idle link's ends then exchange their last hold times.
     book, meter, uncounted = end.book, end.book.meter, _uncounted(end)
     changing = {key[0] // HOURS_A_DAY for key in (*meter.recent, *uncounted)}
     every = sorted({*meter.labels, *changing})
