@@ -84,10 +84,9 @@ class Node(metaclass=Slotted):
 
     @property
     def may_block_on_sync(self) -> bool:
-        """A slow link's herald seldom comes during a sync, if the node seldom syncs."""
-        return self._log.is_quick and not self._is_handing_over(
-            on_fast_links=self._log.is_mostly_idle
-        )
+        """If the node seldom syncs, the few heralds that come meanwhile can wait."""
+        pause_ns = self.load.syncs.delay.usual_ns if self._log.is_mostly_idle else NEVER
+        return self._log.is_quick and self._may_pause(pause_ns)
 
     def client_connected(self, connection: int, made_at: int, now: int) -> None:
         self._clients.open(connection, made_at, now)
@@ -256,17 +255,19 @@ class Node(metaclass=Slotted):
             self._processor.receive(data, now)
         return None
 
-    def _is_handing_over(self, *, on_fast_links: bool = False) -> bool:
-        """Whether a herald or a release may come at any moment, so the node should not block."""
+    def _may_pause(self, pause_ns: int) -> bool:
+        """Whether no hand-over is likely to suffer if the node blocks for so long."""
         wake_at = self._links.wake_at
         for link in [*wake_at]:
             end = link.end
             if end.qubits.by_pair or (end.grants.queue and end.grants.is_armed):
-                if not (on_fast_links and end.hardware.is_slow):
-                    return True
+                margins = (queued.order.margin_ns for queued in end.grants.queue.values())
+                is_tight = not end.hardware.is_slow and min(margins, default=NEVER) < 2 * pause_ns
+                if is_tight or pause_ns == NEVER:
+                    return False
             elif wake_at[link] == NEVER:
                 del wake_at[link]  # It stays idle until it is next stirred.
-        return bool(self._line.flows)
+        return not self._line.flows
 
     def _hand_over(self, now: int) -> Output:
         """Pairs decay, so their lines wait for nothing else."""
@@ -295,7 +296,7 @@ class Node(metaclass=Slotted):
     def _use_the_disk(self, output: Output, now: int) -> int:
         log = self._log
         if log.is_checkpoint_next(now):
-            output.checkpoint = not (self._is_handing_over() and log.put_off_checkpoint(now))
+            output.checkpoint = self._may_pause(NEVER) or not log.put_off_checkpoint(now)
             output.more = output.checkpoint
             return log.due_at(now)
         self._syncing = [link for name in log.links if (link := self._links.get(name))]
