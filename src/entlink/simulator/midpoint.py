@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from entlink.hardware.device import Outcomes
 from entlink.model.config import StationConfig
 from entlink.model.time import NEVER, SECOND
 from entlink.simulator.clock import LinkClock, MachineClocks
@@ -15,7 +16,7 @@ from entlink.simulator.truth import TruthWriter, WriteTruth
 from entlink.simulator.tunable import TunableNature
 from entlink.station.station import Station
 from entlink.station.trust import FirstStart
-from entlink.wire.channel import CHANNEL_ID, Channel
+from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
 
 MAX_CATCH_UP_NS = SECOND
@@ -23,6 +24,9 @@ MAX_CATCH_UP_NS = SECOND
 
 MAX_UNSAVED_NS = SECOND
 """No reading of the link's clock leaves the process if it is this far past the saved one."""
+
+_LONG_BATCH_NS = 3 * SECOND
+"""A node need not acknowledge such a batch's outcomes, as it asks for any that it lacks."""
 
 
 class HardwareConditions(NamedTuple):
@@ -216,7 +220,8 @@ class Midpoint:
             self._truth.attempted(now, nature.so_far)
         while nature.outcomes:
             for channel, message in zip(self._device_channels, nature.outcomes.pop(0), strict=True):
-                channel.send(message)
+                is_long = type(message) is Outcomes and now - message.first_at >= _LONG_BATCH_NS
+                channel.send(message, Pace.TWICE if is_long else Pace.URGENT)
 
     def _record(self) -> None:
         """The truth goes first: whatever nature remembers after a kill is then on record."""

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from entlink.lab.scenario import Link, Order
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
 
 _ROUNDS = 5
 _GAP_S = 0.2
 _LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 700)
+_TIMING = Timing(local_devices=True, patient_clients=True, lifelines=True, names_clocks=True)
 _ORDERS = (
     Order(0, "app", "a", "b", "keep", 8, 0.9, 200, together=True, hold_ms=5),
     Order(0, "app", "a", "b", "keep", 4, 0.9, 200, together=False, hold_ms=5),
@@ -26,7 +28,7 @@ _ORDERS = (
 def rehearse() -> Cluster:
     logging.disable()
     try:
-        cluster = Cluster([_LINK])
+        cluster = Cluster([_LINK], timing=_TIMING)
         both_ways = (*_ORDERS, *(replace(order, node="b", peer="a") for order in _ORDERS))
         for row, order in enumerate(both_ways * _ROUNDS):
             application = cluster.app(order.node)
