@@ -67,8 +67,6 @@ class LinkUsage(Struct):
         if not self.pages or not (page := self.pages[-1]).gaps:
             return None
         began_s = page.gaps[0][1]
-        if began_s > page.wall_s + HOUR_S:  # A clock was wrong then, or is now.
-            began_s = min([began_s, *(day * DAY_S for day in page.days)])
         if page.oldest_day is None:
             return began_s
         return max(began_s, page.oldest_day * DAY_S)
