@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection
+from functools import lru_cache
 
 from entlink.model.names import link_name, link_of, origin_of
 from entlink.model.recent import Recent
@@ -62,4 +63,9 @@ class Routes:
         return (self._of_peer(named),) if named else division.workers
 
     def _of_peer(self, peer: str) -> int:
-        return self._division.worker_of(link_name(self._node, peer))
+        return _worker_of_peer(self._division, self._node, peer)
+
+
+@lru_cache(maxsize=2048)
+def _worker_of_peer(division: Division, node: str, peer: str) -> int:
+    return division.worker_of(link_name(node, peer))
