@@ -20,7 +20,6 @@ _UNREAD_NS = 100 * MS
 """A connection that keeps a ping for longer is not far but idle, and does not count."""
 _FIRST_PAUSE_NS, _LONGEST_DISTRUST_NS = 100 * MS, 1700 * MS
 _LAST_OPENING_PAUSE_NS = 2 * SECOND
-_CROWD, _CROWD_PAUSE_NS = 16, 800 * MS
 _LEAST_NS = 100 * US
 _MISSED_BY = 3
 """A missed hand-over shows only that it would have taken longer than it had."""
@@ -66,8 +65,6 @@ class Lags:
         """This is called with each application whose new lag the leads should hear of soon."""
         self.wake_at = NEVER
         self.shared: OtherWorkers | None = None
-        self.recovers_until = 0
-        """A hub that has restarted is busy with its returning clients until this time."""
         self._connections = connections
         self._load = load
         self._apps: dict[str, _LagSamples] = {}
@@ -131,8 +128,6 @@ class Lags:
         if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
             del self._pinging[connection]
         else:
-            if self._is_in_a_crowd(now):
-                pinging.pause_ns = max(pinging.pause_ns, _CROWD_PAUSE_NS)
             pinging.next_at = now + pinging.pause_ns
             pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
             self.wake_at = min(self.wake_at, pinging.next_at)
@@ -163,14 +158,8 @@ class Lags:
         round_trip_ns = min(took_ns, pinging.best_ns)
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
-        if self._is_in_a_crowd(now):
-            round_trip_ns = _LEAST_NS
         self.believe(app, round_trip_ns, not pinging.pause_ns, now)
         return round_trip_ns
-
-    def _is_in_a_crowd(self, now: int) -> bool:
-        """A ping then times only the crowd, and every link would be told that its client is far."""
-        return now < self.recovers_until and len(self._pinging) >= _CROWD
 
     def believe(self, app: str, round_trip_ns: int, is_first: bool, now: int) -> None:
         """A ping of one of the application's connections has taken so long."""

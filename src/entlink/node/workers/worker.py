@@ -110,7 +110,7 @@ class Worker(Node):
 
     def join(self, streams: Streams) -> None:
         self.streams = streams
-        self._recover_until(self._started_at + 2 * _SETTLING_NS)
+        self.load.note_recovery(self._started_at + 2 * _SETTLING_NS)
         for other in self._others:
             self._outlets[other] = streams.dial(other)
             self._tell(other, Greeting(self._share.worker))
@@ -119,7 +119,7 @@ class Worker(Node):
         super().client_connected(connection, made_at, now)
         self._homed[connection] = _Client(self, connection)
         if _SETTLING_NS < now - self._started_at < _LONGEST_RECOVERY_NS:
-            self._recover_until(now + _SETTLING_NS)
+            self.load.note_recovery(now + _SETTLING_NS)
 
     def worker_connected(self, stream: int) -> None:
         self._unread[stream] = b""
@@ -180,10 +180,6 @@ class Worker(Node):
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         super().reconfigure(self._share.of(config), now)
         self._note_links(config)
-
-    def _recover_until(self, until: int) -> None:
-        self.load.note_recovery(until)
-        self._clients.lags.recovers_until = until
 
     def _note_links(self, config: NodeConfig) -> None:
         self._halves.present = {link_name(config.name, end.peer) for end in config.links}
