@@ -51,6 +51,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Why the channel is in C](native.md)
 - [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
 - [A lean turn](lean-turn.md)
+- [What a key stream costs on a slow link](key-streams.md)
 - [A compact heap in huge pages](compact-heap.md)
 - [Starting and supervising 400 processes](processes.md)
 - [Which CPU runs which process](cpu-affinity.md)

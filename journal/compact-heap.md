@@ -39,3 +39,40 @@ and opening the disk 170. Nearly all were copied only because a reference count 
 
 The commit "Try sharing pages again that a node's start has left unchanged" moves the parent's pools to a file in memory, and has each node drop its equal copies.
 We expected 2 MB a node and got 0.9, presumably as later work copies many of them again. That is too little for changing the mappings under Python's allocator, so the next commit removes it.
+
+## A second look at memory
+
+The whole metro took 5.5 GB. A node had 6.3 MB in the compact heap and 6.4 outside it, and would need 9.1 in all for 4 GB. **Nothing that we tried gets there.**
+
+| A node's private memory outside the compact heap | MB |
+|---|---|
+| Just after the fork | 1.5 |
+| With its log and its locks | 2.8 |
+| With its files read | 4.2 |
+| Once it has started | 5.1 |
+| After some seconds of orders | 5.6 |
+
+| Experiment, not committed | A node's saving, MB |
+|---|---|
+| No huge pages | 0.7. A node writes to over four fifths of the heap's pages anyway, as each has some function that it runs. So huge pages only for busy nodes would gain little. |
+| The holes that importing leaves are not filled. | 0.1 more |
+| All modules in the compact heap, in small pages | -0.1 |
+| Line tables and docstrings outside the heap | None. The heap shrank by 0.2 to 0.7, and as much more was copied outside it. |
+| All of the parent's memory in a file, and unchanged pages shared again 1.5 s after the start | 1.4, or 2.3 without huge pages. It changes mappings under `malloc` too. |
+
+A node now gives back what `malloc` has free as soon as it has started, which saves up to 0.2 MB. A further huge page is taken only when it is three quarters full.
+
+## Prefetching
+
+If a turn waits for memory, then reading that memory ahead should shorten it. We timed the cores of two virtual nodes, with parts of their memory flushed from every cache before each turn.
+
+| Flushed | µs for a set |
+|---|---|
+| Nothing | 1,070 |
+| The compact heap | 1,730 |
+| All other private memory | 1,720 |
+| The machine code | 1,650 |
+| All three | 2,410 |
+| All three, and the compact heap then read again | 1,750 |
+
+So the heap is only a third of the waiting. On real nodes, reading all of it before a turn made that turn at most 7% shorter, and took 285 µs. A list of each turn's own lines could gain about 5%, so we did not build one.

@@ -1,0 +1,50 @@
+# What a key stream costs on a slow link
+
+## The problem
+
+`tidewater-serial` has 1,000 key orders, each on a link of 10 pairs a second, beside 475 stored orders a second. It took 0.88 of the cores of 0.3.0, where the aim is 0.4. **We did not get near that.**
+
+## The roofline
+
+A batch has about 25 pairs, and costs the same for 1 or 200. Both disks must have it before either application does. That needs these steps.
+
+| For one batch | Needed | Today |
+|---|---|---|
+| Syncs | 2 | 2 |
+| The nodes' wake-ups | 5: the batch, its commit, the follower's `Synced`, and two `ack`s | 6, as the follower's outcomes come before their commit |
+| The station's wake-ups | 1 | 2, with the lead's acknowledgement |
+
+So a batch is near its floor, and only fewer batches would help. The deadline of three hours would allow one a minute, but a reader is to get pairs about every 4 s.
+That gives 0.65 batches for each stored order, which take a fifth of the service's CPU. **With free batches the scenario would still take over 0.6 of 0.3.0's cores.** The rest is its stored orders, which
+cost what [any does](fewer-wake-ups.md#the-distance-that-is-left).
+
+## What changed
+
+We counted the turns of real nodes by their first input, on 48 nodes and three cores of a busy machine. The counts are for each stored order.
+
+| Change | Its own effect |
+|---|---|
+| A node that seldom syncs does so on its own thread, even while a herald may come. | Turns that only end a sync fell from 1.5 to 0.24. |
+| A served order takes back its alarm for reading the link's clock. | That alarm's turns fell from 0.47 to 0.06. |
+| The policy counts a batch once, and not again after each sync and acknowledgement. | It had run five times a batch, for 4% of the nodes' CPU. |
+| Batches no longer close together on ticks of 100 ms. | It was not measured alone. |
+| All four, side by side with a control | The nodes took 0.95 of the CPU, and the stations 1.06. The hand-over's p99 was 5.3 ms against 13. That is one noisy run. |
+| A long batch's outcomes are not acknowledged. | That is two datagrams fewer for each batch. It was too small to time. |
+
+## Syncing on the node's own thread
+
+The second thread costs two more wake-ups, and it competes for the interpreter. A node used it whenever any link had an armed grant, which on slow links is most of the time. Yet a herald meets a sync only as
+often as the node is syncing. So a node now blocks if its syncs take under 2 ms each and a fiftieth of its time in all. It still does not if a fast link has a grant whose margin is under two syncs.
+
+| Side by side, once each | Nodes' CPU an order | Stored orders a second | Hand-over p99 |
+|---|---|---|---|
+| `tidewater` at ten times its load, against the rule for slow links alone | 0.92 | 1.08 | 0.82 |
+| `overload`, likewise | 0.98 | 1.00 | 0.87 |
+
+## What was not kept
+
+| Option | Why not |
+|---|---|
+| Batches of 4 s | It would save about 5%. But a reader behind other orders then waited over 4.2 s, which a test forbids. In a run of 10 s, 98% of the key orders were on pace, against 99%. |
+| Batches that grow while the order is ahead of its pace | It was not built. By calculation it saves 3% in a run of 30 s, and 16% in hours. A reader could no longer tell a slow link from a dead one, and a restart would lose more pairs. |
+| A longer wait before an acknowledgement is synced | We took half a sync an order for those. They were the timing of a disk that other programs had slowed. |
