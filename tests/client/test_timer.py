@@ -148,3 +148,16 @@ def test_an_outcome_that_is_due_does_not_wait_for_the_loops_other_connections(is
             await asyncio.gather(*(each.close() for each in connections))
 
     asyncio.run(main())
+
+
+def test_a_loose_timer_that_is_cancelled_does_not_wake_the_loop(monkeypatch):
+    async def main():
+        timers = timers_of(asyncio.get_running_loop(), is_exact=False)
+        timers.set(print, now_ns() + MS)
+        timers.set(print, NEVER)
+        await asyncio.sleep(0.01)
+
+    wake_ups = []
+    monkeypatch.setattr(timer.Timers, "_wake", lambda timers: wake_ups.append(timers))
+    asyncio.run(main())
+    assert not wake_ups

@@ -49,8 +49,10 @@ class Timers:
             if at < self.earliest:
                 self.earliest = at
                 self.set_alarm(at)
-        elif self._due.pop(ring, None) and self._precise and not self._due:
-            self._use_the_loop(NEVER)  # The loop may be about to close, which would leak it.
+        elif self._due.pop(ring, None) and not self._due and (self._precise or not self._is_exact):
+            # A precise alarm would leak if the loop closed, and a loose one would soon wake it.
+            self.earliest = NEVER
+            self.set_alarm(NEVER)
 
     def ring_overdue(self, now: int) -> None:
         """Ring every timer that is due. Call it with no connection's lock held.
