@@ -6,7 +6,7 @@
 An order could also have its outcome, and not yet owe its verdict.
 
 **Fix.** After an interrupt under its lock, the client finishes what follows from a delivery or an outcome, sets its timers anew, and hangs up. A new connection is always told the whole state, so it
-does not matter how much had been written. Releases are no part of that state, so those of the last write are repeated. An interrupt while a call waits, which is the usual case, costs nothing.
+does not matter how much had been written. Releases are no part of that state, so those of the last write are repeated. An order that was placed and never returned is abandoned. An interrupt while a call waits, which is the usual case, costs nothing.
 
 | Other option | Why not |
 |---|---|
@@ -14,4 +14,4 @@ does not matter how much had been written. Releases are no part of that state, s
 | The library defers signals during a call. | It would have to replace the program's handlers, as a blocked signal goes to another thread and still raises in the main one. |
 | The client's thread makes every step. | A delivery would then wait for the interpreter while the application computes. |
 
-**Test.** tests/client/test_interrupts.py interrupts a delivery at each of the library's lines in turn.
+**Test.** tests/client/test_interrupts.py interrupts a delivery, and the placing of an order, at each of the library's lines in turn.

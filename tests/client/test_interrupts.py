@@ -66,7 +66,7 @@ def node(monkeypatch):
 
 
 @contextmanager
-def interrupt_at(line_count):
+def interrupt_at(line_count, unless=bool):
     """Yields a list, which gets an item if the library has run so many lines under its lock."""
     lines, struck = itertools.count(), []
 
@@ -76,7 +76,7 @@ def interrupt_at(line_count):
             return None
         # Unlike a signal, a tracer can strike between a `with` block and the release of its lock.
         takes_lock = name.endswith("blocking.py") and frame.f_code.co_name in ("_run", "_act")
-        if event == "line" and not takes_lock and next(lines) == line_count:
+        if event == "line" and not takes_lock and next(lines) == line_count and not unless():
             struck.append(f"{name}:{frame.f_lineno}")
             raise KeyboardInterrupt
         return trace
@@ -124,3 +124,21 @@ def test_a_release_outlasts_an_interrupt_of_its_write(node, monkeypatch):
             client.release(block)
         eventually(lambda: node.said(wire.Release))
         assert node.said(wire.Release)[0].pairs == block.ids
+
+
+def test_an_order_that_reached_the_node_gets_a_verdict_wherever_its_placing_is_interrupted(node):
+    """Once the order is acknowledged, an interrupt is like one just after the call."""
+
+    def is_acknowledged():
+        return (order := client.session.open_order(OWN)) and order.chance
+
+    for line_count in itertools.count():
+        with Client(node.credential) as client:
+            node.heard.clear()
+            with interrupt_at(line_count, unless=is_acknowledged) as struck:
+                placed(client)
+            if not struck:
+                break
+            eventually(lambda: client.session.open_order(OWN) is None)
+            eventually(lambda: node.said(wire.Verdict) or not node.said(wire.Order))
+    assert line_count > 50

@@ -315,6 +315,9 @@ class Client(BaseClient):
         """An interrupt has struck under the lock, so any step or write may be half done."""
         if self._session:
             self._connection.start_afresh()
+            for order in self._session.unanswered_orders():
+                if order.context is None and order.terms.round is None:  # No call or group has it.
+                    self._session.abandon(order, now_ns())
             self._wake_all()
             self._in_loop(self._connection.flush)
 

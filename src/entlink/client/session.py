@@ -230,6 +230,9 @@ class Session:
     def open_order(self, name: str) -> ClientOrder | None:
         return self._orders.open.get(name)
 
+    def unanswered_orders(self) -> list[ClientOrder]:
+        return [order for order in self._orders.open.values() if order.is_unanswered]
+
     def knows(self, order: ClientOrder) -> bool:
         return self._orders.known.get(order.name) is order
 

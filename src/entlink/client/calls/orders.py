@@ -152,13 +152,13 @@ def create(
     order = session.place(
         peer, receiver, terms, now, id=id, bases=bases, submitted=submitted, may_repeat=may_repeat
     )
-    reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
-    if order.declined:  # A caller that retries at once must still let its other work run.
-        yield order, now_ns() + MS
     try:
+        reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
+        if order.declined:  # A caller that retries at once must still let its other work run.
+            yield order, now_ns() + MS
         while order.chance is None and not order.is_over:
             yield reader.wait()
-    except GeneratorExit:  # the caller gave up, and nobody will read the order
+    except (GeneratorExit, KeyboardInterrupt, SystemExit):  # Nobody will read the order.
         session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
