@@ -657,3 +657,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [The audit blamed the link for three waits that the promises allow](audit-blames-the-link.md)
 - [Delays outlived a full machine](delays-outlive-a-full-machine.md)
 - [The audit owed orders that no link could serve](audit-owed-too-much.md)
+- [A follower that missed an archiving lost an outcome or a void](follower-misses-archiving.md)

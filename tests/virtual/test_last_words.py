@@ -1,12 +1,15 @@
 """The retention time takes nothing from a client that lives, and leaves no pair at one end only."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.client import events
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search import checks
+from entlink.lab.virtual.search.sweep import case_of
 from entlink.lab.virtual.timing import Timing
 from entlink.link.history import untold
 from entlink.model.orders import Terms
@@ -261,3 +264,53 @@ def test_another_clients_backlog_does_not_crowd_out_an_unheard_outcome(monkeypat
     cluster.run(FORGOTTEN_S / 2)
     assert [record.opened for record in kept(cluster, "b")] == [order.opened, large.opened]
     assert sum(len(commit.seqs) for commit in kept(cluster, "b")[1].commits) <= 4
+
+
+@pytest.mark.parametrize("fault", ["kill", "power_cut"])
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_a_follower_that_missed_an_archiving_keeps_the_outcome_that_its_lead_forgot(
+    fault, restarts_again
+):
+    cluster = forgetful()
+    order = cluster.app("a").order("b", ONE_PAIR)
+    book = cluster.nodes["b"].node.links.get("a:b").end.book
+    cluster.run_until(lambda: order.name in book.open and book.open[order.name].record.verdict)
+    cluster.inject("cut", "a>b", for_s=FORGOTTEN_S)
+    cluster.inject("disconnect", "b", for_s=0.001)
+    cluster.inject("pause_app", "b", for_s=FORGOTTEN_S + 10)
+    cluster.run(0.1)
+    cluster.inject(fault, "b", for_s=0.1)
+    cluster.run(FORGOTTEN_S + 5)
+    assert cluster.operator("b").ask(wire.LookUp, order=order.name).state == "unknown"
+    if restarts_again:
+        cluster.inject("power_cut", "b", for_s=0.1)
+    cluster.run(10)
+    assert [told.state for told in recorded(cluster, records.Outcome, "b", order)] == ["fulfilled"]
+    audited(cluster)
+
+
+@ENDS
+def test_a_lead_archives_no_loss_that_its_follower_has_not_heard_of(requester, receiver):
+    cluster = forgetful()
+    order = acknowledged(cluster, requester, receiver, Terms("keep", 8, 0.9, 300, together=True))
+    cluster.inject("pause_app", "a", for_s=0.4)
+    cluster.run_until(lambda: delivered(cluster, "b", order))
+    cluster.run(0.3)
+    cluster.inject("cut", "a>b", for_s=FORGOTTEN_S)
+    cluster.run(1)
+    cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(FORGOTTEN_S + 20)
+    assert voided(cluster, "b", order, surely=True) == {True}
+    assert not any(node.node.links.get("a:b").end.book.open for node in cluster.nodes.values())
+    audited(cluster)
+
+
+def test_the_search_notices_an_outcome_that_is_forgotten_too_soon():
+    cluster, case = forgetful(), case_of(1, "forgetful", False)
+    order = cluster.app("a").order("b", ONE_PAIR)
+    cluster.run(5)
+    told = records.Outcome(cluster.loop.now, "b", "app", order.name, "unconfirmed", "forgotten")
+    cluster.history.append(told)
+    for retention_s, kinds in (4, []), (6, ["order_forgotten"]):
+        found = checks.outcomes_last(replace(case, strikes=(), retention_s=retention_s), cluster)
+        assert [failure.kind for failure in found] == kinds

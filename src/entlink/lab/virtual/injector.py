@@ -285,7 +285,8 @@ class VirtualInjector:
                 return partial(setattr, victim.disk, "failing_reads", range(0))
             case "unlink", NodeProcess():
                 peer = self._nodes[fault.target.partition(">")[2]]
-                return victim.unlink(peer, with_peer=bool(fault.value))
+                add_again = victim.unlink(peer, with_peer=bool(fault.value))
+                return lambda: add_again(self._drain_counts[link_name(victim.name, peer.name)])
             case "rot", NodeProcess():
                 victim.disk.corrupt(victim.rng, round(fault.value))
             case "rekey", NodeProcess():

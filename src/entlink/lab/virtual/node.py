@@ -99,15 +99,18 @@ class NodeProcess(Process):
         if (reserve, weights) != (last.reserve, last.weights):
             self.sharing.append(Sharing(self.loop.now, self.name, reserve, weights))
 
-    def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[], None]:
-        """Remove the link to `peer`, and perhaps that node too. The result adds it again."""
+    def unlink(self, peer: "NodeProcess", *, with_peer: bool = False) -> Callable[[int], None]:
+        """Remove the link to `peer`, and perhaps that node too.
+
+        The result adds it again, with the count of drains that the network's files have by then.
+        """
         end = next(end for end in self.config.links if end.peer == peer.name)
         end = replace(end, removals=end.removals + 1)
         secrets = () if with_peer else (sha256(end.peer_secrets[0]).digest(),)
         self._use(LinkEnd.removed(peer.name, end.removals, end.peer_address, secrets))
 
-        def add_again() -> None:
-            self._use(end)
+        def add_again(drains: int) -> None:
+            self._use(replace(end, drains=drains))
             peer.hear_of_removals(self)
 
         return add_again

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import deferral, rules
 from entlink.link.history.book import Book, submitted
-from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes
+from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, Untold
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
 from entlink.link.usage.exchange import UsageExchange
@@ -119,7 +119,9 @@ class CatchUp:
                     self._finish(gap_after)
             case Merged(corrections, more):
                 for correction in corrections:
-                    if isinstance(correction, Forgotten) or self._gives_way_to(correction.record):
+                    if isinstance(correction, Forgotten):
+                        self._forget(correction)
+                    elif self._gives_way_to(correction.record):
                         self._save(correction)
                 self._merged_there = not more
 
@@ -255,6 +257,13 @@ class CatchUp:
                 if is_wanted and not _adds_nothing(record, mine.record):
                     self._save(entry)
             self._keep(kept)
+
+    def _forget(self, forgotten: Forgotten) -> None:
+        """This end has missed the order's archiving, so its client may still lack the outcome."""
+        order = self._book.open.get(forgotten.name)
+        if order and order.record.ended and order.record.verdict:
+            self._save(Untold(order.record))
+        self._save(forgotten)
 
     def _keep(self, entries: list[OrderOpened | SavedOutcomes]) -> None:
         for entry in entries:

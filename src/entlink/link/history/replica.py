@@ -57,7 +57,7 @@ class ReplicaState(Enum):
 DOWN, CATCHING_UP, SERVING = ReplicaState
 LATER, TWICE = Pace.LATER, Pace.TWICE
 
-_UNWATCHED = frozenset((Accepted, OrderArchived, Found, Noted))
+_UNWATCHED = frozenset((Accepted, OrderArchived, Found))
 """Nobody needs to know when facts of these kinds are safe."""
 _BRISK_SYNC_NS = 2 * MS
 _SYNCS_TO_SPARE = 32
@@ -151,9 +151,13 @@ class Replica:
         """Whether a client may skip the order's settled runs, which it could never list again."""
         if not order.record.settled.position or order.name not in self.book.open:
             return True
-        unsafe = (fact for facts in (self._own, self._received) for *_, fact in facts.unsafe)
-        settling = any(type(fact) is Acked and fact.name == order.name for fact in unsafe)
+        settling = any(type(fact) is Acked and fact.settled for fact in self.unsafe_news(order))
         return self.state is SERVING and not settling
+
+    def unsafe_news(self, order: LinkOrder) -> list[Acked | Noted]:
+        """The order's notes, settlements and last losses that one of the disks may lack."""
+        unsafe = (fact for facts in (self._own, self._received) for *_, fact in facts.unsafe)
+        return [f for f in unsafe if isinstance(f, Acked | Noted) and f.name == order.name]
 
     def restart(self, now: int) -> None:
         """The session has changed. Whatever was not safe is settled by catching up."""
@@ -321,8 +325,8 @@ class Replica:
     def _take(self, fact: Fact, facts: _Facts) -> LinkOrder | None:
         facts.count += 1
         kind, book = type(fact), self.book
-        if kind in _UNWATCHED or (type(fact) is Acked and fact.settled is None):
-            is_urgent = kind is Noted
+        if kind in _UNWATCHED or (type(fact) is Acked and not (fact.settled or fact.cursor.lost)):
+            is_urgent = False
         else:
             is_urgent = self._watch(fact, facts)  # type: ignore[arg-type]
         order = APPLIERS[kind](book, fact)
@@ -337,7 +341,12 @@ class Replica:
         if type(fact) is Decided:
             self._keep_safe_verdict(fact.name)
             self._syncing_verdicts[fact.name] = self._syncing_verdicts.get(fact.name, 0) + 1
-        elif type(fact) is not Acked:
+        elif type(fact) is Acked:
+            order = self.book.open.get(fact.name)
+            is_running = order and order.record.ticket.terms.is_resumable and not order.record.ended
+            if is_running and fact.settled is None:
+                return False  # The fact that ends the order will make its losses safe too.
+        elif type(fact) is not Noted:
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
         if type(fact) is Decided and fact.may_rest:

@@ -291,7 +291,9 @@ class Lead(metaclass=Slotted):
         undecided = record.verdict is None or record.verdict.state == "unconfirmed"
         if undecided and now < deadlines.passed_at(order):
             return  # Its holder may yet return.
-        if order.name in end.replica.unsafe_verdicts:
+        if order.name in end.replica.unsafe_verdicts or (
+            not order.is_ordinary and end.replica.unsafe_news(order)
+        ):
             return  # Filing starts the retention time, which an absent follower could outlast.
         is_over = record.ended and not record.grant
         if is_over and end.replica.is_safe(order) and order.name in end.book.open:

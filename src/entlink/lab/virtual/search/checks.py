@@ -311,6 +311,22 @@ def orders_stay_known(case: Case, cluster: Cluster) -> Iterator[Failure]:
             yield Failure("order_forgotten", f"{record.node} says that {record.order} is unknown")
 
 
+def outcomes_last(case: Case, cluster: Cluster) -> Iterator[Failure]:
+    """The audit lets nodes forget an outcome that they have told, and cannot know how soon."""
+    lossy = {link for link in cluster.links if both_disks_lost(case.strikes, link)}
+    kept_until: dict[str, int] = {}
+    for record in cluster.history:
+        if isinstance(record, records.Submitted):
+            if link_name(record.node, record.peer) not in lossy:
+                kept_until.setdefault(record.order, record.t + int(case.retention_s * SECOND))
+        elif (
+            isinstance(record, records.Outcome)
+            and record.reason == Reason.FORGOTTEN
+            and record.t < kept_until.get(record.order, -NEVER)
+        ):
+            yield Failure("order_forgotten", f"{record.node} forgot {record.order} too soon")
+
+
 def _has_left(removal: records.Fault, answer: records.LookedUp) -> bool:
     """Whether the holder's node had long been out of the answering node's network."""
     is_holders = removal.value and removal.target == f"{answer.node}>{origin_of(answer.order)}"

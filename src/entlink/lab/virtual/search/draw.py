@@ -174,6 +174,8 @@ def draw_archives_case(seed: int) -> Case:
 def draw_drains_case(seed: int) -> Case:
     rng = Random(f"drains/{seed}")
     draw = _DRAWS[rng.choice(("mixed", "mixed", "standing", "moves", "lifecycle", "hosts"))]
+    if (other := Random(f"drained removal/{seed}")).random() < OTHER_DRAW_CHANCE:
+        draw = _DRAWS[other.choice(("removal", "removal", "overdue", "archives"))]
     return _with_enough_retention(with_drains(rng, draw(seed)))
 
 

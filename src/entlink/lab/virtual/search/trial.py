@@ -62,6 +62,7 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.patient_orders_fulfilled(case, report)
             failures += checks.living_holders_heard(case, cluster)
             failures += checks.orders_stay_known(case, cluster)
+            failures += checks.outcomes_last(case, cluster)
             failures += checks.handed_in_pairs_stay_good(case, cluster)
             failures += checks.operations_done_once(cluster)
             failures += checks.swaps_are_right(cluster)
