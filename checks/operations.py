@@ -94,7 +94,8 @@ def agrees(key, shown, recorded):
     """The library repeats a refusal for `cpu` by itself, and can give up before a node answers."""
     kind, where = key[0], key[1:]
     if shown[key] <= recorded[key]:
-        return shown[key] == recorded[key] or kind in ("cpu", "unanswered")
+        is_repeated = kind == "cpu" and shown[key] > 0
+        return shown[key] == recorded[key] or is_repeated or kind == "unanswered"
     unheard = sum(count for other, count in (shown - recorded).items() if other[1:] == where)
     return kind != "fulfilled" and unheard <= recorded["unanswered", *where]
 
@@ -150,7 +151,8 @@ def main(work, seed):
     print("shown and recorded differently:", differences)
     print("violations:", [*map(str, report.violations)])
     is_wrong = while_drained.keys() - {"refused: draining", "cpu", "unanswered"}
-    return bool(differences or report.violations or is_wrong or not while_drained)
+    is_shown = while_drained["refused: draining"] > while_drained.total() / 2
+    return bool(differences or report.violations or is_wrong or not is_shown)
 
 
 if __name__ == "__main__":

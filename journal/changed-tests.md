@@ -141,3 +141,22 @@ Someone who had written neither checked them against the promises.
 |---|---|
 | The audit allows `history_lost` for an order that [a second old disk brings back](bugs/second-old-disk.md). | The allowance is sound: the order has one outcome, and the nodes' disks are those of a run in which it was served. It was wider than its reason, since a second *empty* or damaged disk also earned it, and those bring nothing back. The later loss must now be a `rollback` or a `move_back`. |
 | test_rate_meter.py lets 2 of 100 seeds miss a fall to 0.75 of the rate, where none of 12 could. | Accepted. The meter misses in 3 of 1,500 seeds, two of which are among the 100, so any further miss fails the test. With other luck it catches a meter that misses 5% in 88% of cases, where the old test did in 46%. It is weaker only below about 1.3%. The promise is for half the rate within 2 s, and that test is unchanged. |
+
+## Changes for 0.4.0
+
+Someone who had written none of them read every change to an existing test, the audit, the search's checks, `checks/` and the load generator.
+For each new allowance of the audit, a true violation was planted beside it. No budget was raised, and no floor was lowered.
+
+| Change | Finding |
+|---|---|
+| The audit [allows for slow disks](bugs/audit-owed-too-much.md). | **Tightened.** It took the link's own slow answers as the excuse, without limit. With answers of 10 ms, a link could refuse a modest application every measured order while it served a flood the same terms, and with 40 ms every set. Such service now cancels the allowance, which also stops growing at 20 ms. |
+| An application within its share may be in a modest order's way. | Sound. Against a share of 8 orders a second, "first come, first served" is now found from 16, where it was from 8. Below that the other application gets less than its share. A lock-out is found at every rate. |
+| A leg that is `unmatched` counts as served. | **Tightened.** The reason alone hid any failure from the tests of chances and shares. The order must be a leg, and both applications must have had its set. |
+| A drain excuses a wait for new test pairs. | **Tightened.** A drain of 0.1 s excused 30 s on a link of 20 pairs a second. It now excuses at most its own length. |
+| A successor may hear `forgotten` for an outcome that its predecessor got (`closing` 18015847). | The audit had been wrong: the application was told once, nothing contradicts that, and no node can keep every outcome. **Tightened,** as it allowed forgetting at once. The search now holds that to the retention time. |
+| Two later old disks may undo a void, and a fulfilled booking may wait behind an earlier set. | Sound. Their tests show that each condition is needed. |
+| Overstayed holds, and a kill just before a submission, excuse missed periods. | Sound. A booking that a restart forgets is still found beside each, which is now a test. |
+| The search waits 150 ms more for a refusal. | Sound. An admission is still due within the second, and a link that says it is busy is asked again. The bug of `archives` 74004378 remains, with a strict expected failure. |
+| `checks/operations.py` allows for late answers and for refusals for `cpu`. | The first is bounded by the unanswered orders. The second was **tightened:** it passed if the dashboard counted no such refusal, or if no order of a drained link was refused as `draining`. |
+| The generator wakes less, keeps to one CPU, and records through a mapped file. | No time is stamped elsewhere than before. It sees fewer freezes, so the audit excuses less. Part of the applications' gain in CPU is the generator's, and not the library's. |
+| test_named_starts.py went from 40 seeds to 30. | The ten are back, and pass. |

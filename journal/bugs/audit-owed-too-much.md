@@ -10,7 +10,7 @@
 
 **Cause.** The audit took every disk to be quick. And it took every bunch of orders for a flood, which may be in nobody's way, even if their application was within its share.
 
-**Fix.** The audit reads the disks' speed from the quickest quarter of a link's acknowledgements, and allows for that. An admitted order may be in the way if its application got at most its share
+**Fix.** The audit reads the disks' speed from the quickest quarter of a link's acknowledgements, and allows for that, [within limits](../changed-tests.md#changes-for-040). An admitted order may be in the way if its application got at most its share
 within 3 s of it, and asked for at most twice that.
 
 **What failed.** We first blamed the policy for mix 9175. A smaller allowance for luck gave the modest application 100 orders. Sharing only the time that the link really serves gave it 85. The audit reported both.

@@ -170,12 +170,38 @@ def test_a_disk_that_is_always_slow_excuses_only_the_orders_that_it_rules_out(
     assert bool(denied(scenario, admitting(modest=0.2), answer_ms=answer_ms)) == is_found
 
 
-@pytest.mark.parametrize(("per_s", "is_found"), [(4, False), (24, True)])
+@pytest.mark.parametrize("answer_ms", [10, 40, 70])
+@pytest.mark.parametrize("terms", [SENSING, Terms("measure", 12, 0.9, 150)])
+def test_slow_answers_excuse_no_refusal_of_terms_that_a_flood_is_served(terms, answer_ms):
+    scenario = poisson({"flood": 60, "modest": 1}, terms)
+    assert denied(scenario, admitting(modest=0, flood=0.25), answer_ms=answer_ms)
+
+
+def test_answers_that_are_slower_than_a_disk_excuse_no_more_than_it_would():
+    assert denied(poisson({"modest": 1}, SENSING), admitting(modest=0.2), answer_ms=100)
+
+
+@pytest.mark.parametrize("per_s", [4, 8, 12])
+def test_an_application_within_its_share_excuses_no_lock_out(per_s):
+    scenario = poisson({"other": per_s, "modest": 1}, Terms("measure", 12, 0.9, 150))
+    assert denied(scenario, admitting(modest=0, other=7 / per_s))
+
+
+@pytest.mark.parametrize(("per_s", "is_found"), [(4, False), (16, True), (24, True)])
 def test_only_an_application_within_its_share_may_be_in_the_way(per_s, is_found):
     """Each application orders from both ends, so its share is 8 orders a second."""
     terms = Terms("measure", 12, 0.9, 150)
     scenario = poisson({"other": per_s, "modest": 1}, terms, seconds=1000)
     assert bool(denied(scenario, first_come_first_served(0.1, places=1))) == is_found
+
+
+@pytest.mark.parametrize(("drained_s", "is_found"), [(0.1, True), (200, False)])
+def test_only_a_long_drain_excuses_a_wait_for_new_tests(drained_s, is_found):
+    slow, terms = make_link(0, 1, 20, 2, 80, 10), structs.replace(ONE_PAIR, deadline_ms=1000)
+    orders = poisson({"modest": 1}, terms, slow, seconds=225).orders
+    drain = Fault(200 - drained_s, "drain_link", slow.name, drained_s)
+    found = denied(Scenario([slow], orders, [drain]), lambda o: None if o.at_s > 200 else 0.05)
+    assert bool(found) == is_found
 
 
 def test_no_order_of_fleeting_is_owed():

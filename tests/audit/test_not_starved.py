@@ -44,6 +44,16 @@ def test_failures_against_the_stated_chances(run, failures, found):
     assert run.found() == found
 
 
+@pytest.mark.parametrize(("is_leg", "has_set"), [*product((False, True), repeat=2)])
+def test_only_a_leg_that_had_its_set_is_served_although_it_is_unmatched(run, is_leg, has_set):
+    for at in range(SECOND, 4 * SECOND, 300 * MS):
+        name = run.submit(at, structs.replace(SENSING, round=0 if is_leg else None))
+        if has_set:
+            run.store(at + 50 * MS, name, SENSING.pairs)
+        run.end(at + 100 * MS, name, "failed", "unmatched")
+    assert run.found() == (set() if is_leg and has_set else {"chances_overstated", "share_denied"})
+
+
 @pytest.mark.parametrize(
     ("fault", "found"),
     [

@@ -7,6 +7,7 @@ from entlink.client import events
 from entlink.client.standing import StandingOrder
 from entlink.lab.audit.report import Kind
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER
 from entlink.policy import schedule, standing_admission
@@ -24,11 +25,22 @@ def standing(cluster):
     cluster.run_until(lambda: order.is_over)
 
 
-def standing_through_a_restart(cluster):
-    order = cluster.app("a").order("b", Terms.standing(4, 0.9, 100, 100))
+def standing_through_a_restart(cluster, **more):
+    order = cluster.app("a").order("b", Terms.standing(4, 0.9, 100, 100, **more))
     cluster.run(2)
     cluster.inject("kill", "a", for_s=1)
     cluster.run_until(lambda: order.is_over)
+
+
+def standing_after_its_receivers_restart(cluster):
+    cluster.inject("kill_app", "b", for_s=0.001)
+    cluster.run(0.09)
+    standing_through_a_restart(cluster)
+
+
+def standing_with_some_overstays(cluster):
+    cluster.app("a").habits = Habits(hoard=0.3)
+    standing_through_a_restart(cluster, use_within_ms=10)
 
 
 def standing_beside_a_flood(cluster):
@@ -96,6 +108,12 @@ def play(run):
         (hide_missed_periods, standing_through_a_restart, Kind.PERIOD_OUT_OF_ORDER),
         (never_time_periods, standing_through_a_restart, Kind.UNREPORTED_PERIOD),
         (forget_a_booking_in_a_restart, standing_through_a_restart, Kind.SHARE_OVERSTATED),
+        (forget_a_booking_in_a_restart, standing_with_some_overstays, Kind.SHARE_OVERSTATED),
+        (
+            forget_a_booking_in_a_restart,
+            standing_after_its_receivers_restart,
+            Kind.SHARE_OVERSTATED,
+        ),
         (serve_turns_last, standing_beside_a_flood, Kind.SHARE_OVERSTATED),
         (book_the_reserve, standing_beside_a_newcomer, Kind.SHARE_DENIED),
     ],

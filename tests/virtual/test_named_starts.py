@@ -216,7 +216,7 @@ def test_only_a_receiver_that_asks_for_them_hears_of_the_new_terms(terms, accept
 
 
 @pytest.mark.parametrize("draw", ["starts", "groups"])
-@pytest.mark.parametrize("first", range(0, 30, 10))
+@pytest.mark.parametrize("first", range(0, 40, 10))
 def test_the_search_finds_nothing(draw, first):
     for seed in range(first, first + 10):
         assert run_case(DRAWS[draw](seed)).failures == []

@@ -132,7 +132,7 @@ def retesting_ns(fault: Fault, pairs_per_s: float) -> int:
 def lingers_ns(fault: Fault, link: LinkPhysics) -> int:
     """How long after its end the service may still take the link to be as the fault made it."""
     if drains_link(fault):  # The link has had no test pairs.
-        return round(_RETESTING_PAIRS / link.pairs_per_s * SECOND)
+        return min(round(_RETESTING_PAIRS / link.pairs_per_s * SECOND), fault.until - fault.t)
     if fault.action != "noisy":
         return 0
     return max(round(notice_ns(fault, link) * _RECOVERY_NOTICE), _LEAST_FIDELITY_NOTICE_NS)

@@ -145,7 +145,9 @@ class Story(Struct, gc=False):
     @property
     def was_served(self) -> bool:
         """Whether the link did its part. A group's leg can then still lack the other legs."""
-        return self.fulfilled or (self.verdict is not None and self.verdict.reason == "unmatched")
+        if self.verdict and self.verdict.reason == "unmatched" and (terms := self.terms):
+            return terms.round is not None and self.shared >= terms.pairs
+        return self.fulfilled
 
     @property
     def is_standing(self) -> bool:

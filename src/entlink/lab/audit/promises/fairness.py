@@ -6,7 +6,7 @@ count only for what they are entitled to. docs/audit.md gives the rule in full.
 
 import math
 from bisect import bisect
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -17,6 +17,7 @@ from entlink.lab.audit.evidence.needs import Need, need, slow_disks_s
 from entlink.lab.audit.evidence.sharing import Entitlements
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.promises.chances import SIGNIFICANCE, binomial_tail
+from entlink.lab.audit.records import Asked
 from entlink.lab.audit.report import Doubt, Kind, ViolationLog
 
 LIGHT = 0.25
@@ -43,6 +44,8 @@ CPU_SPAN_S, CPU_FACTOR = 3.0, 2
 """It is no excuse if another got so many times the orders that this one asked for, that near."""
 FLOOD_SPAN_S, FLOOD_FACTOR = 3.0, 2
 """That near, an application floods if it gets over its share, or asks for so many times that."""
+PROOF_ORDERS = 20
+"""Disks alone rule out no terms on which the link has served another application this often."""
 
 
 @dataclass(slots=True)
@@ -171,13 +174,12 @@ def _owed(link: LinkPhysics, reserve: float, claims: Sequence[_Claim]) -> Iterat
     active: list[_Claim] = []
     answers_s = sorted(claim.answered - claim.at for claim in claims if claim.admitted)
     quick_s = answers_s[len(answers_s) // 4] if answers_s else 0.0
+    often_served = _often_served(claims)
     for index, claim in enumerate(claims):
         assert claim.story.terms is not None
         active = [each for each in active if max(each.counts_until, each.held[1]) > claim.at]
         queue = [each for each in active if each.admitted and each.open_until > claim.at]
         claim.need = need(link, claim.story.terms, _free_qubits(link, reserve, claim, active))
-        if disks_s := slow_disks_s(claim.story.terms, quick_s):
-            claim.need = Need(claim.need.work_s, claim.need.sure_s + disks_s)
         left = _left(claim, queue, reserve)
         share = _share(claim, queue, weight, left)
         within_share = asked[claim.who].has_room(claim, share) and not floods_later[index]
@@ -191,12 +193,26 @@ def _owed(link: LinkPhysics, reserve: float, claims: Sequence[_Claim]) -> Iterat
             ahead = [each for each in active if each.modest and each.counts_until > claim.at]
             claim.is_first = not ahead
             ahead += [e for e in queue if not e.modest and _is_entitled(e, claims, weight)]
-            if _fits_behind(claim, [*ahead, *_racing(claims, index)], queue, reserve):
+            ahead += _racing(claims, index)
+            disks_s = slow_disks_s(claim.story.terms, quick_s)
+            if disks_s and (ahead or often_served[claim.story.terms] <= {claim.who[1]}):
+                claim.need = Need(claim.need.work_s, claim.need.sure_s + disks_s)
+            if _fits_behind(claim, ahead, queue, reserve):
                 yield claim
         asked[claim.who].work_s += claim.need.work_s
         admitted.work_s += claim.admitted * claim.need.work_s
         if claim.admitted or (claim.modest and within_share):
             active.append(claim)
+
+
+def _often_served(claims: Sequence[_Claim]) -> defaultdict[Asked | None, set[str]]:
+    """By terms, the names of the applications that have had many such orders served."""
+    stories = (claim.story for claim in claims if claim.story.was_served)
+    names = defaultdict[Asked | None, set[str]](set)
+    for (terms, app), count in Counter((s.terms, s.requester.app) for s in stories).items():
+        if count >= PROOF_ORDERS:
+            names[terms].add(app)
+    return names
 
 
 def _floods_later(claims: Sequence[_Claim], weight: float) -> list[bool]:
