@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from entlink.cli import main
 from entlink.lab.virtual.search import trial
-from entlink.lab.virtual.search.draw import draw_case, draw_standing_case
-from entlink.lab.virtual.search.sweep import run_seed, shrink, sweep
+from entlink.lab.virtual.search.draw import draw_standing_case
+from entlink.lab.virtual.search.sweep import case_of, run_seed, shrink, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.link.hardware.qubits import Qubits
 from entlink.link.history import rules
@@ -54,8 +54,8 @@ def test_a_seed_gives_the_same_result_on_any_number_of_cores():
     assert list(sweep(range(6), jobs=2)) == list(sweep(range(6), jobs=1))
 
 
-def first_failure(kind):
-    for seed in range(SEEDS):
+def first_failure(kind, after=-1):
+    for seed in range(after + 1, SEEDS):
         if any(failure.kind == kind for failure in run_seed(seed).failures):
             return seed
     pytest.fail(f"{SEEDS} seeds did not find {kind}")
@@ -68,10 +68,13 @@ def test_it_finds_settled_runs_that_are_not_made_up(monkeypatch):
 
 def test_it_finds_qubits_that_are_never_reclaimed_and_shrinks_the_case(monkeypatch):
     monkeypatch.setattr(Qubits, "reclaim", lambda qubits, hold, now: None)
-    case = draw_case(first_failure("qubit_leaked"))
-    smaller = shrink(case, "qubit_leaked")
-    assert len(smaller.requests) + len(smaller.strikes) <= 2
-    assert "qubit_leaked" in [failure.kind for failure in run_case(smaller).failures]
+    seed, sizes = -1, []
+    for _ in range(5):
+        seed = first_failure("qubit_leaked", after=seed)
+        smaller = shrink(case_of(seed, "mixed", False), "qubit_leaked")
+        sizes.append(len(smaller.requests) + len(smaller.strikes))
+        assert "qubit_leaked" in [failure.kind for failure in run_case(smaller).failures]
+    assert sizes.count(1) >= 4  # A few leaks need a fault at one exact moment.
 
 
 def test_it_finds_a_clock_bound_that_forgets_drift(monkeypatch):
