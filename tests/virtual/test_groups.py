@@ -15,7 +15,7 @@ from entlink.lab.audit.report import Doubt
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.group_checks import groups_are_true
-from entlink.lab.virtual.timing import Timing
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms, group_of
 from entlink.model.time import MS
 from tests.support.groups import (
@@ -171,6 +171,14 @@ def test_a_group_behind_a_long_hold_is_offered_a_later_deadline():
     assert (refusal.reason, refusal.peer) == ("overloaded", peers[1])
     offer = refusal.quote.counter_offers[0].terms
     assert offer.pairs == 6 and isinstance(run_group(cluster, peers, offer), Group)
+
+
+def test_a_group_that_only_slow_messages_keep_out_is_not_called_hopeless():
+    cluster, peers = star(3, seed=14, timing=Timing(stream=Span(4 * MS, 5 * MS)))
+    run_groups(cluster, peers, group_terms(1, 300), 3, pause_s=0.1)
+    refusal = run_group(cluster, peers, group_terms(6, 200, 0.95))
+    assert (refusal.reason, refusal.cause) == ("overloaded", "delay")
+    assert refusal.quote.retry_after_ms
 
 
 def test_a_group_whose_node_is_down_is_unanswered_by_its_deadline():

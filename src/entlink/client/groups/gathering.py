@@ -232,11 +232,14 @@ class Gathering:
         ]
         free_ms = max(waits_ms, default=0)
         is_hopeless = rounds.chance_of([if_free] * len(chances), if_free) < terms.confidence
+        peer: str | None
         if objection := self._objection(is_hopeless):
             peer, quote = objection
         elif is_unanswered or self._asker.unanswered(self._probes):
             return Unanswered(self.name, Reason.DEADLINE)
-        elif is_hopeless or busy == self._rounds[1:][-1:]:  # The last round may be a short one.
+        elif is_hopeless:
+            peer, quote = yield from self._why_hopeless()
+        elif busy == self._rounds[1:][-1:]:  # The last round may be a short one.
             peer, quote = None, Quote(0.0, Reason.HOPELESS)
         else:
             peer, quote = None, Quote(0.0, Reason.OVERLOADED, free_ms, cause=Cause.QUEUE)
@@ -245,6 +248,18 @@ class Gathering:
             search = OfferSearch(self._asker, self._links, free_ms, self._answer_by)
             quote = replace(quote, counter_offers=(yield from search.offers(terms, chance)))
         return Refused(self.name, quote, peer)
+
+    def _why_hopeless(self) -> GroupSteps[tuple[str | None, Quote]]:
+        """Only a link can tell whether its hardware is to blame, or something that may pass."""
+        needed = rounds.needed_of_a_leg(self._terms.confidence, len(self._rounds), len(self._links))
+        terms = replace(rounds.on_a_free_link(self.legs[0].terms), confidence=needed)
+        refs = self._asker.ask_quotes([*self._links], terms)
+        yield from self._asker.wait(refs, self._answer_by)
+        answers = zip(self._links, self._asker.quotes(refs), strict=True)
+        refusals = [(peer, quote) for peer, quote in answers if quote.reason]
+        if refusals and all(quote.retry_after_ms for _, quote in refusals):
+            return refusals[0]
+        return None, Quote(0.0, Reason.HOPELESS)
 
     def _refusals(self) -> list[tuple[str, Quote]]:
         return [(leg.peer, leg.declined) for leg in self.legs if isinstance(leg.declined, Quote)]

@@ -75,6 +75,11 @@ def chance_if_free(legs: Iterable[float]) -> float:
     return math.prod(max(leg - _AFTER_A_ROUND * min(1 - leg, leg), 0) for leg in legs)
 
 
+def needed_of_a_leg(confidence: float, rounds: int, links: int) -> float:
+    """The chance with which equal legs would just meet the group's confidence."""
+    return math.pow(1 - math.pow(1 - confidence, 1 / rounds), 1 / links)
+
+
 def on_a_free_link(leg: Terms) -> Terms:
     """Such a leg as late as can be, when the link has finished nearly all its present orders."""
     length_ms = leg.deadline_ms - leg.verdict_margin_ns / MS - (leg.start_ms or 0)
