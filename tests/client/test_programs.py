@@ -44,7 +44,7 @@ def share(requester, receiver):
         try:
             order = requester.create_keep(receiver.credential.node, "alice", **terms)
         except entlink.Refused as refusal:
-            if refusal.quote.cause != "cpu":
+            if refusal.quote.cause not in ("cpu", "delay"):
                 raise
             time.sleep(0.1)  # The machine is busy, which these tests are not about.
             continue
