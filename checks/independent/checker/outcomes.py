@@ -173,6 +173,7 @@ def _stopped_nodes_admit_nothing(order: Order, history: History, findings: Findi
     placed = order.submit["t"]
     for fault in history.faults_during(order.link, order.client.clock, placed, placed):
         paused = fault["action"] == "pause" and fault["target"] == order.submit["peer"]
+        paused = paused and not fault.get("one_worker")  # The other workers serve on.
         timed = fault["clock"] == order.client.clock
         if paused and timed and fault["t"] + STANDS_STILL < placed < fault["end"]:
             # The end of a fault is written a moment after it.

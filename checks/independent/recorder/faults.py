@@ -72,7 +72,7 @@ class Faults:
         if not targets:
             return
         target = self._rng.choice(targets)
-        with self._during(action, target) as name:
+        with self._during(action, target, one_worker=what == "worker") as name:
             if what == "datagrams":
                 await self._drop(name, action, target, for_s)
             elif what == "worker":
@@ -81,12 +81,12 @@ class Faults:
                 await self._upset(action, target, for_s)
 
     @contextlib.contextmanager
-    def _during(self, action: str, target: str) -> Iterator[str]:
+    def _during(self, action: str, target: str, *, one_worker: bool = False) -> Iterator[str]:
         """Records a fault, and keeps others from its target meanwhile."""
         name, was_busy = str(next(self._names)), target in self._busy
         node, _, app = target.partition("/")
         links = self._layout.links_of(node)
-        who = {"node": node, "app": app} if app else {}
+        who = {"node": node, "app": app} if app else {"one_worker": one_worker}
         self._record.write("fault", name=name, action=action, target=target, links=links, **who)
         self._busy.add(target)
         for link in links if not app else ():
