@@ -34,8 +34,8 @@ may have been admitted. A repeated order's refusal therefore asks for a verdict 
 
 ## Telling planned work from faults
 
-A stopped node cannot say why it stopped, and without etcd its hold is a file on another machine. Its neighbours remember whether it was drained when they last heard it. That covers
-`stop`, `restart`, `move` and upgrades by machine. Its flaw is that a drained node which crashes also counts as planned.
+A stopped node cannot say why it stopped, and without etcd its hold is a file on another machine. Its neighbours remember whether it said, while it was drained, that it was stopping or moving. That covers
+`stop`, `restart`, `move` and upgrades by machine. At first the drain alone was enough, so a drained node that crashed fired no alert. A farewell can be lost, and so one neighbour that has heard it is enough.
 
 ## Evidence
 

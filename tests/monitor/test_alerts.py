@@ -52,11 +52,11 @@ HOUR = range(60)
 TROUBLES = {
     "Unwatched": [""] * 60,
     "TokenMissing": [exposition(snapshot(), traffic=False).decode()] * 60,
-    "NodeDown": [scrape(b=GONE, state="down", peer_drains=False)] * 60,
+    "NodeDown": [scrape(b=GONE, state="down", peer_leaves=False)] * 60,
     "NodeKeepsRestarting": [scrape(restarts=minute // 6) for minute in HOUR],
     "DiskTrouble": [scrape(b=report("b", link_report("a", "down"), disk_trouble="full"))] * 60,
     "LinkDown": [scrape(state="down", unreached=["station"])] * 60,
-    "LinkWaits": [scrape(state="down", awaits_operator=True, peer_drains=True)] * 60,
+    "LinkWaits": [scrape(state="down", awaits_operator=True, peer_leaves=True)] * 60,
     "LinkDark": [scrape(state="dark", retests=True)] * 60,
     "LinkNoisy": [scrape(state="noisy")] * 60,
     "OrdersFailing": [traffic(minute, failed=30) for minute in HOUR],
@@ -68,7 +68,7 @@ TROUBLES = {
 WORK = {
     "a drained node": {"b": report("b", link_report("a"), draining=True)},
     "a stopped node": {"b": STOPPED, "state": "down"},
-    "a stopped node elsewhere": {"b": GONE, "state": "down", "peer_drains": True},
+    "a stopped node elsewhere": {"b": GONE, "state": "down", "peer_leaves": True},
     "a stopped node, by etcd": {"b": GONE, "state": "down", "takeover": hosts(stopped=["b"])},
     "a link that is draining": {"drains": 1, "state": "busy"},
     "a drained fibre that is cut": {"drains": 1, "rests": True, "state": "dark"},
@@ -76,7 +76,7 @@ WORK = {
     "a link that is back": {"drains": 2, "state": "noisy", "retests": True},
     "half a move": {
         "state": "down",
-        "peer_drains": True,
+        "peer_leaves": True,
         "disagreements": {"peer": "own_files_old"},
     },
     "a host's restart": {"b": GONE, "state": "down", "takeover": hosts("stopped")},
@@ -118,6 +118,6 @@ def test_planned_work_is_no_outage_and_fires_none_however_long_it_takes(tmp_path
 
 
 def test_a_node_that_fails_while_its_link_is_drained_still_fires(tmp_path):
-    facts = {"b": GONE, "state": "down", "drains": 1, "peer_drains": False}
+    facts = {"b": GONE, "state": "down", "drains": 1, "peer_leaves": False}
     assert snapshot(**facts).overview.health == "degraded"
     assert_fired(tmp_path, [scrape(**facts)] * 10, ["NodeDown"])

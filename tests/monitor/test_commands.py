@@ -111,12 +111,14 @@ def test_refusals_and_failures_are_listed_and_a_flood_hides_none(alice, run):
     order = alice.create_measure("b", "bob", pairs=100_000, **PATIENT)
     order.cancel()
     eventually(lambda: groups("failed"))
-    for _ in range(300):
-        with pytest.raises(Refused):
+    judged = 0
+    while judged < 300:  # On a busy machine, the library repeats refusals for `cpu` by itself.
+        with pytest.raises(Refused) as refused:
             alice.create_keep("b", "bob", pairs=21, together=True, **PATIENT)
+        judged += refused.value.quote.cause != "cpu"
 
     flood = groups("a/alice", "refused", "b:a").values()
-    assert sum(group["count"] for group in flood) == 300
+    assert sum(group["count"] for group in flood if group["cause"] != "cpu") == 300
     assert max(len(group["recent"]) for group in flood) == 16
     (failed,) = groups()["alice", "cancelled"]["recent"]
     assert (failed["order"], failed["chance"]) == (order.name, order.chance)

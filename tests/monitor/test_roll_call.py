@@ -44,16 +44,35 @@ def test_the_first_fresh_report_shows_an_idle_link_that_has_just_failed(action, 
 
 
 @pytest.mark.parametrize(("node", "witness"), ["ab", "ba"])
-def test_a_neighbour_remembers_whether_a_node_was_drained_when_it_fell_silent(node, witness):
+def test_a_neighbour_remembers_whether_a_drained_node_left_or_crashed(node, witness):
     cluster = Cluster([link()])
-    for is_planned in True, False:
-        if is_planned:
+    for how, leaves in ("stop", True), ("crash", None), ("move", True), ("undrained", False):
+        if how != "undrained":
             cluster.operator(node).ask(wire.Drain)
+        if how == "move":
+            cluster.operator(node).ask(wire.Drain, pause=True)
+        elif how != "crash":
+            cluster.nodes[node].post(cluster.nodes[node].node.stop)
         cluster.run(0.1)
         cluster.inject("kill", node, for_s=100)
         cluster.run(90)
-        assert afresh(cluster, witness)[0].peer_drains is is_planned
+        assert afresh(cluster, witness)[0].peer_leaves is leaves
         cluster.run(30)
+
+
+@pytest.mark.parametrize("restarts_lead", [False, True])
+@pytest.mark.parametrize(("action", "count"), [("move_station", 0), ("kill_station", 1)])
+def test_a_station_that_moves_has_not_restarted(action, count, restarts_lead):
+    cluster, events = Cluster([link()]), Events()
+    cluster.run(5)
+    old = cluster.inspect("a")
+    cluster.inject(action, "a:b", for_s=3)
+    if restarts_lead:
+        cluster.inject("kill", "a", for_s=0.1)
+    for _ in range(10):
+        cluster.run(1)
+        events.compare_reports(old, old := cluster.inspect("a"), cluster.now_s)
+    assert [event.kind for event in events.latest].count("station_restarted") == count
 
 
 def states(overview):

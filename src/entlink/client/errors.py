@@ -131,3 +131,13 @@ def error_for(error: Error) -> EntlinkError:
     """The exception that an `error` line stands for."""
     kinds = {"denied": Denied, "version": ProtocolError, "too_fast": NodeBusy, "busy": NodeBusy}
     return kinds.get(error.code, InvalidRequest)(error.message)
+
+
+def other_release(answer: Error, node: str) -> ProtocolError | None:
+    """The exception for a node whose answer to `hello` shows that it lacks one of its fields."""
+    if answer.code != "malformed" or "unknown field" not in answer.message:
+        return None
+    return ProtocolError(
+        f"node {node} runs an earlier release of entlink than this client: "
+        "stop its process, and start it with this release"
+    )

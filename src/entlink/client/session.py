@@ -21,6 +21,7 @@ from entlink.client.errors import (
     InvalidRequest,
     ProtocolError,
     error_for,
+    other_release,
 )
 from entlink.client.holdback import Holdback
 from entlink.client.leavings import Leavings
@@ -451,6 +452,8 @@ class Session:
     def _receive_error(self, error: wire.Error, now: int) -> None:
         if error.code in ("denied", "version"):
             self._reject(error_for(error), now)
+        elif not self.connected and (mismatch := other_release(error, self.credential.node)):
+            self._reject(mismatch, now)
         else:
             self.complaint = error.message
             node, fields = self.credential.node, {"code": error.code}

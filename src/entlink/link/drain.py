@@ -49,8 +49,10 @@ class LinkDrain(metaclass=Slotted):
         """Whether new orders are refused. That lasts until the rest is over."""
         self.retests = False
         """Whether the link has vouched for nothing since its rest."""
-        self.peer_drains: bool | None = None
+        self.peer_drains = False
         """Whether the peer's whole node was drained, when it was last heard."""
+        self.peer_leaves: bool | None = None
+        """Whether a silence of the peer would be planned. None if this end cannot tell."""
         self._nonce = 1 + leads
         self._replica = replica
         self._peer = peer
@@ -74,16 +76,18 @@ class LinkDrain(metaclass=Slotted):
         if self.is_on:
             self._alarms.setdefault((self._rest_if_alone, None), now + _LOOK_EVERY_NS)
 
-    def new_session(self, node_drains: bool) -> None:
+    def new_session(self, node_drains: bool, node_moves: bool) -> None:
         if self._peer.session:
-            self.peer_drains = False
+            self.peer_drains = self.peer_leaves = False
         if self.count:
             self._peer.send(Drains(self.count))
         if node_drains:
-            self._peer.send(Draining(True))
+            self._peer.send(Draining(True, node_moves))
 
     def peer_says(self, draining: Draining, now: int) -> None:
+        """A drained peer's farewell may reach only its other neighbours."""
         self.peer_drains = draining.is_on
+        self.peer_leaves = draining.is_on and (draining.leaves or None)
 
     def begin(self, epoch: Epoch) -> None:
         is_untested = bool(epoch.fidelity_loss) and epoch.measured is None

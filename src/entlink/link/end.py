@@ -329,7 +329,7 @@ class End(metaclass=Slotted):
         self._sessions = to_peer.session, to_station.agreed, to_device.agreed
         self.grants.end_epoch()
         if old_peer != to_peer.session:
-            self.drain.new_session(self.host.draining)  # The peer hears this before all else.
+            self.drain.new_session(self.host.draining, self.host.pauses)  # This must be sent first.
             self.replica.restart(now)
             self.disks.new_session()
             self.ration.new_session()

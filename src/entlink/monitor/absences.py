@@ -16,10 +16,10 @@ def planned_absences(
     last_words: defaultdict[str, set[bool]] = defaultdict(set)
     for reading in readings.values():
         for link in reading.links if isinstance(reading, Report) else ():
-            if link.peer_drains is not None:
-                last_words[link.peer].add(link.peer_drains)
+            if link.peer_leaves is not None:
+                last_words[link.peer].add(link.peer_leaves)
     drained = (node for node, words in last_words.items() if words == {True})
-    absences = dict.fromkeys(drained, "an operator drained it before it stopped")
+    absences = dict.fromkeys(drained, "an operator has drained it, and stopped or moved it")
     if takeover:
         absences |= dict.fromkeys(takeover.stopped, STOPPED.why)
         absences |= {

@@ -10,7 +10,7 @@ from msgspec import Struct
 from entlink.model.names import link_name
 from entlink.monitor.overview import PLANNED, SERVING, LinkView, NodeView, Overview
 from entlink.monitor.places import Move
-from entlink.wire.client_messages import Report
+from entlink.wire.client_messages import LinkReport, Report
 
 MAX_EVENTS = 500
 _OF_A_NODE = ("catching_up", "draining")
@@ -42,6 +42,11 @@ def _kind_of_restart(old: Report, new: Report) -> str:
     return "planned_restart" if new.counters.get("clean_starts") == new.workers else "restarted"
 
 
+def _station_of(link: LinkReport) -> tuple[str, int, int]:
+    """A station that has moved, or whose link was added again, is a new one and no restart."""
+    return link.peer, link.removals, link.station_incarnation
+
+
 class Events:
     def __init__(self) -> None:
         self.latest: deque[NetworkEvent] = deque(maxlen=MAX_EVENTS)
@@ -51,8 +56,8 @@ class Events:
         self._worked_on_s: dict[str, float] = {}  # when each was last seen in planned work
         self._host_states: dict[str, str] = {}
         self._moves: set[Move] | None = None
-        self._station_runs: dict[str, dict[tuple[str, int], int]] = {}
-        """The last that was named, by node, peer and count of the link's removals.
+        self._station_runs: dict[str, dict[tuple[str, int, int], int]] = {}
+        """The last that was named, by node and station.
 
         A lead that has just started names none.
         """
@@ -63,13 +68,11 @@ class Events:
             self.unplanned_restarts[new.node] += kind == "restarted"
             self._add(NetworkEvent(time_s, new.node, kind, "its counters begin again"))
         earlier = {link.peer: link for link in old.links}
-        named = {
-            (each.peer, each.removals): each.station_run for each in old.links if each.station_run
-        }
+        named = {_station_of(each): each.station_run for each in old.links if each.station_run}
         heard, runs = self._station_runs.get(new.node, {}) | named, {}
         for link in new.links:
             name, before = link_name(new.node, link.peer), earlier.get(link.peer, link)
-            last_run = heard.get(key := (link.peer, link.removals), 0)
+            last_run = heard.get(key := _station_of(link), 0)
             runs[key] = link.station_run or last_run
             if last_run not in (0, runs[key]):
                 is_planned = self._was_worked_on(name, time_s)

@@ -38,11 +38,11 @@ VERSION = 1
 
 NodeState = Literal[
     "idle", "busy", "overloaded", "draining", "stopped", "catching_up", "disk_trouble", "silent",
-    "down",
+    "other_release", "down",
 ]  # fmt: skip
 LinkCondition = Literal[
     "idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up",
-    "down",
+    "other_release", "down",
 ]  # fmt: skip
 Health = Literal["ok", "maintenance", "degraded", "down"]
 Number = TypeVar("Number", int, float)
@@ -51,7 +51,7 @@ SERVING = ("idle", "busy", "overloaded")
 """An overloaded link is healthy: it refuses what it could not deliver, and delivers the rest."""
 PLANNED = ("draining", "drained", "stopped")
 """An operator has taken such a node or link out of service."""
-UNANSWERED = ("stopped", "silent", "down")
+UNANSWERED = ("stopped", "silent", "other_release", "down")
 
 _LATELY_S = 3600
 _PARTS = {"station": "the station", "device": "its device", "peer": "the other end"}
@@ -236,7 +236,7 @@ class _PlannedWork:
             return why
         if away := [end for end in ends_of(name) if end in self.absences]:
             return f"{away[0]} is away for planned work"
-        if any(report.peer_drains for report in reports):  # A move or an upgrade is half done.
+        if any(report.peer_leaves for report in reports):  # A move or an upgrade is half done.
             return _why_at_odds({node: report for node, report in ends.items() if report})
         return None
 
@@ -283,8 +283,10 @@ def _link_state(
 ) -> tuple[LinkCondition, str | None]:
     """Either end can stop a link. Only the lead, which comes first, knows dark and overloaded."""
     states: dict[str, LinkState] = {}
-    for node, report in ends.items():
+    for node, report in sorted(ends.items(), key=lambda end: _is_incompatible(readings[end[0]])):
         reading = readings[node]
+        if _is_incompatible(reading):
+            return "other_release", f"{node} runs another release, and cannot be asked"
         if isinstance(reading, NoAnswer):
             return "down", f"{node} does not answer"
         if reading.disk_trouble:
@@ -311,6 +313,10 @@ def _link_state(
     copying = (node for node, report in ends.items() if report and report.is_copying_archive)
     notes = (f"{node} is still copying the link's finished orders" for node in copying)
     return decisive, _WHY.get(decisive) or next(notes, None)
+
+
+def _is_incompatible(reading: Reading) -> bool:
+    return isinstance(reading, NoAnswer) and reading.is_incompatible
 
 
 def _why_at_odds(ends: Mapping[str, LinkReport]) -> str | None:
@@ -340,6 +346,8 @@ def _node(
     if isinstance(reading, NoAnswer):
         if why := work.absences.get(name):
             return NodeView(name, "stopped", why, host=host)
+        if reading.is_incompatible:
+            return NodeView(name, "other_release", reading.why, host=host)
         served = [link.state in SERVING for link in links]
         if any(served):
             why = f"{sum(served)} of its {len(served)} links serve, but {reading.why}"
@@ -365,4 +373,5 @@ def _health(nodes: Collection[NodeView], links: Collection[LinkView]) -> Health:
     states = {node.state for node in nodes} | {link.state for link in links}
     if nodes and states.issubset((*SERVING, *PLANNED)):
         return "ok" if states.issubset(SERVING) else "maintenance"
-    return "down" if all(node.state in UNANSWERED for node in nodes) else "degraded"
+    is_dead = "other_release" not in states and all(node.state in UNANSWERED for node in nodes)
+    return "down" if is_dead else "degraded"

@@ -11,7 +11,7 @@ from msgspec import Struct
 from entlink.client.aio import AsyncClient
 from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
-from entlink.client.errors import CredentialError, EntlinkError
+from entlink.client.errors import CredentialError, EntlinkError, ProtocolError
 from entlink.model.config import is_drained
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
@@ -27,6 +27,8 @@ class NoAnswer(Struct, frozen=True):
     why: str
     is_planned: bool = False
     """Whether an operator has stopped the node."""
+    is_incompatible: bool = False
+    """Whether the node runs, but with a release that cannot answer this one."""
 
 
 Reading = Report | NoAnswer
@@ -90,7 +92,8 @@ class NodeProbe:
             except EntlinkError as error:
                 await self._hang_up()  # or the client would go on redialling a dead node
                 held = os.path.exists(self._stopped)
-                self._silence = STOPPED if held else NoAnswer(str(error))
+                failure = NoAnswer(str(error), is_incompatible=isinstance(error, ProtocolError))
+                self._silence = STOPPED if held else failure
                 return self._silence
 
 

@@ -32,6 +32,7 @@ from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
 from entlink.wire.header import FromReplaced
+from entlink.wire.peer_messages import Draining
 
 _NEXT_TURN_NS = 20 * US
 _encode_lines = msgspec.json.Encoder().encode_lines
@@ -215,6 +216,9 @@ class Node(metaclass=Slotted):
         for link in self._links:
             if link.end.hold_times.unsaved:
                 link.end.hold_times.save(Pace.TWICE)
+                self._links.stirred[link] = None
+            if self._host.draining:
+                link.end.peer.send(Draining(True, leaves=True), Pace.TWICE)
                 self._links.stirred[link] = None
         self._log.hurry()
 

@@ -287,6 +287,8 @@ class Draining(Struct, frozen=True, array_like=True, tag=56):
     """From either end: whether its node is drained. In a new session it is not, until it says."""
 
     is_on: bool
+    leaves: bool = False
+    """Whether the drained node is stopping cleanly, or is about to be moved."""
 
 
 class DeadlinesMoved(Struct, frozen=True, array_like=True, tag=59):

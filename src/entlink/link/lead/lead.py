@@ -34,6 +34,7 @@ class Lead(metaclass=Slotted):
     def __init__(self, end: End) -> None:
         self.station_run = 0
         """The run of the station that was last heard. A link that is added again gets a new one."""
+        self.station_incarnation = end.config.parties.station.number
         self._end = end
         self._epochs = Epochs(end)
         self._findings = self._epochs.findings
@@ -404,6 +405,7 @@ class Lead(metaclass=Slotted):
         if not hardware.shares_calibration(hardware.station):
             return  # The station's findings are against another calibration.
         self.station_run = health.run
+        self.station_incarnation = self._end.config.parties.station.number
         self._findings.station_says(health, now)
         self._policy.set_rate(self._findings.health.rate, self._findings.health.toll)
         self._standing.set_rate(self._findings.health.rate, now)

@@ -88,10 +88,12 @@ class Console:
             )
             for link in self._links:
                 link.end.far_holds.forget()
-                link.end.peer.send(Draining(request.draining))
+        state = request.draining, request.draining and request.pause
         for link in self._links:
+            if state != (host.draining, host.pauses):
+                link.end.peer.send(Draining(*state))
             link.end.far_holds.ask_again()
-        host.draining, host.pauses = request.draining, request.draining and request.pause
+        host.draining, host.pauses = state
         self._links.tell_condition(self._links, now)
         return Ok(request.ref)
 

@@ -104,7 +104,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         drains=end.drain.count,
         rests=end.drain.rests and not end.grants.generation,
         retests=end.drain.retests,
-        peer_drains=end.drain.peer_drains,
+        peer_leaves=end.drain.peer_leaves,
+        station_incarnation=link.lead.station_incarnation if link.lead else 0,
     )
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND

@@ -98,8 +98,10 @@ class LinkReport(Struct):
     """The drained link has no stored order left, and makes no attempts."""
     retests: bool = False
     """The link has rested for so long that it needs new test pairs."""
-    peer_drains: bool | None = None
-    """Whether the peer's node was drained when it was last heard. None if it has not been heard."""
+    peer_leaves: bool | None = None
+    """Whether the peer's node was drained, and then stopped or moved. None if that is not known."""
+    station_incarnation: int = 0
+    """At the lead: that of the station whose run is given. It grows with each of its moves."""
     hears_peer: bool = False
     """In a `fresh` report: the peer has answered since the request."""
 
