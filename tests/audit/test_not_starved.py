@@ -266,3 +266,17 @@ def test_only_a_stall_during_a_hand_over_excuses_its_miss(run, stall_at_ms, foun
         run.end(t + 185 * MS, name, "failed", "handover_missed")
         run.history.append(r.Frozen(t + stall_at_ms * MS, "*", "*", t + (stall_at_ms + 2) * MS))
     assert run.found() == found | {"share_denied"}
+
+
+@pytest.mark.parametrize(
+    ("wiped", "reason", "is_found"),
+    [("ab", "history_lost", False), ("a", "history_lost", True), ("ab", None, True)],
+)
+def test_no_pairs_are_owed_to_an_order_that_two_lost_disks_stopped(run, wiped, reason, is_found):
+    name = run.submit(SECOND, structs.replace(KEY, pairs=1000, deadline_ms=90_000))
+    for node in wiped:
+        run.fault("wipe", node, 2, 2.1)
+    about = 3 * SECOND, "a", "x", name
+    run.history += r.Killed(2 * SECOND, "a", "x"), r.Resumed(*about, 0)
+    run.history.append(r.LookedUp(*about, 3 * SECOND, "unconfirmed", reason))
+    assert ("standstill" in run.found()) == is_found

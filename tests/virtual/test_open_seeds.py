@@ -9,7 +9,6 @@ SEEDS = {
     ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
     ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
     ("mixed", 11022507): "the audit takes orders behind one slow order to fail independently",
-    ("turmoil", 12022686): "the audit wants pairs for an order that two lost disks have ended",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
     ("mixed", 7400520): "after a restart of all its parts, a link's first tests take a second",
@@ -44,6 +43,7 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
         *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784), ("mixed", 83300144)],
         *[("closing", 18015847), ("forgetful", 83000248), ("mixed", 77000382)],
         *[("turmoil", 71031028), ("turmoil", 83300569), ("archives", 74005096)],
+        *[("turmoil", 12022686), ("moves", 121044132)],
         *[("archives", 74004378), ("mixed", 7400286), ("mixed", 7200272)],
     ],
 )

@@ -9,7 +9,7 @@ from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.lab.audit.evidence.spells import Interval, Spells
-from entlink.lab.audit.evidence.stories import Story
+from entlink.lab.audit.evidence.stories import Story, Told
 from entlink.lab.audit.report import Kind, ViolationLog
 
 BATCH_GAP_NS = 6 * SECOND
@@ -98,7 +98,7 @@ class ProgressChecker:
         over = [story.open_until, *filter(None, [story.cancelled_at])]
         if story.verdict is None:  # a new client that comes too late to take it over
             answers = (each.answer for each in story.lookups)
-            over += (each.at for each in answers if each.state in ("failed", "fulfilled"))
+            over += (each.at for each in answers if self._has_stopped(story, each))
         last = min(disruptions.ended, *map(clocks.earliest, over))
         if last - clocks.latest(story.acknowledged_at) <= BATCH_GAP_NS:
             return
@@ -112,6 +112,12 @@ class ProgressChecker:
                     trouble = disruptions.trouble(story, start, until, BRIEF_STALL_NS)
                     stops = Spells((*absences, *trouble))
                     yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
+
+    def _has_stopped(self, story: Story, answer: Told) -> bool:
+        """Two lost disks stop an order, even if nobody can tell its outcome."""
+        if answer.state == "unconfirmed" and answer.reason == "history_lost":
+            return self._disruptions.history_lost(story)
+        return answer.state in ("failed", "fulfilled")
 
     def _shortfall(self, story: Story) -> str:
         """Empty if it kept its pace for as long as its link and its readers were well."""
