@@ -47,6 +47,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 ## Processes and speed
 
 - [One node in several workers](workers.md)
+- [A hub that restarts at its peak](hub-restarts.md)
 - [The baseline](baseline.md)
 - [The event loop, and what a wake-up costs](event-loop.md)
 - [Why the channel is in C](native.md)

@@ -59,7 +59,7 @@ help it little, and make a restart dearer, so eight is the default.
 | Orders while the disk is slow | 95% | 98 to 99% | 98% | |
 | Orders outside the outages, counting the recoveries | 81.3% | 80.1% | 88.7% | 95% |
 
-The peers' archives held only those few seconds. An emptied hub still copies a link's whole archive before it serves that link.
+The peers' archives held only those few seconds.
 Sharing out 720,000 archived orders among eight workers took 14.6 s.
 
 ## What the workers cost
@@ -88,7 +88,7 @@ Every worker sees every client, so that cost grows with their number. Here 784 i
 | The same with sixteen workers | 9.6 |
 
 That CPU was also charged to orders, so they seemed dear for a second longer. Leaving greetings out of the charge cut the refusals for `cpu` after two restarts of a small hub from 319 and 291
-to 165 and 194. One process had 139. The next thing to try is to open only those lanes at once that a client has used before, and the others later.
+to 165 and 194. One process had 139. [Bulletins](hub-restarts.md) have since replaced both the eager lanes and that charge.
 
 ## What went wrong
 
