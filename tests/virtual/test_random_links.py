@@ -23,9 +23,13 @@ def test_failures_stay_within_the_stated_chances(kind):
     assert sum(check_chances(seed, 150) for seed in seeds) > 180
 
 
-@pytest.mark.parametrize(("seed", "orders"), [(94, 400), (6148, 1000), (6377, 200), (20015, 400)])
+@pytest.mark.parametrize(
+    ("seed", "orders"), [(94, 400), (6148, 1000), (6377, 200), (20015, 400), (990095, 600)]
+)
 def test_they_do_so_where_orders_of_unlike_shapes_meet(seed, orders):
-    """Another's stale halves, a batch that cannot fill, a set that is passed, and a burst."""
+    """Another's stale halves, a batch that cannot fill, a set that is passed, a burst, and a
+    large set among halves that are reset too soon for it.
+    """
     assert check_chances(seed, orders) > 20
 
 

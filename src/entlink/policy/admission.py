@@ -312,7 +312,8 @@ class Admission(Schedule):
     def _judge_queued(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
         """An idle tunable link spends its spare time on better pairs, at no charge to the flow.
 
-        A job that needs a warm memory makes do with the cut-off that it is warm under.
+        A job that needs a warm memory makes do with the cut-off that it is warm under. If such
+        halves would only be in a set's way, the station drops them.
         """
         if plan.setting > 1 and plan.recipe and not self.queue.entries:
             slower = self._slower(job, plan)
@@ -324,6 +325,11 @@ class Admission(Schedule):
         warm = self.warmth != plan.recipe.warmth and under_cutoff(plan, self.warmth.cutoff_ns)
         if warm and not (if_warm := self._judge_plan(job, warm, flow, now)).cause:
             return if_warm
+        if plan.pairs > 1 and self.queue.shorter_cutoff_ns(plan, now) and job.starts is None:
+            terms = replace(job.terms, fresh=True)
+            emptying = plan_for(self.link, self.rate, terms, job.delays, plan.worth)
+            if not (if_emptied := self._judge_plan(job, emptying, flow, now)).cause:
+                return if_emptied
         return judgement
 
     def _slower(self, job: Job, fastest: Plan) -> Plan | None:

@@ -18,6 +18,7 @@ from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
 from entlink.policy.standing import Standing
+from entlink.policy.warming import risk_among_leftovers
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
 _PLAN = attrgetter("plan")
@@ -37,6 +38,7 @@ class Queue:
         self.timed: set[Entry] = set()
         """The entries of sets that name their start."""
         self.warmth = Warmth()
+        self._earlier_cutoff = 0, 0  # the one before that, and until when its halves last
         self.since = now
         """When the first job in line became the first, or when the queue became empty."""
         self._warm_ns = 0.0  # how long the memory had been filling by then
@@ -158,6 +160,9 @@ class Queue:
                 late = 1.0
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, warm_ns))
+        if plan.pairs > 1 and (brief_ns := self.shorter_cutoff_ns(plan, now + waits)):
+            ahead = waits + taken_ns, variance, third
+            late = max(late, risk_among_leftovers(plan, brief_ns, ahead, expires - now))
         in_a_gap = False
         if self.timed and plan.recipe and not (is_held_back or self.standing.bookings):
             time = plus(own, (plan.arming_ns + taken_ns, 0, 0))
@@ -406,7 +411,17 @@ class Queue:
     def warm_for(self, warmth: Warmth, now: int) -> None:
         if warmth != self.warmth:
             self.cool(now)
-        self.warmth = warmth
+            if before_ns := self.warmth.cutoff_ns:
+                self._earlier_cutoff = before_ns, now + before_ns
+            self.warmth = warmth
+
+    def shorter_cutoff_ns(self, plan: Plan, at: float) -> int:
+        """The cut-off of any halves in the memory that are briefer than a set's own, or 0."""
+        if not (plan.is_set and plan.recipe) or plan.recipe.empties:
+            return 0
+        earlier_ns, until = self._earlier_cutoff
+        cutoff_ns = min(self.warmth.cutoff_ns or NEVER, earlier_ns if at < until else NEVER)
+        return cutoff_ns if cutoff_ns < plan.recipe.life_ns else 0
 
     def _warmth_for(self, plan: Plan, at: float) -> float:
         """How long the memory will have been filling for this plan, if the queue stays empty.

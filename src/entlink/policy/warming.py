@@ -1,10 +1,34 @@
-"""Whose refused order an idle memory fills for, when several need it at different fidelities."""
+"""What follows when orders of different fidelities share one warm memory."""
+
+import math
 
 from entlink.model.slot import Warmth
 from entlink.model.time import SECOND
+from entlink.policy.duration import Cumulants, plus, risk
+from entlink.policy.plans import Plan
+from entlink.policy.service import gathering
 
 _RETURNS_WITHIN_NS = 2 * SECOND
 """A flow is expected back this long after the time at which it was told to retry."""
+_LOTS = 4
+
+
+def risk_among_leftovers(plan: Plan, cutoff_ns: int, ahead: Cumulants, limit: float) -> float:
+    """A set's risk in a memory that has filled under a shorter cut-off, or 0 if that is harmless.
+
+    Those halves keep qubits from attempting, and may be reset before the set is complete. That is
+    no worse than if all its halves were as brief, or than if those were of no use at all.
+    """
+    assert plan.recipe is not None
+    source, load = plan.source, plan.source.rate * cutoff_ns
+    taken = min(source.emitters * load, source.qubits * load / (1 + load))
+    if plan.pairs + taken <= source.qubits:
+        return 0.0
+    usable_ns = plan.usable_ns - plan.recipe.cutoff_ns + cutoff_ns
+    if_brief = gathering(source, 0, plan.pairs, max(usable_ns, 1), cutoff_ns).left(0, math.inf)
+    holds = [(cutoff_ns * (n + 1) / _LOTS, int(taken + n) // _LOTS) for n in range(_LOTS)]
+    times = if_brief, plan.work(plan.pairs, holds).time
+    return min([risk(*plus(time, ahead), limit) for time in times])
 
 
 class WarmingClaim:
