@@ -34,6 +34,8 @@ that is taken to strike all rounds together.
 
 A round must be no longer than a life, or whole rounds would not overlap. The client knows only the calibration, so a noisy link starts its leg later, and a tunable one picks a setting that lasts.
 
+The seed search found one false `good_until_ns`. Where a hold ends before the pairs go stale, that time counted from the hub's own delivery, though a receiver's hold can begin sooner. It now counts from the set's last pair.
+
 ## Shares
 
 These figures are from the virtual cluster. Each link has 5 sensing orders a second, of which 92% are admitted without groups.

@@ -131,6 +131,16 @@ def test_a_group_stays_good_for_its_time_of_use():
     assert min(left) >= 20 * MS
 
 
+def test_a_group_is_good_only_until_the_first_receivers_hold_ends():
+    cluster, peers = star(2, seed=15)
+    group = cluster.app("h").group(peers, replace(group_terms(1, 150), min_fidelity=0.5))
+    cluster.run(0.004)
+    cluster.inject("pause_app", "h/app", for_s=0.035)  # The receivers get their sets far sooner.
+    cluster.run(0.5)
+    assert isinstance(group.result, Group)
+    checked(cluster)
+
+
 def test_tunable_links_make_pairs_that_last_for_the_round():
     links = [replace(tunable(), a="h", b=peer) for peer in "xyz"]
     cluster = Cluster(links, seed=7)

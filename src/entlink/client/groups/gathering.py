@@ -304,7 +304,9 @@ def _chance(legs: Sequence[Leg]) -> float:
 
 
 def _good_until(block: StoredBlock, terms: Terms) -> int:
+    """The other end's hold may have begun as soon as the set's last pair was made."""
+    held_until = max(block.born_ns) + terms.hold_ns
     if terms.min_fidelity <= 0.25:
-        return block.at_ns + terms.hold_ns
+        return held_until
     decays = math.log((terms.min_fidelity - 0.25) / (min(block.fidelities) - 0.25))
-    return block.at_ns + min(int(decays * block.decay_ms / DECAY_PER_NS), terms.hold_ns)
+    return min(block.at_ns + int(decays * block.decay_ms / DECAY_PER_NS), held_until)
