@@ -20,7 +20,7 @@ These were settled by argument. Only the last was built.
 Three rules complete that design. Each has a test that fails without it.
 
 - **Each epoch restates what the rows hold of the open orders.** Otherwise a returning disk closes an order with a row that has already been outranked, and the order is never counted.
-- **An end with a damaged archive does not count an order again** that only its peer still has open.
+- **An end with a damaged, uncopied or lost archive does not count an order again** that only its peer still has open.
 - **An end that is alone counts all its open orders before it forgets any,** as no lead will archive them.
 
 A catch-up compares a digest of each day, and not a position, so the same step mends old, empty and damaged disks. It takes about 1 ms of CPU for 90 days that agree. Usage is not copied late, as the archive is:
@@ -60,6 +60,8 @@ and the run was given up when an order went unanswered during the hourly JSON of
 - **Saving hold times every 2 s cost a lone order 2,350 bytecodes.** They are now saved at most every 5 s, and only their own end writes them at once.
 - **Refused orders counted as failed,** if the lead had admitted them before their node gave up waiting. The seed search found this and the next.
 - **A fulfilled order's made-up pairs all counted as lost,** though an earlier client may have had them.
+- **Orders counted twice after both ends had lost disks,** in three of 3,000 seeds of `archives`. The design is exact by construction only while one end keeps the link's history. Beyond that, the rule about lost archives and one in `rules.merge` choose to count too little.
+- **The start of a link's records depended on the answering end's clock,** so the ends disagreed.
 - **A link whose first catch-up broke off was incomplete for good,** as both ends still looked restored.
 
 The seed search checks usage in every draw, under wall clocks that jump. But its cases end before most orders leave the archives, and 300 seeds did not notice a catch-up that brought no sheets.

@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from entlink.lab.usage_check import disagreements
 from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.sweep import sweep
+from entlink.lab.virtual.search.sweep import case_of, sweep
+from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.search.usage import accounts_of, usage_at
 from entlink.lab.virtual.timing import Timing
+from entlink.link.history import deferral
 from entlink.link.lead.epochs import Epochs
 from entlink.link.usage import meter
 from entlink.model.time import SECOND
@@ -177,6 +179,32 @@ def test_an_order_whose_only_archived_copy_is_damaged_counts_once():
     rot(cluster, "a", "archive-")
     cluster.run(1)
     agreed(cluster)
+
+
+def test_an_uncopied_order_that_an_old_disk_brings_back_counts_once(monkeypatch):
+    monkeypatch.setattr(deferral, "BOUNDS", deferral.CopyBounds(1, 1, 10 * SECOND))
+    cluster = Cluster([link()])
+    fulfil(cluster)
+    cluster.run(0.1)
+    old_disk = checkpointed(cluster, "b")
+    filed(cluster)
+    cluster.inject("wipe", "a", for_s=0.01)
+    cluster.run(1)
+    assert end_of(cluster, "a").book.lacks.uncopied
+    restart(cluster, b=old_disk)
+    agreed(cluster)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        4500145,  # Only one end finishes the catch-up that brings an uncopied order back.
+        4502690,  # The order comes back after both ends have lost its entry.
+        4500466,  # Two histories that have each counted the order are merged.
+    ],
+)
+def test_no_order_counts_twice_after_both_ends_have_lost_disks(seed):
+    assert run_case(case_of(seed, "archives", False)).failures == []
 
 
 @either_end

@@ -287,7 +287,8 @@ class CatchUp:
         if is_over:
             self._corrections.append(Forgotten(name))
             return
-        is_from_backups, kept = went_on or may_be_lost_here, self._usage.counted_once(record)
+        is_from_backups = went_on or may_be_lost_here
+        kept = self._usage.counted_once(record, may_be_lost=is_from_backups)
         self._save(known := from_backups(kept) if is_from_backups else OrderOpened(kept))
         if is_from_backups or kept is not record:
             self._corrections.append(known)

@@ -44,6 +44,7 @@ from entlink.wire.records import (
     Settled,
     TakenOver,
 )
+from entlink.wire.usage import Counted
 
 _VERDICT_RANK = {"unconfirmed": 0, "failed": 1, "fulfilled": 2}
 _UNREAD = AckCursor()
@@ -129,7 +130,7 @@ def merge(one: Record, other: Record) -> Record:
         settled=max(one.settled, other.settled),
         notes=_join_notes(one.notes, other.notes),
         hour=None if older.hour is None else newer.hour,
-        counted=max(filter(None, (one.counted, other.counted)), default=None),
+        counted=_join_counts(one, other),
         landmark=newer.landmark
         if one.revision != other.revision
         else max(one.landmark, other.landmark),
@@ -336,6 +337,16 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
     )
+
+
+def _join_counts(one: Record, other: Record) -> Counted | None:
+    """Once both disks were lost, either copy's rows may prevail. No order may then count twice."""
+    if one.counted is None or other.counted is None:
+        return one.counted or other.counted
+    earlier, later = sorted((one.counted, other.counted))
+    if one.notes.restored | other.notes.restored == BOTH_SIDES and not any(later.amount):
+        return replace(later, amount=earlier.amount)
+    return later
 
 
 def _join_doubts(one: tuple[Span, Span], other: tuple[Span, Span]) -> tuple[Span, Span]:

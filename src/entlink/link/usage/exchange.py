@@ -26,6 +26,10 @@ class UsageExchange:
             digests, meter.gaps, book.counted_through, book.wall_s, unreadable
         )
         self._theirs = UsageSummary()
+        span = book.lacks.uncopied
+        self._uncopied_through = span.through if span and book.epoch else 0
+        """This end was given every order up to this stamp, either open or within its usage."""
+        self._were_open = set(book.open)  # A catch-up may drop one to take the peer's copy.
         self.unsent_days: deque[int] = deque()
 
     def begin(self, theirs: UsageSummary) -> None:
@@ -41,12 +45,14 @@ class UsageExchange:
                 size += len(sheet.rows) + len(sheet.totals)
         return part
 
-    def counted_once(self, record: Record) -> Record:
-        """An order that only the peer has open may be one that a damaged archive has counted."""
+    def counted_once(self, record: Record, *, may_be_lost: bool) -> Record:
+        """An order that only the peer has open may be counted here, with no entry to show it."""
         book = self._book
         is_damaged = book.link in book.lacking or book.link in book.unread_links
-        may_be_filed = is_damaged or book.is_damaged(record.ticket.name)
-        if may_be_filed and self._meter.has_counted_since(record, self._theirs.stamp):
+        may_be_filed = may_be_lost or is_damaged or book.is_damaged(record.ticket.name)
+        is_counted = may_be_filed and self._meter.has_counted_since(record, self._theirs.stamp)
+        is_uncopied = record.opened <= self._uncopied_through
+        if is_counted or (is_uncopied and record.ticket.name not in self._were_open):
             return replace(record, hour=None)
         return record
 
