@@ -133,6 +133,7 @@ def test_a_group_stays_good_for_its_time_of_use():
 
 def test_a_group_is_good_only_until_the_first_receivers_hold_ends():
     cluster, peers = star(2, seed=15)
+    cluster.app(peers[0]).habits = Habits(hoard=1)  # Its node then resets its set.
     group = cluster.app("h").group(peers, replace(group_terms(1, 150), min_fidelity=0.5))
     cluster.run(0.004)
     cluster.inject("pause_app", "h/app", for_s=0.035)  # The receivers get their sets far sooner.
