@@ -192,6 +192,15 @@ def test_a_group_that_only_slow_messages_keep_out_is_not_called_hopeless():
     assert refusal.quote.retry_after_ms
 
 
+def test_a_group_whose_receivers_have_read_late_is_not_called_hopeless():
+    cluster, peers = star(2, seed=16)
+    for peer in peers:
+        cluster.app(peer).habits = Habits(dawdle=1, dawdle_ns=600 * MS)
+    terms = replace(group_terms(2, 900, 0.6), min_fidelity=0.4)
+    results = run_groups(cluster, peers, terms, 30, pause_s=0.2)
+    assert {each.reason for each in results if isinstance(each, Refused)} == {"overloaded"}
+
+
 def test_a_group_whose_node_is_down_is_unanswered_by_its_deadline():
     cluster, peers = star(2, seed=10)
     cluster.inject("kill", "h", for_s=1)

@@ -26,6 +26,7 @@ MAX_LINKS = 64
 _DISMISS_AFTER_NS = 10 * MS
 """Rounds that are left over are cancelled this much later, after the first work on the sets."""
 _HEAD_START_NS = 20 * MS
+_RETRY_MS = 250.0
 _BUSY = 0.9
 """A round met busy links if it has less than this part of its chance on free ones."""
 _IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
@@ -255,10 +256,14 @@ class Gathering:
         terms = replace(rounds.on_a_free_link(self.legs[0].terms), confidence=needed)
         refs = self._asker.ask_quotes([*self._links], terms)
         yield from self._asker.wait(refs, self._answer_by)
-        answers = zip(self._links, self._asker.quotes(refs), strict=True)
-        refusals = [(peer, quote) for peer, quote in answers if quote.reason]
-        if refusals and all(quote.retry_after_ms for _, quote in refusals):
-            return refusals[0]
+        quotes = self._asker.quotes(refs)
+        refusals = [(peer, q) for peer, q in zip(self._links, quotes, strict=True) if q.reason]
+        if not any(quote.reason is Reason.HOPELESS for quote in quotes):
+            if refusals:
+                return refusals[0]
+            by_now = rounds.chance_if_free(quote.chance for quote in quotes)
+            if self._asker.unanswered(refs) or self._chance_if_free() < _BUSY * by_now:
+                return None, Quote(0.0, Reason.OVERLOADED, _RETRY_MS, cause=Cause.DELAY)
         return None, Quote(0.0, Reason.HOPELESS)
 
     def _refusals(self) -> list[tuple[str, Quote]]:
