@@ -9,6 +9,7 @@ from entlink import AsyncClient, Client, Cursor, InvalidRequest, Unrecorded
 from entlink.client import events, unrecorded
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
+from tests.support.monitor import eventually
 from tests.support.scripted_node import INCOMING, MEASURE, OWN, Script, lost_run, measured
 
 KEY = {"pairs": 500_000, "min_fidelity": 0.8, "deadline_ms": 3_600_000}
@@ -172,5 +173,6 @@ def test_pairs_that_were_saved_while_the_node_was_dead_are_recorded_later(cluste
                 assert later.hand_in(reports) == []
             else:
                 assert asyncio.run(in_asyncio(credential, lambda bob: bob.hand_in(reports))) == []
+            eventually(lambda: later.look_up(order.name).state != "catching_up")
             assert later.look_up(order.name).acknowledged[1] == through
         assert later.close() == []
