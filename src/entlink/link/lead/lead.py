@@ -303,6 +303,8 @@ class Lead(metaclass=Slotted):
             self._decide(records.OrderArchived(stamp, counted))
             if not order.is_ordinary:
                 end.applications.report(order, now)
+                if record.notes != records.Notes() or any(each.lost for each in record.cursors):
+                    end.peer.probe()  # The follower's client may wait to hear that no void follows.
 
     def _decide(self, fact: records.Fact) -> None:
         self._end.replica.publish(fact, _LATER)
