@@ -158,6 +158,7 @@ For each new allowance of the audit, a true violation was planted beside it. No 
 | Overstayed holds, and a kill just before a submission, excuse missed periods. | Sound. A booking that a restart forgets is still found beside each, which is now a test. |
 | The search waits 150 ms more for a refusal. | Sound. An admission is still due within the second, and a link that says it is busy is asked again. The bug of `archives` 74004378 remains, with a strict expected failure. |
 | `checks/operations.py` allows for late answers and for refusals for `cpu`. | The first is bounded by the unanswered orders. The second was **tightened:** it passed if the dashboard counted no such refusal, or if no order of a drained link was refused as `draining`. |
-| The generator wakes less, keeps to one CPU, and records through a mapped file. | No time is stamped elsewhere than before. It sees fewer freezes, so the audit excuses less. Part of the applications' gain in CPU is the generator's, and not the library's. |
+| The generator wakes less, keeps to one CPU, and records through a mapped file. | No time is stamped elsewhere than before. It sees fewer freezes, so the audit excuses less. Part of the applications' gain in CPU, and about 0.1 ms of the hand-over's, is the generator's and not the service's. docs/scenarios.md now says so. |
 | test_named_starts.py went from 40 seeds to 30. | The ten are back, and pass. |
 | test_workloads.py and test_full_machine.py pool four runs, where they took one. | Sound, as the limits are the same. Over 24 seeds the modest share in the first is 0.884, and was 0.868 before. Single runs fell below the floor in 2 and 5 of them. |
+| The independent check 7.2 leaves out a pause of one worker. | Sound, as the other workers serve on. It no longer tests that worker's own links, and still tests whole nodes. |
