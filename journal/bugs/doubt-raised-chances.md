@@ -23,3 +23,9 @@ Letting it excuse a drought of any rarity up to the stated risk still left 4 ala
 | Taking one in ten delays to be twice the usual, until there are four samples | The stated risks of seed 15038579 halved. |
 | No credit at all for quick syncs, and half a deviation added to their time | Orders with 30% of their time to spare were told 0.23. |
 | Giving a busy link's plan a shorter life, so that its memory stays warm | The plans of calibration seed 20015 then had two cut-offs, and all but one order was refused as `cold`. |
+
+## A large set among brief halves
+
+In calibration seed 990095, a set of 57 pairs on 64 qubits was told 0.95, and 8 of 12 failed. The memory had filled under another order's cut-off of 301 ms. The forecast took it for empty,
+but it was worse than that: those halves kept their qubits from attempting, and were reset before the set was complete. The chance now allows for them.
+That alone refused every such set as `cold`, so the station now drops the halves if the set would otherwise be refused. All 34 that got in were fulfilled. The test is in test_random_links.py.

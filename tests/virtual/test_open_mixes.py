@@ -35,3 +35,9 @@ def test_a_mix_that_once_failed_keeps_its_promises(seed):
 def test_the_audit_owes_no_order_that_a_slow_disk_or_a_fair_share_rules_out(seed):
     scenario, timing, *_ = mixes.draw(seed)
     assert mixes.play(scenario, "entlink", timing).violations == []
+
+
+@pytest.mark.xfail(reason="modest orders find a full queue", raises=AssertionError, strict=False)
+def test_modest_applications_get_their_share_of_a_small_memory():
+    scenario, timing, *_ = mixes.draw(9121)
+    assert mixes.play(scenario, "entlink", timing).violations == []
