@@ -11,6 +11,8 @@ SEEDS = {
     ("mixed", 11022507): "the audit takes orders behind one slow order to fail independently",
     ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
     ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
+    ("mixed", 122033268): "a grant names the station's earlier run, so its count is in doubt",
+    ("turmoil", 122002097): "a slow link waits for tests, and a key order misses its deadline",
     ("mixed", 7400520): "after a restart of all its parts, a link's first tests take a second",
 }
 
