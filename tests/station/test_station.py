@@ -168,6 +168,16 @@ def test_a_herald_with_time_to_spare_is_repeated_only_if_its_hold_ends_in_silenc
     assert ([end.heard_at for end in ends] == heard_at) == is_acknowledged
 
 
+def test_only_the_last_acknowledgement_of_a_herald_needs_a_turn():
+    rig, needs_turn = attempting(), []
+    rig.next_herald(rig.arm(replace(rig.grant(1), hold_ns=5 * MS)))
+    for end in ENDS:
+        rig.channels["station", end].acknowledge()
+        rig.channels["station", end].transmit(rig.now, sent := [])
+        needs_turn.append(rig.midpoint.datagram_received(sent[0][1], rig.now, rig.now))
+    assert needs_turn == [False, True]
+
+
 def test_the_station_asks_for_an_arm_whose_datagrams_were_lost():
     rig = attempting()
     arm, follower = rig.arm(rig.grant(1), [LEAD]), rig.channels["station", FOLLOWER]

@@ -128,9 +128,8 @@ class Midpoint:
             if nature.has_news:
                 self._due_at = min(self._due_at, arrived_at)
             return nature.is_stirred or self._memory.is_pressing or device.channel.wake_at <= now
-        if (end := self._end_of.get(name)) is not None:
-            self._station.receive(end, data, now)
-        return end is not None
+        end = self._end_of.get(name)
+        return end is not None and self._station.receive(end, data, now)
 
     def set_conditions(self, conditions: HardwareConditions, now: int) -> bool:
         """Returns whether they are new, so that `advance` is due."""

@@ -119,7 +119,8 @@ class Station:
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
         self._health: LinkHealth | None = None
 
-    def receive(self, end: int, datagram: bytes, now: int) -> None:
+    def receive(self, end: int, datagram: bytes, now: int) -> bool:
+        """Returns whether the station has new work or timers, which a bare answer may not bring."""
         channel = self.channels[end]
         messages = channel.receive(datagram, now)
         if channel.session != self._sessions[end]:
@@ -139,6 +140,8 @@ class Station:
             channel.backlog or self.channels[1 - end].backlog
         ):
             self._acknowledged_by = NEVER
+            return True
+        return bool(messages) or channel.wake_at <= now or self.serve_at <= now
 
     def serve(self, now: int) -> None:
         """Report what the optics have to show."""
