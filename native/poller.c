@@ -72,6 +72,12 @@ static int sleep_once(Poller *self, int timeout_ms, struct epoll_event *events) 
         if (events[i].data.fd == self->timer) self->timer_at = NEVER;
         else events[kept++] = events[i];
     }
+    for (int i = 1; self->channels && i < kept; i++) { /* A herald must not wait behind a client. */
+        struct epoll_event event = events[i];
+        if (event.data.fd != self->port_fd) continue;
+        memmove(events + 1, events, (size_t)i * sizeof event);
+        events[0] = event;
+    }
     return kept;
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import socket
 
 import msgspec
@@ -43,7 +44,7 @@ class Rig:
                 receiver.receive(greeting, now)
         self.channels = ChannelSet(self.stirred, RepeatBudget(), self._deliver, lambda *_: None)
         self.channels.add(self.near, "owner", False)
-        port = UdpPort(loop, self.address, self.channels.receive)
+        self.port = port = UdpPort(loop, self.address, self.channels.receive)
         loop.tend(self.channels, port, port.fileno())
 
     def _deliver(self, _owner, _channel, messages, _now):
@@ -104,3 +105,15 @@ def test_routine_work_ends_the_wait(rig):
     rig.channels.routine_at = now_ns() + 20 * MS
     rig.loop.wait(deadline := now_ns() + 30 * SECOND)
     assert rig.channels.routine_at <= now_ns() < deadline
+
+
+def test_datagrams_go_before_clients_that_were_ready_first_and_those_keep_their_order(rig):
+    with contextlib.ExitStack() as stack:
+        for client in range(3):
+            stack.callback(os.close, ready := os.eventfd(1))
+            rig.loop.watch(ready, lambda _, client=client: rig.delivered.append(client))
+        rig.far.send(Note(1))
+        rig.far_transmits()
+        select.select([rig.port], [], [], 30)
+        rig.loop.wait(0)
+    assert rig.delivered == [[Note(1)], 0, 1, 2]

@@ -1,7 +1,7 @@
 """A node's protocol core. Bytes and the time go in; bytes, a sync and a wake-up come out.
 
-After feeding it input, a host calls `advance`, does what the output says in the order of its
-fields, and sleeps until there is more input or the time comes to wake.
+After feeding it input, a host calls `advance`, sends the output's datagrams and lines, does the
+rest in the order of its fields, and sleeps until there is more input or the time comes to wake.
 """
 
 from collections.abc import Callable
@@ -40,7 +40,7 @@ _encode_lines = msgspec.json.Encoder().encode_lines
 
 class Output(msgspec.Struct):
     commands: list[Datagram]
-    """These are for devices. They go after the lines, and ahead of the other datagrams."""
+    """These are for devices. They go ahead of the other datagrams."""
     writes: list[tuple[int, bytes]]
     datagrams: list[Datagram]
     closes: list[int]
@@ -81,6 +81,7 @@ class Node(metaclass=Slotted):
         self._timers_at = self._timers_set_at = now
         self._syncing: list[ServedLink] = []
         self._heralded: ServedLink | None = None  # whose end has an `unnoted` herald
+        self._send_pairs: Callable[[Output, int], None] | None = None
         self._links.recover(config, now)
 
     @property
@@ -196,6 +197,10 @@ class Node(metaclass=Slotted):
         """Only the node's own host can end a drain that was saved for the next start."""
         self._host.end_kept_drain = end_kept_drain
 
+    def use_express(self, send: Callable[[Output, int], None]) -> None:
+        """With this, a grant's last pairs leave before the node takes the rest of its input."""
+        self._send_pairs = send
+
     def use_stopwatch(self, cpu_ns: Callable[[], int]) -> None:
         """With a stopwatch, the node admits only as many orders as it has the time for."""
         self._host.line.cpu_ns = self.load.cpu_ns = cpu_ns
@@ -239,6 +244,9 @@ class Node(metaclass=Slotted):
             self._fall_out_of_step(link, error, now)
         if end.unnoted:
             self._heralded = link
+            # Earlier pairs wait for `advance`, so that a backlog of heralds shares one write.
+            if self._send_pairs and end.unnoted.herald.stamp not in end.grants.queue:
+                self._send_pairs(self._hand_over(now), now)
 
     def _greeted(self, data: bytes, now: int) -> bytes | None:
         if self._heralded:

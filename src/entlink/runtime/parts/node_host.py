@@ -11,7 +11,7 @@ from entlink.model.config import NodeConfig
 from entlink.model.machine import Machine
 from entlink.model.time import SECOND
 from entlink.node.api import reports
-from entlink.node.node import Node
+from entlink.node.node import Node, Output
 from entlink.runtime.config import files
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.keyring import hosts_of_links
@@ -89,12 +89,7 @@ class NodeHost:
                 listener.tidy(now)
                 now = now_ns()
             out = node.advance(now)
-            for connection, data in out.writes:
-                listener.write(connection, data)
-            if datagrams := out.commands + out.datagrams:
-                udp.send(datagrams, now)
-            for connection in out.closes:
-                listener.close(connection)
+            self._send(out, now)
             if out.checkpoint:
                 node.checkpoint(now)
             elif out.sync and (node.may_block_on_sync or not self._syncer.get_thread()):
@@ -161,6 +156,15 @@ class NodeHost:
     def abandon(self) -> None:
         """Its disk is left as a kill would leave it."""
 
+    def _send(self, out: Output, now: int) -> None:
+        """Pairs get an output of their own. In any other, an arm or a release is more pressing."""
+        if datagrams := out.commands + out.datagrams:
+            self.udp.send(datagrams, now)
+        for connection, data in out.writes:
+            self._listener.write(connection, data)
+        for connection in out.closes:
+            self._listener.close(connection)
+
     def _end_kept_drain(self) -> str | None:
         try:
             files.remove([self._layout.hold(self._settings.name, "drained")])
@@ -179,7 +183,9 @@ class NodeHost:
         return self._settings.config(self._names)
 
     def _open_node(self, config: NodeConfig) -> Node:
-        return Node(config, self._ledger, os.urandom, now_ns())
+        node = Node(config, self._ledger, os.urandom, now_ns())
+        node.use_express(self._send)  # A worker has none, as its lines must first be routed.
+        return node
 
     def _listen(self) -> tuple[UdpPort, ClientListener]:
         loop, node, address = self._loop, self._node, listening_address(self._settings.address)
