@@ -14,7 +14,7 @@ from entlink.client import connection
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 from tests.support.cluster import eventually
-from tests.support.scripted_node import OWN, stored
+from tests.support.scripted_node import KEEP, MEASURE, OWN, Script, lost, measured, stored
 
 decode = msgspec.json.Decoder(wire.Request).decode
 encode_lines = msgspec.json.Encoder().encode_lines
@@ -108,6 +108,37 @@ def test_the_node_hears_the_outcome_wherever_a_delivery_is_interrupted(node):
             assert {verdict.outcome for verdict in node.said(wire.Verdict)} == {state}, struck
             if state == "fulfilled":
                 assert node.said(wire.Ack, wire.Resume)[-1].through == 2, struck
+        if not struck:
+            break
+    assert line_count > 50
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("terms", [KEEP, MEASURE])
+def test_an_order_goes_on_to_its_outcome_wherever_a_delivery_is_interrupted(terms, is_late):
+    for line_count in itertools.count():
+        script = Script()
+        order = script.acknowledged(terms)
+        if terms is KEEP:
+            script.say(stored(OWN, 0, 1, script.now))
+        else:
+            script.say(measured(OWN, 0, 1), lost(OWN, 1, 1), measured(OWN, 2, 1))
+        script.now += is_late * SECOND // 10
+        with interrupt_at(line_count) as struck:
+            while script.take(order):
+                pass
+        script.session.interrupted(script.now)
+        with interrupt_at(10_000) as spun:
+            script.connect()
+            script.wait(SECOND)
+        assert not spun and order.outcome, struck
+        while script.take(order):
+            pass
+        missed = [run.position for run in order.cursor.lost]
+        if terms is MEASURE:
+            assert (order.cursor.through, missed) == (3, [1]), struck
+        else:
+            assert order.cursor.through == 1 and (missed or not is_late), struck
         if not struck:
             break
     assert line_count > 50

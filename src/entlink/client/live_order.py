@@ -138,8 +138,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
 
     def mend(self) -> None:
         """An interrupt may have struck just after a delivery or the outcome. Draw what follows."""
-        if self._keeps:
-            self.stream.acknowledged = self.stream.reported
+        self.stream.mend()
         if self.outcome and self.stage is not DETACHED:
             self._close()
 

@@ -166,9 +166,10 @@ class PairStream(Struct, eq=False, gc=False):
 
     def lose(self, now: int) -> Block:
         """Report the next pairs in line as lost."""
-        pairs = self._report_next()
+        pairs = self.waiting[0]
         first, last = (pair_id(pairs.prefix, pairs.seqs[i]) for i in (0, -1))
         self.lost = union(self.lost, [Lost(pairs.position, len(pairs.seqs), first, last)])
+        self._report_next()  # only now, or an interrupt could make them count as delivered
         self.acknowledge(self.acknowledged)
         in_doubt = isinstance(pairs, wire.LostPairs) and pairs.in_doubt
         return self.lost_block(pairs.order, pairs.position, now, pairs, in_doubt=in_doubt)
@@ -186,6 +187,13 @@ class PairStream(Struct, eq=False, gc=False):
         if count := self.reported - self.acknowledged:
             self.lost = union(self.lost, [Lost(self.acknowledged, count, "", "")])
             self.acknowledged = self.reported
+
+    def mend(self) -> None:
+        """An interrupt may have struck just after pairs left the line. Draw what follows."""
+        waiting, keeps = self.waiting, self.terms is not None and self.terms.mode == "keep"
+        self.reported = waiting[0].position if waiting else self.seen
+        self.expires_at = _expiry(waiting[0]) if waiting else NEVER
+        self.acknowledge(self.reported if keeps else self.acknowledged)
 
     def _report_next(self) -> Pairs:
         pairs = self.waiting.pop(0)
