@@ -49,6 +49,11 @@ class ClientClock(RemoteClock):
         self.is_shared = reading <= now + _SHARED_WITHIN_NS
         self.blur_ns(now, now)
 
+    def unshare(self) -> None:
+        """A `pong` has belied the claim, so every bound that rests on it is false too."""
+        self.is_shared = False
+        self._forget()
+
     def blur_ns(self, heard_at: int, now: int) -> float:
         """How far the clock may have strayed since its last line. A shared one is read afresh."""
         if not self.is_shared:
@@ -70,8 +75,7 @@ class ClientClock(RemoteClock):
         if self._pings:
             self._pings -= 1
             if self.is_shared and reading < self._oldest_ping_at - _SHARED_WITHIN_NS:
-                self.is_shared = False
-                self._forget()
+                self.unshare()
                 self.sent_at(reading, now)
             self.received_at(self._oldest_ping_at, reading)
             if now - self._oldest_ping_at < PONG_WITHIN_NS:

@@ -56,5 +56,5 @@ class Bulletins:
         self, connection: ClientConnection, round_trip_ns: int, is_first: bool, now: int
     ) -> None:
         if connection.number in self._homed:
-            reading = connection.clock.at_least(now)
-            self.add(Ponged(connection.number, reading, now, round_trip_ns, is_first))
+            reading, is_shared = connection.clock.at_least(now), connection.clock.is_shared
+            self.add(Ponged(connection.number, reading, now, round_trip_ns, is_first, is_shared))

@@ -139,6 +139,8 @@ class Guests:
 
     def _time(self, connection: ClientConnection, ponged: Ponged, now: int) -> None:
         clock = connection.clock
+        if clock.is_shared and not ponged.is_shared:
+            clock.unshare()
         clock.showed(ponged.reading, ponged.at, now)
         if ponged.round_trip_ns and not connection.closed:
             clock.doubt_ns = 0

@@ -47,6 +47,8 @@ class Ponged(_ClientNews):
     round_trip_ns: int
     """It is 0 if the ping took too long to count."""
     is_first: bool
+    is_shared: bool
+    """Whether the home still takes the client's clock for the node's own."""
 
 
 class Left(_ClientNews):
