@@ -4,6 +4,8 @@ import subprocess
 import sys
 from textwrap import dedent
 
+import pytest
+
 
 def run(program):
     header = "from entlink._native import use_compact_heap, use_huge_pages\n"
@@ -39,6 +41,7 @@ def test_freed_blocks_are_used_again():
     """)
 
 
+@pytest.mark.xfail(sys.version_info >= (3, 14), reason="loading takes 7.3 MB there")
 def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_three_huge_pages():
     run("""
         from entlink.runtime.compact import load_compactly

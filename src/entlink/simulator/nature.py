@@ -99,8 +99,9 @@ class Nature:
         self._delay_ns = calibration.herald_delay_ns
         self._truth = truth
         self._random = Random(seed_for("timed"))
+        arrivals_seed = seed_for("arrivals") % 2**64
         self._successes = Successes(
-            calibration.qubits, calibration.emitters, self._delay_ns, seed_for("arrivals"), now
+            calibration.qubits, calibration.emitters, self._delay_ns, arrivals_seed, now
         )
         self._measuring = Measuring(self._fresh, seed_for("batches") - now)
         self._sampling: Sampling | None = None
