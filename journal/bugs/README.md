@@ -658,3 +658,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Delays outlived a full machine](delays-outlive-a-full-machine.md)
 - [The audit owed orders that no link could serve](audit-owed-too-much.md)
 - [A follower that missed an archiving lost an outcome or a void](follower-misses-archiving.md)
+- [A hub's other workers believed a false clock](hub-believes-false-clock.md)

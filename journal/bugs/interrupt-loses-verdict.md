@@ -14,4 +14,11 @@ does not matter how much had been written. Releases are no part of that state, s
 | The library defers signals during a call. | It would have to replace the program's handlers, as a blocked signal goes to another thread and still raises in the main one. |
 | The client's thread makes every step. | A delivery would then wait for the interpreter while the application computes. |
 
-**Test.** tests/client/test_interrupts.py interrupts a delivery, and the placing of an order, at each of the library's lines in turn.
+**What the first fix missed.** Its test gave the order up right after each interrupt. A program that read on met three more faults.
+
+- Pairs had left the line, but their expiry stayed as the order's timer. The client's thread then spun under its lock, so no order had an outcome and `close` hung. One of 103 aimed interrupts did that. The stream
+  now derives its position and its expiry from the line again.
+- A `resume` that had been sent stayed open with no reader. It could not be repeated, and `close` would have cancelled the order. It is now detached.
+- A half-done `detach` made `close` fail before it had sent anything.
+
+**Test.** tests/client/test_interrupts.py interrupts a delivery, and the placing, resuming and detaching of an order, at each of the library's lines in turn.

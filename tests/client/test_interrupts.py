@@ -2,6 +2,7 @@
 
 import itertools
 import socket
+import subprocess
 import sys
 import threading
 from contextlib import contextmanager, suppress
@@ -9,7 +10,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 import pytest
 
-from entlink import Client, Credential, Terms, now_ns
+from entlink import Client, Credential, Cursor, Terms, now_ns
 from entlink.client import connection
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
@@ -44,6 +45,9 @@ class Node:
             case wire.Order():
                 pairs = stored(OWN, 0, 2, now_ns(), within_ns=60 * SECOND)
                 return [wire.Acknowledged(OWN, 0.99, opened=1), pairs, wire.Complete(OWN, 2)]
+            case wire.Resume(take_over=True, claim=claim):
+                order = {"peer": "b", "terms": MEASURE, "remaining_ms": 60_000, "opened": 1}
+                return [wire.Status(OWN, "running", holding=True, claim=claim, **order)]
             case wire.Verdict():
                 return [wire.Recorded(OWN)]
             case wire.Sync(ref=ref):
@@ -173,3 +177,57 @@ def test_an_order_that_reached_the_node_gets_a_verdict_wherever_its_placing_is_i
             eventually(lambda: client.session.open_order(OWN) is None)
             eventually(lambda: node.said(wire.Verdict) or not node.said(wire.Order))
     assert line_count > 50
+
+
+def test_an_order_is_let_go_wherever_its_resuming_is_interrupted(node):
+    """Otherwise the client could not resume it again, and closing would cancel it."""
+
+    def is_answered():
+        return (order := client.session.open_order(OWN)) and order.holding
+
+    for line_count in itertools.count():
+        client = Client(node.credential).connect()
+        client.session.show_life()
+        with interrupt_at(line_count, unless=is_answered) as struck:
+            client.resume(Cursor(OWN, "b"))
+        is_open = client.session.open_order(OWN) is not None
+        client.close(detach=True)
+        assert is_open != bool(struck), struck
+        if not struck:
+            break
+    assert line_count > 50
+
+
+def test_a_client_can_close_wherever_a_detach_is_interrupted():
+    for line_count in itertools.count():
+        script = Script()
+        order, session = script.acknowledged(MEASURE), script.session
+        with interrupt_at(line_count) as struck:
+            session.detach(order, script.now)
+        session.interrupted(script.now)
+        session.close(script.now, detach=True)
+        assert session.open_order(OWN) is None and order.detached, struck
+        if not struck:
+            break
+    assert line_count > 20
+
+
+@pytest.mark.xfail(sys.version_info[:2] == (3, 14), reason="see docs/known-issues.md", strict=False)
+def test_python_releases_a_lock_wherever_a_signal_strikes_its_with_block():
+    """The blocking client relies on this."""
+    program = """if True:
+        import signal, threading
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        lock = threading.RLock()
+        def spin():
+            while True:
+                with lock:
+                    pass
+        for _ in range(200):
+            try:
+                signal.setitimer(signal.ITIMER_REAL, 1e-4)
+                spin()
+            except KeyboardInterrupt:
+                assert not lock._is_owned()
+    """
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)

@@ -69,9 +69,7 @@ def test_an_order_that_has_waited_with_its_hello_is_judged_by_the_shared_clock(c
 
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("ahead_ns", [0, -SECOND, -MS, SECOND])
-def test_pairs_get_a_true_time_limit_although_a_hello_has_named_the_wrong_clock(
-    ahead_ns, workers
-):
+def test_pairs_get_a_true_time_limit_although_a_hello_has_named_the_wrong_clock(ahead_ns, workers):
     left_ns = []
     for clock in TIMING.shared_clock, "":
         cluster = Cluster([link()], seed=1, timing=Timing(names_clocks=True, workers=workers))

@@ -113,8 +113,8 @@ class OrderBook:
         """Forget it, unless its verdict may have to be repeated."""
         name = order.name
         if self.open.get(name) is order:
-            del self.known[name]
             self._close(order)
+            del self.known[name]  # This comes last, because `mend` goes by it.
         elif self.known.get(name) is order and not order.is_requester:
             del self.known[name]
             self.finished.pop(name, None)

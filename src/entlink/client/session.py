@@ -232,7 +232,8 @@ class Session:
         return self._orders.open.get(name)
 
     def unanswered_orders(self) -> list[ClientOrder]:
-        return [order for order in self._orders.open.values() if order.is_unanswered]
+        """Those that are being placed or resumed."""
+        return [each for each in self._orders.open.values() if each.is_unanswered or each.resuming]
 
     def knows(self, order: ClientOrder) -> bool:
         return self._orders.known.get(order.name) is order

@@ -169,7 +169,7 @@ class PairStream(Struct, eq=False, gc=False):
         pairs = self.waiting[0]
         first, last = (pair_id(pairs.prefix, pairs.seqs[i]) for i in (0, -1))
         self.lost = union(self.lost, [Lost(pairs.position, len(pairs.seqs), first, last)])
-        self._report_next()  # only now, or an interrupt could make them count as delivered
+        self._report_next()  # If this came first, an interrupt could count them as delivered.
         self.acknowledge(self.acknowledged)
         in_doubt = isinstance(pairs, wire.LostPairs) and pairs.in_doubt
         return self.lost_block(pairs.order, pairs.position, now, pairs, in_doubt=in_doubt)

@@ -268,11 +268,11 @@ def _resume(
             raise _no_answer_from_both(client)
         yield from pause(client, RECORDING_S)
     order = session.resume(cursor, now := now_ns(), if_gone=if_gone, report_gap=report_gap)
-    reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
     deadline = order.cursor.deadline
     if deadline is not None and deadline > now:
         give_up_at = min(give_up_at, deadline)
     try:
+        reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)
         while (order.resuming or order.detached) and not order.is_over:
             if now_ns() >= give_up_at:
                 raise _no_answer_from_both(client)
