@@ -232,7 +232,7 @@ class Gathering:
             quote.retry_after_ms or 0 for _, quote in self._refusals() if _is_for_luck(quote)
         ]
         free_ms = max(waits_ms, default=0)
-        is_hopeless = rounds.chance_of([if_free] * len(chances), if_free) < terms.confidence
+        is_hopeless = self._is_hopeless(if_free)
         peer: str | None
         if objection := self._objection(is_hopeless):
             peer, quote = objection
@@ -240,7 +240,7 @@ class Gathering:
             return Unanswered(self.name, Reason.DEADLINE)
         elif is_hopeless:
             peer, quote = yield from self._why_hopeless()
-        elif busy == self._rounds[1:][-1:]:  # The last round may be a short one.
+        elif busy and busy == self._rounds[1:][-1:] and self._ends_with_a_short_round():
             peer, quote = None, Quote(0.0, Reason.HOPELESS)
         else:
             peer, quote = None, Quote(0.0, Reason.OVERLOADED, free_ms, cause=Cause.QUEUE)
@@ -250,21 +250,26 @@ class Gathering:
             quote = replace(quote, counter_offers=(yield from search.offers(terms, chance)))
         return Refused(self.name, quote, peer)
 
+    def _ends_with_a_short_round(self) -> bool:
+        """A leg's hold shows its round's length, rounded up."""
+        return self.legs[-1].terms.hold_ms < self.legs[0].terms.hold_ms - 1
+
     def _why_hopeless(self) -> GroupSteps[tuple[str | None, Quote]]:
         """Only a link can tell whether its hardware is to blame, or something that may pass."""
         needed = rounds.needed_of_a_leg(self._terms.confidence, len(self._rounds), len(self._links))
         terms = replace(rounds.on_a_free_link(self.legs[0].terms), confidence=needed)
         refs = self._asker.ask_quotes([*self._links], terms)
         yield from self._asker.wait(refs, self._answer_by)
-        quotes = self._asker.quotes(refs)
-        refusals = [(peer, q) for peer, q in zip(self._links, quotes, strict=True) if q.reason]
-        if not any(quote.reason is Reason.HOPELESS for quote in quotes):
-            if refusals:
-                return refusals[0]
-            by_now = rounds.chance_if_free(quote.chance for quote in quotes)
-            if self._asker.unanswered(refs) or self._chance_if_free() < _BUSY * by_now:
-                return None, Quote(0.0, Reason.OVERLOADED, _RETRY_MS, cause=Cause.DELAY)
-        return None, Quote(0.0, Reason.HOPELESS)
+        answers = dict(zip(self._links, self._asker.quotes(refs), strict=True))
+        passing = {p: q for p, q in answers.items() if q.reason not in (None, Reason.HOPELESS)}
+        at_best = rounds.chance_if_free(q.chance for p, q in answers.items() if p not in passing)
+        if self._is_hopeless(at_best) and not self._asker.unanswered(refs):
+            return None, Quote(0.0, Reason.HOPELESS)
+        has_passed = None, Quote(0.0, Reason.OVERLOADED, _RETRY_MS, cause=Cause.DELAY)
+        return next(iter(passing.items()), has_passed)
+
+    def _is_hopeless(self, if_free: float) -> bool:
+        return rounds.chance_of([if_free] * len(self._rounds), if_free) < self._terms.confidence
 
     def _refusals(self) -> list[tuple[str, Quote]]:
         return [(leg.peer, leg.declined) for leg in self.legs if isinstance(leg.declined, Quote)]
@@ -294,10 +299,13 @@ def _is_for_luck(refusal: Quote) -> bool:
     return is_busy or refusal.reason is Reason.HOPELESS
 
 
+def _is_given_up(leg: Leg) -> bool:
+    return leg.outcome is not None and leg.outcome.reason is Reason.CANCELLED
+
+
 def _has_had_no_answer(leg: Leg) -> bool:
     """A leg that was given up with its round does not count."""
-    is_given_up = leg.outcome is not None and leg.outcome.reason is Reason.CANCELLED
-    return leg.chance is None and leg.declined is None and not is_given_up
+    return leg.chance is None and leg.declined is None and not _is_given_up(leg)
 
 
 def _is_whole(legs: Sequence[Leg]) -> bool:
@@ -305,7 +313,8 @@ def _is_whole(legs: Sequence[Leg]) -> bool:
 
 
 def _chance(legs: Sequence[Leg]) -> float:
-    return math.prod(0.0 if leg.is_over else leg.chance or 0.0 for leg in legs)
+    """A leg that has failed by itself keeps its chance, as a failure is no refusal."""
+    return math.prod(0.0 if _is_given_up(leg) else leg.chance or 0.0 for leg in legs)
 
 
 def _good_until(block: StoredBlock, terms: Terms) -> int:
