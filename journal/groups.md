@@ -46,6 +46,10 @@ These figures are from the virtual cluster. Each link has 5 sensing orders a sec
 | Charge the first round in advance, and the others as they end | A program that retried stayed over its share for ever, and got 8 groups in a minute. A patient one cut the sensing orders to 64%. |
 | Charge every leg as it ends, and limit the link time of groups that keep others out | Groups of one pair take hardly any time, but always had rounds booked. They cut the sensing orders to 15%. |
 | Limit the time with rounds booked too | This was kept. Floods leave the sensing orders 78 to 88%, and 5 × 4 succeeds in 94% of tries at that rate. |
+| Give each application that limit | Two floods cut the sensing orders from 94% to between 50 and 76%. |
+| Share the limit, and give a third of it to a flow whose groups nearly all meet it | This was added. One flood leaves 88 to 93%, and two leave 86 to 93%. A flood gets about half as many groups, and 4 groups a second of 2 × 4 are not cut. |
+
+A lower limit for everybody was not tried, as the targets on busy links already use over half of it. Cutting only the time with rounds booked left floods of 8 pairs as harmful as before.
 
 ## Real processes
 

@@ -1,6 +1,7 @@
 """Groups state a true chance, keep to their share, and leave nothing behind."""
 
 import math
+from collections import Counter
 from random import Random
 
 import pytest
@@ -16,8 +17,10 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.timing import Span, Timing
-from entlink.model.orders import Terms, group_of
+from entlink.link.ration import Ration
+from entlink.model.orders import Cause, Quote, Reason, Terms, group_of
 from entlink.model.time import MS
+from tests.support.defects import wrap
 from tests.support.groups import (
     chances,
     group_terms,
@@ -27,7 +30,7 @@ from tests.support.groups import (
     star,
     successes,
 )
-from tests.support.virtual import audited, recorded, run_to_end, tunable
+from tests.support.virtual import SENSING, audited, link, recorded, run_to_end, tunable
 
 
 def checked(cluster, unverified=()):
@@ -71,19 +74,33 @@ def test_groups_on_busy_links_break_no_promise(pairs, least):
     assert tail([1 - order.chance for order in admitted], failures) > 1e-3
 
 
-@pytest.mark.parametrize(("pairs", "deadline_ms"), [(8, 600), (1, 200)])
-def test_a_flood_of_groups_leaves_a_modest_application_most_of_its_orders(pairs, deadline_ms):
-    served = []
-    for pause_s in 30, 0:
-        cluster, peers = star(2, seed=3)
-        others = make_busy(cluster, peers, 30, with_keys=False)
-        results = run_groups(cluster, peers, group_terms(pairs, deadline_ms), 30, pause_s)
-        served.append(sum(bool(order.outcome and order.outcome.fulfilled) for order in others))
-    assert served[1] > 0.75 * served[0]
-    assert successes(results) > 25
-    refusal = next(each for each in results if isinstance(each, Refused))
-    assert (refusal.reason, refusal.cause) == ("over_share", "share")
+def beside_floods(apps, terms):
+    """How many of a modest application's orders are fulfilled, and each flood's groups."""
+    cluster, peers = star(2, seed=3)
+    others = make_busy(cluster, peers, 30, with_keys=False)
+    floods = {app: [] for app in apps}
+    while cluster.now_s < 30:
+        for app, groups in floods.items():
+            if not groups or groups[-1].result is not None:
+                groups.append(cluster.app("h", app).group(peers, terms))
+        cluster.run(0.02 * max(len(apps), 1) ** 2)
+    cluster.run(1)
     checked(cluster)
+    served = sum(bool(order.outcome and order.outcome.fulfilled) for order in others)
+    return served, [[group.result for group in groups] for groups in floods.values()]
+
+
+@pytest.mark.parametrize(
+    ("apps", "pairs", "deadline_ms", "least"),
+    [(["app"], 8, 600, 20), (["app"], 1, 200, 100), (["app", "key"], 4, 200, 30)],
+)
+def test_floods_of_groups_hardly_affect_a_modest_application(apps, pairs, deadline_ms, least):
+    served, floods = beside_floods(apps, group_terms(pairs, deadline_ms))
+    assert served > 0.9 * beside_floods([], None)[0]
+    for results in floods:
+        assert successes(results) > least
+        refusals = Counter((r.reason, r.cause) for r in results if isinstance(r, Refused))
+        assert refusals["over_share", "share"] > 0.9 * refusals.total()
 
 
 def test_groups_can_follow_each_other_on_links_that_nobody_else_wants():
@@ -199,6 +216,46 @@ def test_a_group_whose_receivers_have_read_late_is_not_called_hopeless():
     terms = replace(group_terms(2, 900, 0.6), min_fidelity=0.4)
     results = run_groups(cluster, peers, terms, 30, pause_s=0.2)
     assert {each.reason for each in results if isinstance(each, Refused)} == {"overloaded"}
+
+
+def test_a_group_whose_quotes_met_a_stalled_node_is_not_called_hopeless(monkeypatch):
+    """One link is too poor for an equal part of the risk, but the other makes up for that."""
+    links = [
+        link("h", peer, success_prob=p, decay_ms=517) for peer, p in (("x", 1e-4), ("y", 1e-3))
+    ]
+    cluster, terms = Cluster(links, ["app", "other"], seed=17), group_terms(7, 75, 0.6)
+    assert run_group(cluster, "xy", terms).chance >= 0.6
+    cluster.run(0.5)
+    stalls = [Quote(0.0, Reason.OVERLOADED, 50, cause=Cause.CPU)] * 2
+
+    def objection(original, ration, ticket, *args):
+        return stalls.pop() if stalls and not ticket.receiver else original(ration, ticket, *args)
+
+    wrap(monkeypatch, Ration, "objection", objection)
+    cluster.app("h", "other").order("x", replace(SENSING, fresh=True))
+    cluster.run(0.002)
+    assert run_group(cluster, "xy", terms).reason == "overloaded" and not stalls
+
+
+def test_a_group_of_one_round_that_only_a_queue_keeps_out_is_not_called_hopeless():
+    cluster, peers = star(2, seed=1)
+    terms, results = replace(group_terms(4, 90, 0.99), min_fidelity=0.8), []
+    for pairs in range(1, 9):
+        cluster.app("h", "other").order(peers[0], replace(SENSING, pairs=pairs, fresh=True))
+        cluster.run(0.003)
+        results.append(run_group(cluster, peers, terms))
+        cluster.run(1)
+    assert successes(results)
+    assert {each.reason for each in results if isinstance(each, Refused)} == {"overloaded"}
+
+
+def test_a_group_whose_legs_fail_before_it_is_judged_has_failed_for_their_reason():
+    cluster, peers = star(2, seed=1)
+    group = cluster.app("h").group(peers, replace(group_terms(4, 5000, 0.5), min_fidelity=0.3))
+    cluster.run_until(lambda: group.gathering.legs)
+    cluster.inject("pause_app", "h/app", for_s=0.6)
+    cluster.run(1)
+    assert isinstance(group.result, GroupFailed) and group.result.reason == "handover_missed"
 
 
 def test_a_group_whose_node_is_down_is_unanswered_by_its_deadline():

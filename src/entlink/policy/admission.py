@@ -126,6 +126,8 @@ class Admission(Schedule):
         queue, before = self.queue, self.warmth
         if queue.timed and self._shares.is_modest(flow) and nearly_fits(self, job):
             self._shares.blame_groups([e.job for e in queue.timed if e.job.flow != job.flow], now)
+        if job.group and not job.terms.round and self._shares.groups_rest_ns(flow, now):
+            flow.is_held_back = True
         recipe = judgement.entry and judgement.entry.plan.recipe
         if recipe and not (queue.entries or self._claim.bars(job.flow, before, now)):
             queue.warm_for(recipe.warmth, now)

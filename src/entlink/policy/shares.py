@@ -33,6 +33,8 @@ _HOARDING = 0.25
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MOST_FOR_GROUPS, _MOST_IN_ROUNDS, _GROUPS_LIMITED_NS = 0.2, 0.45, 30 * SECOND
+_FLOOD_CUT, _LATEST_GROUP = 3, 0.15
+"""A flood of groups gets so many times less. The latest group has this weight in `flooding`."""
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
 
@@ -113,6 +115,10 @@ class Flow:
     leg_ended_at: int = 0
     groups_limited_until: int = 0
     """The flow's groups have lately kept another flow's order out."""
+    is_held_back: bool = False
+    """Whether a group of the flow has met its limit since the last one ended."""
+    flooding: float = 0.0
+    """The part of the flow's recent groups that were held back."""
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
     last_offers: Offers | None = None
@@ -124,6 +130,12 @@ class Flow:
 
     def part_in_rounds(self, now: int) -> float:
         return self.in_rounds * math.exp(min(self.leg_ended_at - now, 0) / MEMORY_NS)
+
+    def use_by_groups(self, now: int) -> float:
+        """What the flow has had, as a part of the most that groups get if they keep others out."""
+        self.fade(now)
+        in_rounds = self.part_in_rounds(now) / self.job.weight
+        return max(self.had / _MOST_FOR_GROUPS, in_rounds / _MOST_IN_ROUNDS)
 
     def fade(self, now: int) -> None:
         if now > self.at:
@@ -166,6 +178,7 @@ class Shares(metaclass=Slotted):
         self._examples: list[Flow] | None = None  # found once a survey, if room must be left
         self._in_the_way: tuple[Flow, float] | None = None  # the last flow over its share
         self._kept_out: Flow | None = None
+        self._limited: list[Flow] = []  # the flows whose groups have lately kept others out
         self._answered_at = self._blames_from = 0
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
@@ -209,6 +222,11 @@ class Shares(metaclass=Slotted):
         flow.asked, flow.had = flow.asked + part, flow.had + part
         flow.expected_until = max(flow.expected_until, now + _LEAST_EXPECTED_NS)
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
+        if not any(other.group == job.group for other in self.seated if other is not job):
+            flow.flooding += _LATEST_GROUP * (flow.is_held_back - flow.flooding)
+            flow.is_held_back = False
+            flows = dict.fromkeys([*self._limited, flow])
+            self._limited = [each for each in flows if now < each.groups_limited_until]
 
     def refresh(self, capacity: float, now: int) -> None:
         """Bring the shares up to date for a quote. This changes nothing for the next order."""
@@ -277,12 +295,16 @@ class Shares(metaclass=Slotted):
     def groups_rest_ns(self, flow: Flow, now: int) -> int:
         """How long until the flow's next group can get in.
 
-        Rounds cannot give way, so groups that keep others out get only a small part of the link.
+        Rounds cannot give way, so all groups that keep others out share a small part of the link.
+        That part allows for bursts, and a flow that is always at its limit gets less.
         """
-        in_rounds = flow.part_in_rounds(now) / flow.job.weight
-        excess = max(flow.had / _MOST_FOR_GROUPS, in_rounds / _MOST_IN_ROUNDS)
-        is_limited = excess > 1 and now < flow.groups_limited_until
-        return int(MEMORY_NS * math.log(excess)) + 1 if is_limited else 0
+        if now >= flow.groups_limited_until:
+            return 0
+        own = flow.use_by_groups(now)
+        others = [other.use_by_groups(now) for other in self._limited if other is not flow]
+        excess = own + sum([min(each, own) for each in others])
+        excess *= max(_FLOOD_CUT * flow.flooding**2, 1)
+        return int(MEMORY_NS * math.log(excess)) + 1 if excess > 1 else 0
 
     def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
         """If a modest flow's order was crowded out, blame the flow that was in its way."""
