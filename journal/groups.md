@@ -27,6 +27,8 @@ The plan let every leg keep its own outcome, and left the hub to tell its receiv
 only the winning round is `fulfilled`. The other complete legs fail as `unmatched`, which the audit counts as served, so its test of chances is not biased. For the same reason a round that has begun is left to run out.
 The price is that a receiver hears only after a sync.
 
+Sound groups of 3 × 8 thus fail 38% of their legs, which kept the alert `OrdersFailing` firing and lowered the dashboard's "Promises kept". Nodes now count those legs, and both leave them out.
+
 ## One chance
 
 Rounds have independent luck, but one slow order in front can hold up several of them. The library therefore also asks for the chance of a leg one second ahead, when the queue has drained. What a booked round lacks of

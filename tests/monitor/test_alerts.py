@@ -13,9 +13,10 @@ from entlink.monitor.overview import assess
 from entlink.monitor.probe import STOPPED, NoAnswer
 from entlink.monitor.watch import NetworkSnapshot
 from entlink.runtime.setup import plan_network
-from entlink.wire.client_messages import Setbacks
+from entlink.wire.client_messages import Inspect, Setbacks
 from tests.support.alerts import RULES, assert_fired, promtool
 from tests.support.cluster import FAST
+from tests.support.groups import group_terms, run_groups, star, successes
 from tests.support.monitor import link_report, report
 
 PAIR = plan_network({("a", "b"): FAST}, {})
@@ -108,6 +109,15 @@ def test_a_link_that_keeps_coming_and_going_and_a_stuck_dashboard_fire_too(tmp_p
 def test_ordinary_failures_refusals_and_one_crash_fire_none(tmp_path):
     facts = {"failed": 5, "cancelled": 50, "cpu": 2, "state": "overloaded"}
     assert_fired(tmp_path, [traffic(m, restarts=m // 40, **facts) for m in HOUR], [])
+
+
+def test_the_rounds_that_sound_groups_miss_fire_none(tmp_path):
+    cluster, peers = star(3, seed=1)
+    results = run_groups(cluster, peers, group_terms(8, 200), 8, pause_s=0.1)
+    assert successes(results) > 0.6 * len(results)
+    counts = cluster.operator("h").ask(Inspect).links[0].counters
+    hour = [scrape(counters={k: n * minute for k, n in counts.items()}) for minute in HOUR]
+    assert_fired(tmp_path, hour, [])
 
 
 @pytest.mark.parametrize("work", WORK)

@@ -192,7 +192,8 @@ def test_a_standing_order_is_shown_by_its_periods_and_no_failure_as_100_percent(
     shown = page.evaluate(
         """async () => {
           const trends = new (await import("./trends.js")).Trends();
-          const sample = { time_s: 1, known: true, pairs: 0, refused: {}, failed: {} };
+          const sample = { time_s: 1, known: true, pairs: 0, refused: {}, failed: { deadline: 2 } };
+          sample.rounds_missed = 2;
           return Array.from({ length: 50 }, (_, n) => {
             trends.show([{ ...sample, fulfilled: (n + 1) / 1.0037 }]);
             return document.getElementById("figures").textContent;

@@ -79,6 +79,8 @@ class ActivitySample(Struct, frozen=True):
     """
     left_out: int = 0
     """The watched nodes that gave no rate."""
+    rounds_missed: float = 0.0
+    """The failed orders that were legs of a group's unlucky round, and so broke no promise."""
 
 
 def between(old: Report, new: Report) -> Activity:
@@ -134,6 +136,7 @@ def sample(time_s: float, activities: Iterable[Activity], left_out: int = 0) -> 
         by_reason(rates, "failed"),
         (p50, p90, p99) if waits else None,
         left_out,
+        rates.get("rounds_missed", 0.0),
     )
 
 

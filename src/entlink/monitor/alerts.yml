@@ -78,6 +78,7 @@ groups:
       - alert: EntlinkOrdersFailing
         expr: |
           sum without (node, reason) (increase(entlink_orders_failed_total{reason!="cancelled"}[5m]))
+            - sum without (node) (increase(entlink_rounds_missed_total[5m]))
             > clamp_min(0.2 * sum without (node) (increase(entlink_orders_acknowledged_total[5m])), 10)
           unless min_over_time(entlink_link_up[5m]) == 0
         for: 10m

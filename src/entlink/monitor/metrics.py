@@ -31,6 +31,7 @@ _Series = tuple[list[str], float]
 _COUNTERS = {
     "acknowledged": ("orders_acknowledged_total", "Orders admitted."),
     "fulfilled": ("orders_fulfilled_total", "Orders fulfilled."),
+    "rounds_missed": ("rounds_missed_total", "Legs of groups that failed for want of a set."),
     "pairs": ("pairs_total", "Pairs sent to requesting applications."),
     "datagrams_rejected": ("datagrams_rejected_total", "Datagrams that a channel turned away."),
 }

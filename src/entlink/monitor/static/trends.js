@@ -63,8 +63,9 @@ function commonestReasons(history) {
   return [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a));
 }
 
-function showFigures({ known, fulfilled, refused, failed, wait_ms, left_out }, mean) {
-  const ended = fulfilled + all({ ...failed, cancelled: 0 });
+function showFigures({ known, fulfilled, refused, failed, wait_ms, left_out, rounds_missed = 0 }, mean) {
+  const broken = all({ ...failed, cancelled: 0 }) - rounds_missed;
+  const ended = fulfilled + (broken > 1e-9 ? broken : 0); // The rates have rounding errors.
   const rate = (label, value, unit, isPartial = left_out) =>
     known ? figure(label, `${isPartial ? "≥ " : ""}${number(value)}`, unit) : figure(label, "unknown");
   patch(

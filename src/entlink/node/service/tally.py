@@ -20,6 +20,8 @@ _REMEMBERED_AS_LISTED = 256
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
 
+_BAD_LUCK = Reason.DEADLINE, Reason.HOPELESS, Reason.UNMATCHED
+
 Kind = tuple[str, Literal["refused", "failed"], Reason | None, Cause | None]
 """An application, an outcome, its reason, and the cause behind that."""
 
@@ -142,6 +144,8 @@ class Tally:
             ):  # counted
                 noted = NotedSetback(ticket, record.chance, now, None)
                 self._note((app, "failed", verdict.reason, None), noted)
+                if ticket.terms.round is not None and verdict.reason in _BAD_LUCK:
+                    self.counters["rounds_missed"] += 1
             return
         self.counters["fulfilled"] += 1
         if wait_ns is not None:
