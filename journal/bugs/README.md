@@ -12,6 +12,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [An absent queued key order locked the link](absent-queued-key-order-locks-link.md)
 - [An application that ordered in bursts was forgotten](app-that-orders-in-bursts-is-forgotten.md)
 - [Two applications kept each other refused as `cold`](applications-keep-each-other-cold.md)
+- [Groups on sound links were called `hopeless`](groups-called-hopeless.md)
 - [Bookings took the time that a running application was using](bookings-take-what-others-use.md)
 - [Cancelled orders starved a key order](cancelled-toll-starves-key-order.md)
 - [Chances left out the attempts that test pairs take](chances-leave-out-test-pairs.md)
