@@ -46,3 +46,17 @@ The copy costs about 18 µs an order, with no one step above a quarter of that. 
 Starting empty and copying from the peers would need no pause, but would leave finished orders on one disk for minutes.
 
 An hour of `exchange` leaves each worker 900,000 archived orders. Indexing them adds 0.45 s to its start, and marking their names 0.17 s. The runs below have only seconds of archive.
+
+## At full size
+
+These are single runs on a virtual machine of 32 cores, at 455a3482 and 74803d99. Every one passed the audit. *Withheld* is the time that the cores waited for their host, beside the CPU time that they got.
+
+| Run | Result | Withheld and used, s |
+|---|---|---|
+| `pulse`, two seeds | 98.4% with 98.7% kept, and 99.2% with 99.3%. Twelve or sixteen workers changed that by at most 0.2 points. Nearly all losses are missed hand-overs. | 7 and 159 |
+| The load doubles | 99.7%, and no order was refused for `cpu`. | 22 and 271, with the next |
+| Key traffic | 1.18 million heralds a second, and every short order was fulfilled. | |
+| `exchange` with one process | 397 orders a second, with 99.8% kept | 41 and 309, with the next |
+| `exchange --load 3` | 2,179 orders a second, with 98.9% kept | |
+| Faults, eight workers | 69.5% outside the outages. No tenth of a second reached 95% within 4 s of the kill or the wipe. | 104 and 387 |
+| Faults, twelve workers | 60.6%, with 99.1% kept | 134 and 372 |
