@@ -74,9 +74,11 @@ The later commit also has quicker hand-overs, so not all of the gain is the poli
 | Six waiting orders, which wait longer | 0.002 more on `overload`, and 0.1% fewer kept. |
 | Treating a link as full from its first order | 0.005 more in the first 2 s, which is nothing in a run. We had expected the start to matter. |
 | Modest orders also wait for a safe place | `uneven` keeps 0.35% more, but only by refusing orders that were within their share. |
+| A flow with three orders outstanding waits for a safe place, like a flood | `crowded` gave 93.9% of modest orders in runs of 10 s, against 93.8%. |
 | Letting lone pairs wait for 0.85 of their life | 8% fewer heralds in the metro, but half the slack for a stall. |
 
 ## What is left
 
 - `fleeting` refuses 1 to 3% of a short run's orders for `delay`, all in its first second. On a busy machine, the cause was round trips that had been timed while the network started.
+- `crowded`'s devices pause for 1.1% of the time, as they change between measuring and storing.
 - A flood passes for modest during about its first 0.5 s, and gets two orders into the queue. Such queues account for a fifth of `crowded`'s refused modest orders. Most others meet a set that is slow to come.
