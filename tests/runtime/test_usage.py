@@ -129,6 +129,7 @@ def test_filters_choose_rows(make_cluster, capsys):
         ("--since 2027-02 --until 2027-01", "later than --since"),
         ("--link a:c", "never had a link 'a:c'"),
         ("--at z", "z"),
+        ("--at c --link a:b", "leave out the link a:b"),
         ("--app a/b/c", "cannot be the name"),
     ],
 )

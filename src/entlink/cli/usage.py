@@ -95,11 +95,14 @@ def _links(network: Network, args: argparse.Namespace) -> list[str]:
         raise CommandError(f"the network has never had a link {named[unknown[0]]!r}")
     for node in {*args.node, args.at} - {None, *(end for link in known for end in ends_of(link))}:
         network.node(node)
-    return [
+    chosen = [
         link
         for link in sorted(named or (network.links if args.no_removed else known))
         if args.at in (None, *ends_of(link)) and (not args.node or {*args.node} & {*ends_of(link)})
     ]
+    if left_out := sorted(named.keys() - {*chosen}):
+        raise CommandError(f"--at and --node leave out the link {left_out[0]}")
+    return chosen
 
 
 def _hour(text: str) -> int:
