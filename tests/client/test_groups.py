@@ -1,6 +1,7 @@
 """Groups and named starts through both clients, on real processes."""
 
 import asyncio
+import itertools
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,8 +10,10 @@ from contextlib import AsyncExitStack, ExitStack
 import pytest
 
 import entlink
+from entlink.client.leg import Leg
 from tests.client.test_examples import EXAMPLES, numbers, output_of, started
 from tests.support.cluster import FAST, PATIENCE_S, eventually
+from tests.support.defects import wrap
 
 RECEIVERS = [("a", "bob"), ("c", "bob")]
 TERMS = {"pairs": 4, "min_fidelity": 0.7, "deadline_ms": 5000, "hold_ms": 5000, "confidence": 0.5}
@@ -38,6 +41,13 @@ def once_admitted(call):
             if refusal.reason != "overloaded" or time.monotonic() > give_up_at:
                 raise
             time.sleep(0.2)
+
+
+def assert_the_hub_holds_nothing(cluster):
+    with entlink.Client(cluster.credential("b", "operator")) as operator:
+        eventually(
+            lambda: not any(k.held_qubits for peer in "ac" for k in operator.inspect(peer).links)
+        )
 
 
 def test_every_end_gets_the_sets_of_one_round(clients):
@@ -87,15 +97,31 @@ def test_the_asyncio_client_frees_a_group_whose_task_is_cancelled(cluster):
     asyncio.run(asyncio.wait_for(main(), 2 * PATIENCE_S))
 
 
+def test_an_interrupt_between_two_verdicts_counts_the_whole_round_and_frees_it(
+    cluster, clients, monkeypatch
+):
+    (hub, sensors), calls = clients, itertools.count()
+
+    def count(original, leg, now):
+        if next(calls) == 1:
+            raise KeyboardInterrupt
+        original(leg, now)
+
+    wrap(monkeypatch, Leg, "count", count)
+    with ThreadPoolExecutor() as pool:
+        receiving = [pool.submit(each.receive_group, timeout_s=PATIENCE_S) for each in sensors]
+        with pytest.raises(KeyboardInterrupt):
+            once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS | {"hold_ms": 50_000}))
+    assert len({future.result().name for future in receiving}) == 1
+    assert_the_hub_holds_nothing(cluster)
+
+
 def test_a_group_with_a_deaf_receiver_fails_and_frees_every_qubit(cluster, clients):
     hub, _ = clients
     with pytest.raises(entlink.GroupFailed, match="handover_missed") as failure:
         once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS | {"hold_ms": 50_000}))
     assert failure.value.chance >= 0.5
-    with entlink.Client(cluster.credential("b", "operator")) as operator:
-        eventually(
-            lambda: not any(k.held_qubits for peer in "ac" for k in operator.inspect(peer).links)
-        )
+    assert_the_hub_holds_nothing(cluster)
     eventually(lambda: not hub.open_orders())
 
 

@@ -86,6 +86,7 @@ class Gathering:
         self._answer_by = now + terms.deadline_ns - terms.unanswered_margin_ns
         self._links: dict[str, Calibration] = {}
         self._rounds: list[list[Leg]] = []
+        self._winner: list[Leg] = []
         self._probes: list[int] = []  # the refs of the quotes for a leg on each link, when free
 
     def run(self) -> GroupSteps[Group]:
@@ -96,6 +97,9 @@ class Gathering:
             yield from self._book()
             return (yield from self._gather())
         except BaseException:
+            self._count_the_winner(self._clock())  # An interrupt must not split the receivers.
+            for block in filter(None, (leg.block for leg in self._winner)):
+                self._session.release(block.ids, self._clock())
             self._abandon(self.legs)
             raise
         finally:
@@ -175,12 +179,17 @@ class Gathering:
             group, now = Group.of(legs, self.chance), self._clock()
             is_good = now + (self._terms.use_within_ms or 0) * MS < group.good_until_ns
             if is_good and now < self._submitted + legs[0].terms.deadline_ns:
-                for leg in legs:
-                    leg.count(now)
-                    self._session.review(leg)
+                self._winner = legs
+                self._count_the_winner(now)
                 self._dismiss_the_rest(now)
                 return group
         return None
+
+    def _count_the_winner(self, now: int) -> None:
+        for leg in self._winner:
+            if not leg.is_over:
+                leg.count(now)
+            self._session.review(leg)
 
     def _dismiss_the_rest(self, now: int) -> None:
         self._abandon([leg for leg in self.legs if leg.is_unanswered or leg.block])
