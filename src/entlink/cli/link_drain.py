@@ -56,7 +56,7 @@ def run(args: argparse.Namespace, name: str) -> int:
 
 
 def _ask(layout: Layout, link: str, count: int | None = None) -> dict[str, Report]:
-    """Give each end the count, if there is one. Returns the ends' reports of this link alone."""
+    """Give each end the count of drains, if any. Returns the ends' reports of this link alone."""
 
     async def ask(probe: NodeProbe) -> Report | None:
         (peer,) = {*ends_of(link)} - {probe.node}

@@ -74,7 +74,7 @@ def run(args: argparse.Namespace) -> int:
         return is_placer and (not args.receiver or receiver in args.receiver)
 
     raise_open_file_limit()
-    gc.disable()  # Millions of rows would set it off again and again.
+    gc.disable()  # Millions of rows would start the collector again and again.
     network = load_network(layout := layout_of(args))
     question = Question(range(args.since, args.until), is_hourly=args.per == "hour")
     survey = UsageSurvey(layout, network, question, args.timeout)

@@ -316,11 +316,11 @@ class Client(BaseClient):
         if self._session:
             self._connection.start_afresh()
             for order in self._session.unanswered_orders():
-                if order.context is not None:  # A call has it, and cleans up after itself.
+                if order.context is not None:  # The call that awaits this order cleans it up.
                     continue
                 if order.resuming:
                     self._session.detach(order, now_ns(), is_unseen=True)
-                elif order.terms.round is None:  # It is no group's.
+                elif order.terms.round is None:  # A group abandons its own legs.
                     self._session.abandon(order, now_ns())
             self._wake_all()
             self._in_loop(self._connection.flush)

@@ -137,7 +137,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             self._out.send(self._resumption(now))
 
     def mend(self) -> None:
-        """An interrupt may have struck just after a delivery or the outcome. Draw what follows."""
+        """Finish the steps that follow a delivery or the outcome, if an interrupt skipped them."""
         self.stream.mend()
         if self.outcome and self.stage is not DETACHED:
             self._close()

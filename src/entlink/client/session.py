@@ -128,7 +128,7 @@ class Session:
         self._holdback.clear()
 
     def interrupted(self, now: int) -> None:
-        """Ctrl-C has broken off a call or a write. The host hangs up, and so all is said anew."""
+        """Ctrl-C has broken off a call or a write. The host reconnects, and repeats requests."""
         self._out.keep_releases()
         self.connection_lost(now)
         self._orders.mend()
@@ -232,7 +232,7 @@ class Session:
         return self._orders.open.get(name)
 
     def unanswered_orders(self) -> list[ClientOrder]:
-        """Those that are being placed or resumed."""
+        """The orders that are being placed or resumed."""
         return [each for each in self._orders.open.values() if each.is_unanswered or each.resuming]
 
     def knows(self, order: ClientOrder) -> bool:

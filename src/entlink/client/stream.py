@@ -189,7 +189,7 @@ class PairStream(Struct, eq=False, gc=False):
             self.acknowledged = self.reported
 
     def mend(self) -> None:
-        """An interrupt may have struck just after pairs left the line. Draw what follows."""
+        """Recompute all that depends on the waiting pairs, as an interrupt may have skipped it."""
         waiting, keeps = self.waiting, self.terms is not None and self.terms.mode == "keep"
         self.reported = waiting[0].position if waiting else self.seen
         self.expires_at = _expiry(waiting[0]) if waiting else NEVER

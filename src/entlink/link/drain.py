@@ -85,7 +85,7 @@ class LinkDrain(metaclass=Slotted):
             self._peer.send(Draining(True, node_moves))
 
     def peer_says(self, draining: Draining, now: int) -> None:
-        """A drained peer's farewell may reach only its other neighbours."""
+        """A drained peer may stop without this end hearing so, which leaves that unknown."""
         self.peer_drains = draining.is_on
         self.peer_leaves = draining.is_on and (draining.leaves or None)
 

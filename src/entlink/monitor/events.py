@@ -57,7 +57,7 @@ class Events:
         self._host_states: dict[str, str] = {}
         self._moves: set[Move] | None = None
         self._station_runs: dict[str, dict[tuple[str, int, int], int]] = {}
-        """The last that was named, by node and station.
+        """The last run that each node has reported for each of its stations.
 
         A lead that has just started names none.
         """

@@ -13,7 +13,7 @@ class HostSummary(Struct, frozen=True):
     name: str
     nodes: int
     silent: int
-    """Its nodes that were asked, and do not answer."""
+    """The host's nodes that were asked, and do not answer."""
     stations: int
     exposed: int
     """The links whose history the loss of this host would destroy."""

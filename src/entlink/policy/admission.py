@@ -232,7 +232,7 @@ class Admission(Schedule):
         )
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
         if job.group and job.terms.round and (flow := self._shares.flows.get(job.flow)):
-            flow.fade(now)  # The group's first round has stood for all of them.
+            flow.fade(now)  # Only a group's first round counts as demand.
             return flow
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 

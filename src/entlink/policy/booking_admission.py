@@ -34,8 +34,8 @@ def judge(
 ) -> Judgement:
     """The job's flow may book the part `share`. Light flows use the part `in_use` without booking.
 
-    One that `is_light` may use queued orders' reserve, if all that it books would fit in that.
-    If they cannot afford its line, that starts only once they are over.
+    A flow that `is_light` may use queued orders' reserve, if all that it books would fit in that.
+    If the queued orders cannot afford the booking, its pace starts only once they are over.
     """
     starting = partial(_judge, schedule, job, share, in_use, is_light, now)
     judgement, entries = starting(now), schedule.queue.entries

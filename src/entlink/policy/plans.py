@@ -331,8 +331,8 @@ def _plan(
         saving, sync = delays.saving, delays.sync
         closing_ns += 3 * saving.usual_ns // 4 + max(sync.usual_ns // 6, saving.spread_ns // 3)
         closing_ns += delays.peer_ns // 2 * (not delays.is_sealed_at_holder)
-        closing_ns += delays.peer_ns // 2  # Its four round trips may each have been rounded down.
-        # Its three hops to the devices and the station go untimed, so they count as the peer's.
+        closing_ns += delays.peer_ns // 2  # The order's four round trips may be rounded down.
+        # Three hops to the devices and the station go untimed, so they count as hops to the peer.
         closing_ns += 3 * max(int(ONE_WAY * delays.peer_ns) - delays.herald.slow_ns, 0)
         spread_ns = max(saving.spread_ns, 2 * sync.spread_ns)
         spreads = spread_ns, saving.usual_ns / 16, sync.usual_ns / 3, delays.peer_ns * 0.6

@@ -38,7 +38,7 @@ class Queue:
         self.timed: set[Entry] = set()
         """The entries of sets that name their start."""
         self.warmth = Warmth()
-        self._earlier_cutoff = 0, 0  # the one before that, and until when its halves last
+        self._earlier_cutoff = 0, 0  # the previous cut-off, and until when its halves last
         self.since = now
         """When the first job in line became the first, or when the queue became empty."""
         self._warm_ns = 0.0  # how long the memory had been filling by then

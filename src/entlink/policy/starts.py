@@ -29,7 +29,7 @@ _NEGLIGIBLE = 1e-5
 _LEAST_ALLOWANCE, _ALLOWANCE = 0.001, 0.02
 _GAPS_TRIED = 3
 _FORGIVENESS = 3
-"""A cancelled leg pays for this power of the part of its sleep that was over."""
+"""A cancelled leg's charge grows with the part of its sleep that was over, raised to this power."""
 
 
 def start_ns(link: Calibration, terms: Terms) -> int:
@@ -129,7 +129,7 @@ def is_spoilt_by(entry: Entry, plan: Plan, starts: int | None) -> bool:
     held, limit = plan.fullest(plan.pairs, plan.alone), entry.expires - _start(entry.job)
     beside = entry.plan.work(entry.plan.pairs, held)
     harm = _late(entry.plan, beside, limit) - _late(entry.plan, entry.plan.alone, limit)
-    chance = 1.0  # that the job still holds its qubits at the set's start
+    chance = 1.0  # This is the chance that the job still holds its qubits at the set's start.
     if plan.is_set and starts is None:
         chance = min(plan.kept_ns / plan.alone.time[0] / 2, 1)
     return harm * chance > allowance(entry)
@@ -162,7 +162,7 @@ def _sum(entries: Sequence[Entry]) -> Cumulants:
 
 
 def _in_the_way(entry: Entry, in_front: Sequence[Entry]) -> Sequence[Entry]:
-    """Those in front, without the last ones if they are over before the entry's start."""
+    """The entries in front, without the last ones if they are over before the entry's start."""
     count = len(in_front)
     while count and _over_at(in_front[count - 1]) <= _start(entry.job):
         count -= 1

@@ -200,7 +200,7 @@ class Record(Struct, array_like=True):
     hour: int | None = None
     """The hour of its admission, on the lead's wall clock. Without one it is not counted."""
     counted: Counted | None = None
-    """What the link's usage holds of it. Of two, the greater is right."""
+    """How much of the order the link's usage holds. If two copies differ, the greater is right."""
 
     @property
     def granted(self) -> int:

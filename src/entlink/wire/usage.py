@@ -92,10 +92,10 @@ class UsageSummary(Struct, frozen=True, array_like=True):
     """What an end tells its peer at the start of a catch-up."""
 
     digests: dict[int, bytes] = {}
-    """By day, for the sheets that it can read."""
+    """The digest of each sheet that the end can read, by day."""
     gaps: tuple[Gap, ...] = ()
     stamp: int = 0
-    """It has counted no order that was archived after this."""
+    """The end has counted no order that was archived after this stamp."""
     wall_s: int = 0
     unreadable: dict[int, SheetLabel] = {}
     """A peer that lacks these days too must know that they are missing."""
@@ -113,7 +113,7 @@ class UsagePage(Struct, array_like=True):
     oldest_day: int | None
     """The day that is dropped next, if the link has as many as it keeps."""
     sheets: list[Sheet] = []
-    """One that has no rows is not changed by `recent`, so its totals are the day's."""
+    """A sheet that has no rows is not changed by `recent`, so its totals are the day's."""
     recent: list[Row] = []
     uncounted: list[tuple[int, str, str, Amount]] = []
     """What open orders add to the rows: an hour, a requester, a receiver and an amount."""

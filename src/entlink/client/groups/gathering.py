@@ -40,7 +40,7 @@ class Group(Struct, frozen=True):
     """`node/application/id` of the requester. It is the same at every end."""
     round: int
     blocks: tuple[StoredBlock, ...]
-    """The requester's are in the order of its receivers."""
+    """At the requester, there is one block for each receiver, in the order given."""
     good_until_ns: int
     """Until then, all these pairs are held and have at least the group's fidelity."""
     chance: float | None
@@ -72,7 +72,7 @@ class Gathering:
         self.name = session.name_of(id)
         self.legs: list[Leg] = []
         self.chance: float | None = None
-        """It is set once the group is admitted."""
+        """The group's chance. It is None until the group is admitted."""
         self._session = session
         self._clock = clock
         self._asker = Asker(session, clock, answers)

@@ -81,7 +81,7 @@ def needed_of_a_leg(confidence: float, rounds: int, links: int) -> float:
 
 
 def on_a_free_link(leg: Terms) -> Terms:
-    """Such a leg as late as can be, when the link has finished nearly all its present orders."""
+    """This leg with the latest start, by which the link has finished nearly all its orders."""
     length_ms = leg.deadline_ms - leg.verdict_margin_ns / MS - (leg.start_ms or 0)
     return replace(leg, start_ms=MAX_START_MS, deadline_ms=_with_margin(MAX_START_MS + length_ms))
 

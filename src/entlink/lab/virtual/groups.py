@@ -32,7 +32,7 @@ class VirtualGroup:
         self.began_at = host.loop.now
         self.ended_at = self.good_until = NEVER
         self.wake_at = NEVER
-        """This one is on the application's clock."""
+        """Unlike the group's other times, this is on the application's clock."""
         self._answers: Answers = {}
         receivers = [(peer, session.credential.app) for peer in peers]
         self.gathering = Gathering(

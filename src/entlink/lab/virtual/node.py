@@ -50,7 +50,7 @@ class NodeProcess(Process):
         self.slow_syncs_ns: list[int] = []
         """Each adds to every sync."""
         self.skews_ns: list[int] = []
-        """Each adds to its wall clock."""
+        """The node's wall clock is wrong by the sum of these."""
         self.syncs = 0
         self.living_clients: set[str] = set()
         self.is_restored = False

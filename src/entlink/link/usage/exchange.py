@@ -29,7 +29,7 @@ class UsageExchange:
         span = book.lacks.uncopied
         self._uncopied_through = span.through if span and book.epoch else 0
         """This end was given every order up to this stamp, either open or within its usage."""
-        self._were_open = set(book.open)  # A catch-up may drop one to take the peer's copy.
+        self._were_open = set(book.open)  # A catch-up may drop an order for the peer's copy.
         self.unsent_days: deque[int] = deque()
 
     def begin(self, theirs: UsageSummary) -> None:

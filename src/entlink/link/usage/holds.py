@@ -37,7 +37,7 @@ class HoldTimes:
         hold.timed += count
         if hold.sent_to and not hold.waived_here:
             held_ns = count * min(now - hold.since, record.ticket.terms.hold_ns)
-        elif hold.is_spare and hold.position >= record.committed:  # They may be no order's.
+        elif hold.is_spare and hold.position >= record.committed:  # The order may lack them.
             return
         else:
             held_ns = 0

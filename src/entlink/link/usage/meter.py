@@ -56,8 +56,8 @@ class Meter(metaclass=Slotted):
         self.labels: dict[int, SheetLabel] = {}  # by day
         self.gaps: tuple[Gap, ...] = ()
         self.is_untidy = False
-        """Whether it has had a new row or sheet since the last `tidy`."""
-        self._unreadable: set[int] = set()  # days, until the next catch-up
+        """Whether the meter has had a new row or sheet since the last `tidy`."""
+        self._unreadable: set[int] = set()  # These days' sheets wait for the next catch-up.
         self._link = link
         self._ledger = ledger
 
@@ -79,7 +79,7 @@ class Meter(metaclass=Slotted):
     def reaffirm(self, record: Record, stamp: int) -> Counted | None:
         """Say again, as an epoch opens, how much of an open order its row holds.
 
-        A lost disk may have archived the order. If that disk returns, this outranks what it says.
+        A lost disk may have archived the order. If that disk returns, this count outranks its own.
         """
         before = record.counted or _UNCOUNTED
         if record.hour is None or before.version >= stamp:

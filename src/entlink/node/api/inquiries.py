@@ -101,7 +101,7 @@ class Inquiries:
                 end.alarms[self._look_again, None] = now + _LOOK_AGAIN_NS
                 return True
             if not (end.peer.session or end.replica.caught_up):
-                del self._host.copying.links[end.link]  # Its next session lists it again.
+                del self._host.copying.links[end.link]  # The link's next session adds it again.
         return False
 
     def _is_catching_up(self, end: End, now: int) -> bool:

@@ -21,7 +21,7 @@ _Waiter = Callable[[int], None]
 class RollCall:
     def __init__(self, links: NodeLinks) -> None:
         self._links = links
-        self._waiting: dict[_Waiter, int] = {}  # since when
+        self._waiting: dict[_Waiter, int] = {}  # when each waiter began to wait
 
     def then(self, waiter: _Waiter, now: int) -> None:
         """Call `waiter` with the time, once each part has answered or counts as down."""

@@ -33,7 +33,7 @@ WORKERS = ".workers"
 """Stands for the other workers, among the names of applications."""
 
 _SETTLING_NS, _LONGEST_RECOVERY_NS = 200 * MS, 1500 * MS
-"""After a start, clients come back for up to the second time, and each makes work for the first."""
+"""How long a returning client keeps a hub busy, and how long after a start clients come back."""
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Message).decode

@@ -258,7 +258,7 @@ def vouch_for(layout: Layout, links: Iterable[str]) -> None:
 
 
 def drain_link(layout: Layout, link: str, draining: bool, at_least: int) -> int:
-    """Drain a link or undo that. Returns its count of both, which its ends have `at_least`."""
+    """Drain a link or undo that. Returns the count of both. `at_least` is the ends' own count."""
     with _editing(layout) as (network, left):
         count = _count_drain(network, network.link_named(link), draining, at_least)
         _save(layout, network, left)

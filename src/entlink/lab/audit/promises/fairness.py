@@ -43,7 +43,7 @@ SHORT_OF_CPU = "cpu"
 CPU_SPAN_S, CPU_FACTOR = 3.0, 2
 """It is no excuse if another got so many times the orders that this one asked for, that near."""
 FLOOD_SPAN_S, FLOOD_FACTOR = 3.0, 2
-"""That near, an application floods if it gets over its share, or asks for so many times that."""
+"""An application floods if, within this span, it gets over its share or asks for this multiple."""
 PROOF_ORDERS = 20
 """Disks alone rule out no terms on which the link has served another application this often."""
 

@@ -27,7 +27,7 @@ BOOKING_NS = 5 * SECOND
 MOST_BEHIND_NS, MOST_BEHIND, LUCK_SIGMAS = 9 * SECOND, 0.4, 6
 """but for so long or this part of its time, which includes the open batch, and for its luck."""
 USUAL_WAIT_NS = SECOND
-"""That includes a wait of this length for the order in front."""
+"""`MOST_BEHIND_NS` includes a wait of this length for the order in front."""
 AMPLE = 4
 """An order was given up needlessly if the link had this many times the time that it needed."""
 

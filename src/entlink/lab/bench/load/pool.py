@@ -37,7 +37,7 @@ MOST_HANDOVERS = {"keep": 100, "measure": 4}
 CPUS_PER_PROCESS = 3
 """A node that wakes on a generator's CPU waits for it, so most CPUs must have none."""
 CPUS_PER_PINNED_PROCESS = 8
-"""Among so many, a process would wake on another idle CPU each time, and find its caches cold."""
+"""With this many CPUs each, unpinned processes keep waking on other CPUs, whose caches are cold."""
 SEATS_PER_PROCESS = 2000
 BURST_PER_PROCESS = 16
 """Orders that are due in one millisecond."""

@@ -12,7 +12,7 @@ from entlink.runtime.faults import Fault
 
 
 def with_drains(rng: Random, case: Case) -> Case:
-    """Some are undone at once, some just as the link comes to rest, and some long after."""
+    """Some drains are undone at once, some just as the link comes to rest, and some long after."""
     times = [each.at_s for each in case.requests] + [each.fault.at_s for each in case.strikes]
     strikes = []
     for request in rng.choices(case.requests, k=rng.randint(1, 3)):
