@@ -34,12 +34,17 @@ We counted the turns of real nodes by their first input, on 48 nodes and three c
 ## Syncing on the node's own thread
 
 The second thread costs two more wake-ups, and it competes for the interpreter. A node used it whenever any link had an armed grant, which on slow links is most of the time. Yet a herald meets a sync only as
-often as the node is syncing. So a node now blocks if its syncs take under 2 ms each and a fiftieth of its time in all. It still does not if a fast link has a grant whose margin is under two syncs.
+often as the node is syncing. So a node now blocks if its syncs take under 2 ms each and a twentieth of its time in all. It still does not if a fast link has a grant whose margin is under two syncs.
 
-| Side by side, once each | Nodes' CPU an order | Stored orders a second | Hand-over p99 |
+| Side by side, once each, with a bound of a fiftieth | Nodes' CPU an order | Stored orders a second | Hand-over p99 |
 |---|---|---|---|
 | `tidewater` at ten times its load, against the rule for slow links alone | 0.92 | 1.08 | 0.82 |
 | `overload`, likewise | 0.98 | 1.00 | 0.87 |
+
+## Needless repeats of heralds
+
+An end acknowledges a herald with its release, and the station allowed 2 ms beyond the hold for that. At ten times the metro's load it so repeated 0.9 heralds for each order, and each repeat woke three processes.
+It now allows for twice its ends' recent lateness. In virtual time, ends that are always 3 ms late then get almost no repeats. On real processes the gain is unmeasured, as every machine that we had was too noisy.
 
 ## What was not kept
 
@@ -47,4 +52,5 @@ often as the node is syncing. So a node now blocks if its syncs take under 2 ms 
 |---|---|
 | Batches of 4 s | It would save about 5%. But a reader behind other orders then waited over 4.2 s, which a test forbids. In a run of 10 s, 98% of the key orders were on pace, against 99%. |
 | Batches that grow while the order is ahead of its pace | It was not built. By calculation it saves 3% in a run of 30 s, and 16% in hours. A reader could no longer tell a slow link from a dead one, and a restart would lose more pairs. |
+| Reading the rate meter half as often | It would save 3% of a station, but a link that goes dim would be noticed too late. |
 | A longer wait before an acknowledgement is synced | We took half a sync an order for those. They were the timing of a disk that other programs had slowed. |

@@ -6,11 +6,12 @@ import pytest
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.runtime.faults import Fault
 from tests.support.disks import ENDS
-from tests.support.virtual import key, link, recorded
+from tests.support.virtual import ONE_PAIR, flood, key, link, recorded
 
 BRIGHT = link(qubits=256, success_prob=0.0078)
 """Its pairs take next to no time, so all of an order's is the messages'."""
@@ -88,3 +89,20 @@ def test_a_short_cut_at_any_moment(requester, receiver, kind, target):
     step_ms = max(0.2, usual_ms / 40)
     costs = {n * step_ms: cost_ms(n * step_ms) for n in range(int(usual_ms / step_ms) + 1)}
     assert {at: cost for at, cost in costs.items() if cost > CUT_COSTS_MS} == {}
+
+
+def test_heralds_are_not_repeated_for_ends_that_are_always_a_little_late():
+    def datagrams(hop_ns):
+        cluster = Cluster([link()], seed=1, timing=Timing(stream=Span(hop_ns, hop_ns)))
+        flood(cluster, ONE_PAIR, 10, 1)
+        sent, send = [], cluster.network.send
+
+        def counted(node, datagrams):
+            sent.extend(route for route, _ in datagrams if node is None and route.classical)
+            send(node, datagrams)
+
+        cluster.network.send = counted
+        assert flood(cluster, ONE_PAIR, 10, 3) == ["fulfilled"] * 30
+        return len(sent)
+
+    assert 120 <= datagrams(3 * MS // 2) <= datagrams(MS // 10) + 20

@@ -37,9 +37,9 @@ def test_a_herald_may_wait_only_for_a_brief_sync(sync_us, is_slow, may_block):
 
 def test_a_node_that_syncs_often_does_not_block():
     cluster = cluster_with(200)
-    for _ in range(200):
+    for _ in range(400):
         cluster.app("a").order("c", ONE_PAIR)
-        cluster.run(0.005)
+        cluster.run(0.003)
     assert not may_block_while_armed(cluster)
 
 

@@ -44,6 +44,8 @@ _GONE_NS = 300 * MS
 
 _MOST_UNACKNOWLEDGED_NS = 8 * MS
 """A herald that has time to spare may go unacknowledged for this long, which saves a wake-up."""
+_MOST_LAG_NS = 10 * MS
+"""Ends that have lately been late get up to so much longer, as a repeat wakes three processes."""
 
 _DECODER = msgspec.msgpack.Decoder(ToStation)
 
@@ -114,6 +116,8 @@ class Station:
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._nudge_at = NEVER
         self._acknowledged_by = NEVER  # the ends should have acknowledged every herald by then
+        self._hold_ends_at = NEVER  # of the last herald, until both ends have acknowledged it
+        self._lag_ns = 0  # how long after a hold's end an acknowledgement may come on a busy link
         self._bound_at = 0
         self._cutoff_ns = 0  # the devices', when it last looked
         self._numbered = (0, 0)  # an epoch's nonce, and how many pairs it has measured
@@ -136,10 +140,10 @@ class Station:
                 self._remind(message.health, now)
             elif isinstance(message, FailedOrderHashes):
                 self._failed.add(message.reasons)
-        if self._acknowledged_by < NEVER and not (
-            channel.backlog or self.channels[1 - end].backlog
-        ):
-            self._acknowledged_by = NEVER
+        if self._hold_ends_at < NEVER and not (channel.backlog or self.channels[1 - end].backlog):
+            lag_ns = min(2 * (now - self._hold_ends_at), _MOST_LAG_NS)
+            self._lag_ns = max(lag_ns, self._lag_ns * 7 // 8)
+            self._acknowledged_by = self._hold_ends_at = NEVER
             return True
         return bool(messages) or channel.wake_at <= now or self.serve_at <= now
 
@@ -402,6 +406,8 @@ class Station:
         wait_ns = first.arm.hold_ns + self.channels[LEAD].patience_ns
         is_urgent = wait_ns > min(_MOST_UNACKNOWLEDGED_NS, (limit - now) // 2)
         if not is_urgent:
+            self._hold_ends_at = now + first.arm.hold_ns
+            wait_ns = max(wait_ns, min(first.arm.hold_ns + self._lag_ns, (limit - now) // 2))
             self._acknowledged_by = min(self._acknowledged_by, now + wait_ns)
         herald = Herald(
             grant.stamp, halves, bells, now, limit, reset, is_urgent, spare, settings, turn

@@ -34,8 +34,8 @@ _REST_PER_SLACK = 64
 """A busy machine's nodes must not slow their disk further by timing it, or by telling of it."""
 _BLOCKING_NS = 20 * MS
 """A slower sync must not run on the node's own thread, or its peers take it for silent."""
-_BRIEF_NS, _IDLE_FACTOR, _BURST_NS = 2 * MS, 50, SECOND // 4
-"""A log is mostly idle if its syncs take a fiftieth of the time, apart from a short burst."""
+_BRIEF_NS, _IDLE_FACTOR, _BURST_NS = 2 * MS, 20, SECOND // 4
+"""A log is mostly idle if its syncs take a twentieth of the time, apart from a short burst."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
 SOUND_DISK = DiskState()
 _NOTHING = Marks(0, 0, 0)
