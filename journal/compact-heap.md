@@ -58,6 +58,7 @@ The whole metro took 5.5 GB. A node had 6.3 MB in the compact heap and 6.4 outsi
 | The holes that importing leaves are not filled. | 0.1 more |
 | All modules in the compact heap, in small pages | -0.1 |
 | Line tables and docstrings outside the heap | None. The heap shrank by 0.2 to 0.7, and as much more was copied outside it. |
+| Those in a region of their own, with each function copied from there to the heap | -1.0. The heap shrank by only 0.2, and more was copied elsewhere. |
 | All of the parent's memory in a file, and unchanged pages shared again 1.5 s after the start | 1.4, or 2.3 without huge pages. It changes mappings under `malloc` too. |
 
 A node now gives back what `malloc` has free as soon as it has started, which saves up to 0.2 MB. A further huge page is taken only when it is three quarters full.

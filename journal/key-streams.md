@@ -34,12 +34,14 @@ We counted the turns of real nodes by their first input, on 48 nodes and three c
 ## Syncing on the node's own thread
 
 The second thread costs two more wake-ups, and it competes for the interpreter. A node used it whenever any link had an armed grant, which on slow links is most of the time. Yet a herald meets a sync only as
-often as the node is syncing. So a node now blocks if its syncs take under 2 ms each and a twentieth of its time in all. It still does not if a fast link has a grant whose margin is under two syncs.
+often as the node is syncing. So a node now blocks if its syncs take under 2 ms each and a twentieth of its time in all. It still does not if a fast link has several grants, or one whose margin is under two syncs.
 
 | Side by side, once each, with a bound of a fiftieth | Nodes' CPU an order | Stored orders a second | Hand-over p99 |
 |---|---|---|---|
 | `tidewater` at ten times its load, against the rule for slow links alone | 0.92 | 1.08 | 0.82 |
 | `overload`, likewise | 0.98 | 1.00 | 0.87 |
+
+Those runs had no exception for several grants. Without it, `overload` kept 0.1 to 0.2% fewer of its orders in each of three runs. That is within their noise, but such a link gains little by blocking.
 
 ## Needless repeats of heralds
 
@@ -53,4 +55,5 @@ It now allows for twice its ends' recent lateness. In virtual time, ends that ar
 | Batches of 4 s | It would save about 5%. But a reader behind other orders then waited over 4.2 s, which a test forbids. In a run of 10 s, 98% of the key orders were on pace, against 99%. |
 | Batches that grow while the order is ahead of its pace | It was not built. By calculation it saves 3% in a run of 30 s, and 16% in hours. A reader could no longer tell a slow link from a dead one, and a restart would lose more pairs. |
 | Reading the rate meter half as often | It would save 3% of a station, but a link that goes dim would be noticed too late. |
+| Keeping a calm network on fewer CPUs | It is untested. Commit 2993288e has a benchmark for it, whose only runs on 32 cores fell on a host that withheld most of its CPU time. |
 | A longer wait before an acknowledgement is synced | We took half a sync an order for those. They were the timing of a disk that other programs had slowed. |

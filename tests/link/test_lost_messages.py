@@ -11,7 +11,7 @@ from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.runtime.faults import Fault
 from tests.support.disks import ENDS
-from tests.support.virtual import ONE_PAIR, flood, key, link, recorded
+from tests.support.virtual import ONE_PAIR, delivered, flood, key, link, recorded
 
 BRIGHT = link(qubits=256, success_prob=0.0078)
 """Its pairs take next to no time, so all of an order's is the messages'."""
@@ -106,3 +106,16 @@ def test_heralds_are_not_repeated_for_ends_that_are_always_a_little_late():
         return len(sent)
 
     assert 120 <= datagrams(3 * MS // 2) <= datagrams(MS // 10) + 20
+
+
+def test_a_node_asks_for_the_lost_outcomes_of_a_long_batch():
+    cluster = Cluster([link()], seed=1)
+    order = cluster.app("a").order("b", key(10**5, 3_600_000))
+    cluster.run(2.9)
+    send = cluster.network.send
+    cluster.network.send = lambda node, sent: send(node, [d for d in sent if d[0].classical])
+    cluster.run(0.3)
+    cluster.network.send = send
+    assert delivered(cluster, "a", order) == []
+    cluster.run(2.1)
+    assert len(delivered(cluster, "a", order)) == len(delivered(cluster, "b", order)) > 1000

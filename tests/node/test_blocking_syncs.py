@@ -35,6 +35,12 @@ def test_a_herald_may_wait_only_for_a_brief_sync(sync_us, is_slow, may_block):
     assert may_block_while_armed(cluster_with(sync_us, **hardware)) == may_block
 
 
+def test_a_node_does_not_block_while_a_fast_link_has_a_queue():
+    cluster = cluster_with(200)
+    cluster.app("a").order("b", MANY)
+    assert not may_block_while_armed(cluster)
+
+
 def test_a_node_that_syncs_often_does_not_block():
     cluster = cluster_with(200)
     for _ in range(400):

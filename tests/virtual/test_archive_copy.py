@@ -178,6 +178,18 @@ def test_an_id_makes_no_order_while_its_own_link_is_still_catching_up(workers, d
     assert repeated(cluster, "b", "c", "1").declined.reason is Reason.ID_IN_USE
 
 
+def test_an_id_that_its_client_calls_new_waits_for_no_other_link():
+    cluster = Cluster([link("a", "b"), link("b", "c")])
+    cluster.inject("wipe", "b", for_s=0.01)
+    start_with_one_link_behind(cluster, "disk_slow", "a", 1, 200)
+    client = RawClient(cluster, "b", "app")
+    for number, new_id in enumerate([False, True]):
+        place = {"id": f"raw-{number}", "peer": "c", "receiver": "app", "terms": terms(pairs=1)}
+        client.send("order", **place, submitted=cluster.loop.now, new_id=new_id)
+    cluster.run(0.05)
+    assert [each["order"] for each in client.of_type("acknowledged")] == ["b/app/raw-1"]
+
+
 @pytest.mark.parametrize("fault", ["pause", "kill", "disk_full"])
 def test_a_catch_up_that_stalls_holds_up_no_other_link_for_long(fault):
     cluster = Cluster([link("a", "b"), link("b", "c")])

@@ -274,8 +274,8 @@ class Node(metaclass=Slotted):
             end = link.end
             if end.qubits.by_pair or (end.grants.queue and end.grants.is_armed):
                 margins = (queued.order.margin_ns for queued in end.grants.queue.values())
-                is_tight = not end.hardware.is_slow and min(margins, default=NEVER) < 2 * pause_ns
-                if is_tight or pause_ns == NEVER:
+                is_tight = len(end.grants.queue) > 1 or min(margins, default=NEVER) < 2 * pause_ns
+                if pause_ns == NEVER or (is_tight and not end.hardware.is_slow):
                     return False
             elif wake_at[link] == NEVER:
                 del wake_at[link]  # It stays idle until it is next stirred.
