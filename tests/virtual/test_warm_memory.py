@@ -45,6 +45,18 @@ def test_warmth_takes_nothing_from_a_measured_order():
     assert cluster.loop.now - started < 1.1 * 5000 * MS
 
 
+@pytest.mark.parametrize(
+    "min_fidelity",
+    [0.9, pytest.param(0.6, marks=pytest.mark.xfail(reason="see docs/known-issues.md"))],
+)
+def test_a_set_that_needs_a_warm_memory_gets_one_at_any_fidelity(min_fidelity):
+    cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)]), []
+    for _ in range(5):
+        orders.append(cluster.app("a").order("b", Terms("keep", 8, min_fidelity, 25, True, 5)))
+        cluster.run(1)
+    assert not all(order.declined for order in orders)
+
+
 def test_two_applications_that_need_a_warm_memory_do_not_keep_each_other_cold():
     cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)], ("app", "other")), []
     for app, min_fidelity in [("app", 0.9), ("other", 0.86)] * 5:
