@@ -60,3 +60,16 @@ These are single runs on a virtual machine of 32 cores, at 455a3482 and 74803d99
 | `exchange --load 3` | 2,179 orders a second, with 98.9% kept | |
 | Faults, eight workers | 69.5% outside the outages. No tenth of a second reached 95% within 4 s of the kill or the wipe. | 104 and 387 |
 | Faults, twelve workers | 60.6%, with 99.1% kept | 134 and 372 |
+
+Later runs, at 13a3cfb9 and 3a4704b2, mostly had a quiet host. They too passed the audit.
+
+| Run | Result | Withheld and used, s |
+|---|---|---|
+| `exchange` | 99.9%, with 99.9% kept | 0 and 164 |
+| `exchange` with one process | 473 orders a second, which misses the aim of 500 | 0 and 67 |
+| `pulse` | 99.5%, with 99.5% kept | 0 and 24 |
+| | 85.5%, with 89.2% kept | 22 and 39 |
+| Faults | It fulfils 95% again 0.7 s after the kill, 1.5 s after the wipe and 0.1 s after the pause. It fulfils 93.3% outside the outages, which misses the aim of 95%. | 1 and 316 |
+| | 2.4, 1.2 and 0.1 s, and 88.5% | 51 and 347 |
+
+On a quiet host the kill costs about 0.3 s of orders, and the wipe 0.6 s. The largest part is still refused for `cpu`, and the next is placed by clients that have yet to reconnect.
