@@ -28,20 +28,22 @@ class Aims(NamedTuple):
     """So many of an order's ends count here, and each has the cost."""
     harmless_share: float = 0
     """So much more than the least share causes little lateness, unless CPU time is withheld."""
+    most_error: float = 8
+    """One timer or hand-over counts as at most so many times too late."""
 
 
 PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4)
-CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
-MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
+CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2, most_error=4)
+MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US, most_error=8)
 
-_LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO = range(8)
-_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(8, SHARED_CELLS)
+_LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO, _TIMED_AT = range(9)
+_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(9, SHARED_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
 _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
 _LEARNING_NS, _SLACK_FILL, _SLACK_NS = 2500 * MS, 0.7, 100 * MS
-_MOST_COUNTED_NS, _STALE_NS = 8 * MS, 500 * MS
-_MOST_SHARE, _GENTLY, _SWAMPED, _MOST_ERROR = 0.9, 0.15, 1.5, 8
+_STALE_NS, _TIMING_NS, _FEWEST_TIMERS = 500 * MS, 100 * MS, 32
+_MOST_SHARE, _GENTLY, _SWAMPED, _LEAST_ERROR = 0.9, 0.15, 1.5, 1 / 8
 _BURST_ORDERS, _MOST_COST_NS = 6, 24 * MS
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
 _USUAL_LOAD, _DRAINING_LOAD = 0.9, 0.75
@@ -67,7 +69,7 @@ class Excess:
 
 
 class Capacity:
-    __slots__ = ("_aims", "_cells", "_cores", "_most_cost_ns")
+    __slots__ = ("_aims", "_cells", "_cores", "_most_cost_ns", "_most_late_ns")
 
     def __init__(self, aims: Aims, cores: float, cells: MutableSequence[float]) -> None:
         """The `cells` hold all of the state, so that a machine's nodes can share it."""
@@ -75,6 +77,7 @@ class Capacity:
         self._cores = cores
         self._cells = cells
         self._most_cost_ns = _MOST_COST_NS / aims.ends / cores
+        self._most_late_ns = aims.most_error * aims.late_ns
 
     @property
     def name(self) -> int:
@@ -91,11 +94,15 @@ class Capacity:
         return max(self._cells[_LATE], self._cells[_HANDED])
 
     def timer_ran(self, late_ns: int, weight: float) -> None:
-        counted_ns = min(late_ns, _MOST_ERROR * self._aims.late_ns)
-        self._cells[_LATE] += (counted_ns - self._cells[_LATE]) * weight
+        self._cells[_LATE] += (min(late_ns, self._most_late_ns) - self._cells[_LATE]) * weight
+
+    def weight_of_timer(self, now: int) -> float:
+        """Few timers count for more, or one stall would hold orders back long after it."""
+        pause_ns, self._cells[_TIMED_AT] = now - self._cells[_TIMED_AT], now
+        return min(pause_ns / _TIMING_NS, 1 / _FEWEST_TIMERS)
 
     def handed_over(self, late_ns: int, weight: float) -> None:
-        self._cells[_HANDED] += (min(late_ns, _MOST_COUNTED_NS) - self._cells[_HANDED]) * weight
+        self._cells[_HANDED] += (min(late_ns, self._most_late_ns) - self._cells[_HANDED]) * weight
 
     def excuse(self, until: int) -> None:
         """Until then, work that will not recur fills the cores, and shows nothing about orders.
@@ -178,7 +185,7 @@ class Capacity:
         cells[_RATE] += (rate - cells[_RATE]) * weight
         cells[_HANDED] *= _STALE_NS / (span_ns + _STALE_NS)
         cells[_FLOWS] *= _FORGETTING_NS / (span_ns + _FORGETTING_NS)
-        error = max(self.late_ns / aims.late_ns, 1 / _MOST_ERROR)
+        error = max(self.late_ns / aims.late_ns, _LEAST_ERROR)
         self._follow_cost(error, span_ns, now)
         # The cost follows gently, so very late work raises what an order books at once.
         surge = max(error / _SWAMPED, 1) ** 2 if cells[_SHARE] > self._least(error) else 1
@@ -197,7 +204,8 @@ class Capacity:
         A host that withholds CPU time makes even an idle process late, so fewer orders need not
         help. But a process that is full gets ever later, and so gives up the rest.
         """
-        return self._aims.least_share + self._aims.harmless_share * (1 - error / _MOST_ERROR)
+        aims = self._aims
+        return aims.least_share + aims.harmless_share * (1 - error / aims.most_error)
 
     def _allowed(self, error: float, span_ns: float, now: int) -> float:
         """The share of the cores that the nodes may use, if work runs `error` times too late.
@@ -207,7 +215,7 @@ class Capacity:
         cells, least = self._cells, self._least(error)
         allowed = cells[_ALLOWED]
         if error > 1 and cells[_SHARE] > least and cells[_RATE] * cells[_COST] > 0.1:
-            allowed = min(allowed, max(1.25 * cells[_SHARE], 0.9 * allowed))
+            allowed = min(allowed, max(1.25 * cells[_SHARE], 0.97 * allowed))
             allowed /= error ** (min(span_ns, _WINDOW_NS) / _LEARNING_NS)
         elif self._is_wanted(now) and 1.25 * cells[_SHARE] > allowed:
             allowed /= error ** (min(span_ns, _WINDOW_NS) / _LEARNING_NS)

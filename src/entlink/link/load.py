@@ -107,7 +107,8 @@ class Load(metaclass=Slotted):
         if self._spent_ns:
             self._own.timer_ran(late_ns, weight)
             if self._machine:
-                self._machine.timer_ran(late_ns, weight * self._part)
+                least = self._machine.weight_of_timer(now)
+                self._machine.timer_ran(late_ns, max(weight * self._part, least))
         self._punctual_timers = (self._punctual_timers + 1) * (late_ns < _PUNCTUAL_NS)
         if self._punctual_timers > 2:  # A node with few timers forgets as quickly as a busy one.
             weight = min(spans, 0.8 * _LATELY)
