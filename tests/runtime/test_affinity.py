@@ -23,9 +23,14 @@ class Machine:
     def __init__(self, wait_ns=100_000, cpus=CPUS):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
-        self.interrupts = Counter()
+        self.interrupts, self.is_batch = Counter(), {}
         self.affinity = CpuAffinity(
-            cpus, self.idle_ns.copy, self.waits, self.confined.__setitem__, self.interrupts.copy
+            cpus,
+            self.idle_ns.copy,
+            self.waits,
+            self.confined.__setitem__,
+            self.interrupts.copy,
+            self.is_batch.__setitem__,
         )
         self.affinity.assign("a", 10)
         self.affinity.assign("b", 20)
@@ -69,7 +74,9 @@ def test_a_busy_machines_nodes_leave_cpus_to_the_stations_until_it_is_calm():
     machine.affinity.assign("n0", 99)
     assert machine.confined[1] == machine.affinity.cpus_beside_nodes == [0, 1, 2, 3]
     assert machine.confined[99] == machine.confined[139] == list(range(4, 12))
+    assert machine.is_batch[99] and not machine.is_batch[1]
     machine.run(0.25, busy=[0.1] * 12)
+    assert not machine.is_batch[99]
     assert machine.confined[1] == machine.confined[99] == list(range(12))
     assert machine.affinity.cpus_beside_nodes == list(range(12))
 

@@ -104,13 +104,20 @@ def cpu_waits(pid: int) -> tuple[int, int]:
 
 
 def set_affinity(pid: int, cpus: Iterable[int]) -> None:
-    """Threads and workers that had inherited the old CPUs follow, unless there is only one."""
+    """Threads that had the old CPUs follow, unless to a single one. Workers follow only to more."""
     old, new = os.sched_getaffinity(pid), set(cpus)
     os.sched_setaffinity(pid, new)
-    for thread in _threads_under(pid) if len(new) > 1 and old != new else ():
+    for thread in _threads_under(pid, old < new) if len(new) > 1 and old != new else ():
         with suppress(OSError):  # It has just ended.
             if os.sched_getaffinity(thread) == old:
                 os.sched_setaffinity(thread, new)
+
+
+def set_batch(pid: int, is_batch: bool) -> None:
+    """A batch process that wakes does not preempt another. A real-time or idle one stays so."""
+    if os.sched_getscheduler(pid) == (os.SCHED_OTHER if is_batch else os.SCHED_BATCH):
+        policy = os.SCHED_BATCH if is_batch else os.SCHED_OTHER
+        os.sched_setscheduler(pid, policy, os.sched_param(0))
 
 
 def close_files_except(*kept: int) -> None:
@@ -169,12 +176,11 @@ def family_of(pid: int) -> list[int]:
     return [pid, *(each for child in children(pid) for each in family_of(child))]
 
 
-def _threads_under(pid: int) -> Iterator[int]:
-    """Of a process and of its descendants."""
+def _threads_under(pid: int, with_descendants: bool = True) -> Iterator[int]:
     with suppress(OSError):
         for task in Path(f"/proc/{pid}/task").iterdir():
             yield int(task.name)
-            for child in _read_proc(pid, f"task/{task.name}/children").split():
+            for child in _read_proc(pid, f"task/{task.name}/children").split() * with_descendants:
                 yield from _threads_under(int(child))
 
 

@@ -3,8 +3,8 @@
 Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
 do better by themselves. But a busy machine's many nodes would wait behind the long turns of its
-stations, so those two get separate CPUs. They also keep off a CPU that the disk keeps interrupting.
-journal/cpu-affinity.md has the measurements.
+stations, so those two get separate CPUs. They also keep off a CPU that the disk keeps interrupting,
+and a node lets the one before it finish its turn. journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -70,12 +70,14 @@ class CpuAffinity:
         waits: Callable[[int], tuple[int, int]],
         set_affinity: Callable[[int, Iterable[int]], None] = linux.set_affinity,
         disk_interrupts: Callable[[], Mapping[int, int]] = dict,
+        set_batch: Callable[[int, bool], None] = lambda _pid, _is_batch: None,
     ) -> None:
         self.review_at = 0
         self._cpus = cpus
         self._idle_ns = idle_ns
         self._crowding = Crowding(waits)
         self._set_affinity = set_affinity
+        self._set_batch = set_batch
         self._next_cpu = cycle(cpus)
         self._cpu_of: dict[str, int] = {}
         self._pids: dict[str, int] = {}
@@ -170,3 +172,4 @@ class CpuAffinity:
                     allowed = self._usable(self._cpus[self._apart :])
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)
+                    self._set_batch(self._pids[part], bool(self._apart) and not is_hardware(part))
