@@ -67,6 +67,19 @@ def test_lateness_that_the_nodes_do_not_cause_holds_no_order_up():
     assert flood(machine(), MS, 1, 3000, lateness, CORES)[1:] == [1000, 1000]
 
 
+def test_a_large_machine_whose_cores_are_slow_admits_no_more_than_they_can_do():
+    capacity = Capacity(CROWDED_MACHINE, 32, [0.0] * SHARED_CELLS)
+    ends = flood(capacity, 16 * MS, 8, 4000, cores=16)
+    assert 400 < sum(ends[2:]) / 2 < 1000
+
+
+def test_one_stall_is_soon_forgotten_although_timers_are_few():
+    capacity = machine()
+    for ms in range(0, 400, 2):
+        capacity.timer_ran(30 * MS * (ms < 50), capacity.weight_of_timer(SECOND + ms * MS))
+    assert capacity.late_ns < CROWDED_MACHINE.late_ns / 4
+
+
 def test_a_process_that_was_paused_within_a_call_does_not_end_the_gap():
     capacity, now = machine(), 1500 * MS
     flood(capacity, 5 * MS, 20, 500, cores=CORES)

@@ -28,13 +28,11 @@ class Aims(NamedTuple):
     """So many of an order's ends count here, and each has the cost."""
     harmless_share: float = 0
     """So much more than the least share causes little lateness, unless CPU time is withheld."""
-    most_error: float = 8
-    """One timer or hand-over counts as at most so many times too late."""
 
 
 PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4)
-CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2, most_error=4)
-MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US, most_error=8)
+CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
+MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
 _LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO, _TIMED_AT = range(9)
 _HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(9, SHARED_CELLS)
@@ -43,9 +41,11 @@ _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
 _LEARNING_NS, _SLACK_FILL, _SLACK_NS = 2500 * MS, 0.7, 100 * MS
 _STALE_NS, _TIMING_NS, _FEWEST_TIMERS = 500 * MS, 100 * MS, 32
-_MOST_SHARE, _GENTLY, _SWAMPED, _LEAST_ERROR = 0.9, 0.15, 1.5, 1 / 8
+_MOST_SHARE, _GENTLY, _SWAMPED, _MOST_ERROR = 0.9, 0.15, 1.5, 8
 _BURST_ORDERS, _MOST_COST_NS = 6, 24 * MS
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
+_FEW_CORES = 8
+"""A larger machine that runs very late may go down to the orders of so many cores."""
 _USUAL_LOAD, _DRAINING_LOAD = 0.9, 0.75
 """The gap holds the bookings to this part of the time, and to less while any order has to wait."""
 _EXCESS_NS, _EXCESS_ORDERS = 100 * MS, 20
@@ -77,7 +77,7 @@ class Capacity:
         self._cores = cores
         self._cells = cells
         self._most_cost_ns = _MOST_COST_NS / aims.ends / cores
-        self._most_late_ns = aims.most_error * aims.late_ns
+        self._most_late_ns = _MOST_ERROR * aims.late_ns
 
     @property
     def name(self) -> int:
@@ -99,7 +99,7 @@ class Capacity:
     def weight_of_timer(self, now: int) -> float:
         """Few timers count for more, or one stall would hold orders back long after it."""
         pause_ns, self._cells[_TIMED_AT] = now - self._cells[_TIMED_AT], now
-        return min(pause_ns / _TIMING_NS, 1 / _FEWEST_TIMERS)
+        return min(max(pause_ns, 0) / _TIMING_NS, 1 / _FEWEST_TIMERS)
 
     def handed_over(self, late_ns: int, weight: float) -> None:
         self._cells[_HANDED] += (min(late_ns, self._most_late_ns) - self._cells[_HANDED]) * weight
@@ -185,14 +185,13 @@ class Capacity:
         cells[_RATE] += (rate - cells[_RATE]) * weight
         cells[_HANDED] *= _STALE_NS / (span_ns + _STALE_NS)
         cells[_FLOWS] *= _FORGETTING_NS / (span_ns + _FORGETTING_NS)
-        error = max(self.late_ns / aims.late_ns, _LEAST_ERROR)
+        error = max(self.late_ns / aims.late_ns, 1 / _MOST_ERROR)
         self._follow_cost(error, span_ns, now)
         # The cost follows gently, so very late work raises what an order books at once.
-        surge = max(error / _SWAMPED, 1) ** 2 if cells[_SHARE] > self._least(error) else 1
-        cells[_PRICE], cells[_BURST] = (
-            min(cells[_COST] * surge, self._most_cost_ns),
-            self._burst_ns(),
-        )
+        is_to_blame = max(cells[_SHARE], share) > self._least(error)
+        surge = max(error / _SWAMPED, 1) ** 2 if is_to_blame else 1
+        most_ns = self._most_cost_ns * max(self._cores / _FEW_CORES, 1)
+        cells[_PRICE], cells[_BURST] = min(cells[_COST] * surge, most_ns), self._burst_ns()
 
     def _is_wanted(self, now: int) -> bool:
         """Whether orders ask for about all of the time."""
@@ -205,7 +204,7 @@ class Capacity:
         help. But a process that is full gets ever later, and so gives up the rest.
         """
         aims = self._aims
-        return aims.least_share + aims.harmless_share * (1 - error / aims.most_error)
+        return aims.least_share + aims.harmless_share * (1 - error / _MOST_ERROR)
 
     def _allowed(self, error: float, span_ns: float, now: int) -> float:
         """The share of the cores that the nodes may use, if work runs `error` times too late.
