@@ -39,6 +39,9 @@ The last went in together with the calmer timing of disks. On 32 cores the hand-
 
 `SCHED_BATCH` gave 2,050 against 1,866 on 32 cores, and 708 and 677 against 608 and 547 on 10. The host withheld more time from both of the latter controls, so the gain is uncertain.
 
+Milder answers to stalls let a machine run fuller, so the limit of lateness went from 0.7 to 0.6 ms. In neighbouring runs on 10 cores, 0.7 ms gave 668 orders a second,
+99.2% kept and a p99 of 11 ms, and 0.55 ms gave 670, 99.7% and 8 ms. In another such pair the machine changed its speed: 889, 99.4% and 10 ms, against 658, 99.3% and 12 ms.
+
 **A mistake.** Nodes that only refused orders at first stopped reporting their CPU time. A sudden flood then got a tenth more orders in, and more of them failed.
 
 ## What gained nothing

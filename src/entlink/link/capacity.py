@@ -31,7 +31,7 @@ class Aims(NamedTuple):
 
 
 PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4)
-CROWDED_MACHINE = Aims(700 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
+CROWDED_MACHINE = Aims(600 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
 _LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO, _TIMED_AT = range(9)
