@@ -44,6 +44,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Stored reservations](reservations.md)
 - [Admitting only what a node has the time for](overload.md)
 - [Booking an order's time in advance](booking-time.md)
+- [Shedding at a steady rate](steady-shedding.md)
 
 ## Processes and speed
 
