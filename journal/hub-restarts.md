@@ -72,4 +72,4 @@ Later runs, at 13a3cfb9 and 3a4704b2, mostly had a quiet host. They too passed t
 | Faults | It fulfils 95% again 0.7 s after the kill, 1.5 s after the wipe and 0.1 s after the pause. It fulfils 93.3% outside the outages, which misses the aim of 95%. | 1 and 316 |
 | | 2.4, 1.2 and 0.1 s, and 88.5% | 51 and 347 |
 
-On a quiet host the kill costs about 0.3 s of orders, and the wipe 0.6 s. The largest part is still refused for `cpu`, and the next is placed by clients that have yet to reconnect.
+On a quiet host the kill costs about 0.4 s of orders, and the wipe 0.6 s. The largest part is still refused for `cpu`, and the next is placed by clients that have yet to reconnect.
