@@ -58,9 +58,17 @@ already left their links, so a plain `measure` found them gone.
 | Ask first only if the program names a qubit that is already there. | It is free for swaps, but misses a state that has grown around the half's partner. |
 | **Ask first whenever a program moves halves and joins states or reads a whole one.** | Chosen. In three alternating runs on a busy machine, the median swap went from 1.28 to 1.35 ms to between 1.28 and 1.86 ms. The rate went from 1,300 to 1,820 a second to between 1,320 and 1,600. |
 
-The register finds a half's state by its pair's ID, which the partner's take has told it. The answer can be stale by the time of the gates,
-so the register checks again. A moved qubit is named by its pair's ID, and moving it again does nothing, so a program that loses
-that race can be repeated.
+The register finds a half's state by its pair's ID, which the partner's take has told it. At first the answer could be stale by the time of the gates,
+and a program that lost that race was refused with its halves already moved.
+
+| Option | Result |
+|---|---|
+| Run a program that has passed its check, whatever has happened since. | Two full states would join into one of 24 qubits. |
+| Count all promised gates as done, when checking another program. | Simultaneous swaps along seven links would count as 14 qubits, though each needs only 4. |
+| **A passed check reserves its states.** | Chosen. Programs that join or show those states wait, and are then judged by the true size. Measurements do not wait. |
+
+A reservation names a half by its pair's ID, so it also covers a partner that arrives later. Programs with reservations have a queue of their own, or one could stand
+behind a program that waits for it. A reservation ends after 2 s, so a dead node holds no other up for long. The register therefore still checks again before the gates.
 
 ## Costing nothing
 

@@ -182,18 +182,45 @@ def test_a_half_that_is_already_there_is_never_taken_to_have_been_turned():
     assert client.run(op("move", turned)) == [0]
 
 
-def test_a_state_that_grows_during_a_move_refuses_the_gates_and_keeps_the_moved_half():
+@pytest.mark.parametrize("partner", ["moved before", "moved meanwhile"])
+def test_of_two_programs_that_race_for_a_state_the_later_is_refused_whole(partner):
     cluster = network()
     near, far, ((pair, move),) = Programmer(cluster, "a"), Programmer(cluster, "b"), stored(cluster)
-    far.run(op("move", pair))
-    program = move, op("new", "q"), op("cnot", pair, "q")
+    far.run(*ghz(LETTERS[:10]), *[op("move", pair)] * (partner == "moved before"))
     cluster.inject("pause_station", "a:b", 0.5)
-    ref = near.submit(*program)
+    ref = near.submit(move, op("new", "q"), op("cnot", pair, "q"))
     cluster.run(0.1)
-    far.run(*ghz(LETTERS[:10]), op("cz", pair, "a"))
-    assert near.answer(ref)["limit"] == "entangled"
-    *_, bit = far.run(*(op("release", name) for name in LETTERS[:10]), op("measure", pair))
-    assert near.run(*program, op("measure", "q")) == [0, 0, 0, bit]
+    refusal = far.run(op("move", pair), op("cz", pair, "a"))
+    assert near.answer(ref) == [0, 0, 0] and refusal["limit"] == "entangled"
+    (bit,) = near.run(op("measure", "q"))
+    if partner == "moved before":
+        assert far.run(op("measure", pair)) == [bit]
+    else:
+        assert measured_in_link(far, pair) == bit
+
+
+def test_a_program_that_waits_for_a_state_does_not_hold_up_the_one_that_has_reserved_it():
+    cluster = network()
+    client, ((pair, move),) = Programmer(cluster, "a"), stored(cluster)
+    client.run(*ghz("ab"))
+    cluster.inject("pause_station", "a:b", 0.2)
+    refs = client.submit(move, op("cz", pair, "a")), client.submit(*ghz("c"), op("cz", "b", "c"))
+    cluster.run(0.5)
+    assert [event["ref"] for event in client.events if "results" in event] == [*refs]
+
+
+def test_a_node_that_stops_during_a_move_delays_no_measurement_and_gates_only_briefly():
+    cluster = network()
+    near, far, ((pair, move),) = Programmer(cluster, "a"), Programmer(cluster, "b"), stored(cluster)
+    far.run(op("move", pair), op("new", "a"), op("cnot", pair, "a"))
+    cluster.inject("pause_station", "a:b", 0.5)
+    near.submit(move, op("new", "q"), op("cnot", pair, "q"))
+    cluster.run(0.1)
+    cluster.inject("pause", "a", 100)
+    ref = far.submit(op("measure", "a"))
+    cluster.run(0.05)
+    assert any(event.get("ref") == ref for event in far.events)
+    assert far.run(op("new", "b"), op("cnot", pair, "b"), op("measure", "b"))[2:] == far.answer(ref)
 
 
 def test_the_processors_size_is_shared_and_a_program_may_reuse_its_own_room():

@@ -92,7 +92,8 @@ class Execute(Struct, frozen=True, array_like=True, tag=2):
     steps: list[Step]
     only_checks: bool = False
     """No step is done, and the answer only says whether they would pass a limit. The takes have no
-    parcels yet. It is asked only of a processor with a `max_entangled`."""
+    parcels yet. It is asked only of a processor with a `max_entangled`. If they fit, the same
+    program follows within about a second, and its states should not grow meanwhile."""
 
 
 class Executed(Struct, frozen=True, array_like=True, tag=2):

@@ -23,16 +23,18 @@ from entlink.hardware.processor import (
     limit_passed,
 )
 from entlink.model.processor import Limit, Matrix, ProcessorSettings
-from entlink.model.time import MS, NEVER
+from entlink.model.time import MS, NEVER, US
 from entlink.simulator.parcels import Place
 from entlink.simulator.processor import gates
-from entlink.simulator.processor.register import Register
+from entlink.simulator.processor.register import Register, Reservation
 from entlink.simulator.processor.states import MAX_ENTANGLED
 
 _SLICE = 2048
 """A turn ends once its steps have touched this many amplitudes, which takes about 0.3 ms."""
 _STEP_COST = 32
 """A step takes at least as long as this many amplitudes do."""
+_LOOK_AGAIN_NS = 200 * US
+"""A program that waits for another's state is tried this often."""
 
 
 @dataclass(slots=True)
@@ -40,6 +42,8 @@ class _Job:
     program: Execute
     results: list[Result]
     places: set[Place]
+    sized_slot: int | None
+    """It is from the first step that depends on a state's size, and ties a check to its program."""
     has_begun: bool = False
 
 
@@ -51,8 +55,11 @@ class SimulatedProcessor:
         self._settings = ProcessorSettings()
         self._decayed_until: dict[Place, int] = {}
         """It has an entry for each of this processor's qubits."""
-        self._queues: dict[str, deque[_Job]] = {}
-        """They are listed by application."""
+        self._checks: list[_Job] = []
+        self._reservations: dict[int | None, Reservation] = {}
+        """They are listed by their programs' `sized_slot`."""
+        self._queues: dict[tuple[str, bool], deque[_Job]] = {}
+        """An application's programs with reservations have their own, as others wait for them."""
         self._replies: list[FromProcessor] = []
 
     def obey(self, command: ToProcessor, now: int) -> None:
@@ -63,23 +70,29 @@ class SimulatedProcessor:
             self._register.begin(command.run)
             self._replies.append(Ready(command.run, MAX_ENTANGLED, shows_states=True))
             return
-        if command.only_checks:  # It goes first, as the halves wait in their links meanwhile.
-            passed = self._limit_passed(command)
-            self._replies.append(Executed(self._run, command.number, [], passed))
-            return
-        taken = [self._take(step, now) for step in command.steps if isinstance(step, Take)]
         places = {(self._run, slot) for step in command.steps for slot in step.slots}
-        self._queues.setdefault(command.app, deque()).append(_Job(command, taken, places))
+        sized = (step.slots[0] for step in command.steps if _depends_on_size(step))
+        job = _Job(command, [], places, next(sized, None))
+        if command.only_checks:
+            self._checks.append(job)
+            return
+        job.results += [self._take(step, now) for step in command.steps if isinstance(step, Take)]
+        line = command.app, job.sized_slot in self._reservations
+        self._queues.setdefault(line, deque()).append(job)
 
     def poll(self, now: int) -> int:
-        for app, queue in list(self._queues.items()):
+        # Checks go first, as their halves wait in their links meanwhile.
+        self._checks = [job for job in self._checks if not self._try_to_check(job, now)]
+        pause_ns = _LOOK_AGAIN_NS
+        for line, queue in list(self._queues.items()):
             spent = 0
             for cost in self._work(queue, now):
+                pause_ns = 1
                 if (spent := spent + cost) >= _SLICE:
                     break
             if not queue:
-                del self._queues[app]
-        return now + 1 if self._queues else NEVER
+                del self._queues[line]
+        return now + pause_ns if self._queues or self._checks else NEVER
 
     def replies(self) -> list[FromProcessor]:
         replies, self._replies = self._replies, []
@@ -90,7 +103,30 @@ class SimulatedProcessor:
         for queue in self._queues.values():
             self._register.in_use -= queue[0].places
         self._queues.clear()
+        self._checks.clear()
+        while self._reservations:
+            self._register.cancel(self._reservations.popitem()[1])
         self._discard([*self._decayed_until])
+
+    def _try_to_check(self, job: _Job, now: int) -> bool:
+        if self._must_wait(job, now):
+            return False
+        passed = self._limit_passed(job.program)
+        if not passed and job.sized_slot is not None:
+            names: set[Hashable] = {*job.places, *_coming_halves(job.program).values()}
+            self._reservations[job.sized_slot] = self._register.reserve(names, now)
+        self._replies.append(Executed(self._run, job.program.number, [], passed))
+        return True
+
+    def _must_wait(self, job: _Job, now: int) -> bool:
+        """No other program may enlarge a state between a program's check and its last step."""
+        register, pairs = self._register, _coming_halves(job.program).values()
+        states = *map(self._states.beside, job.places), *map(register.beside_half_of, pairs)
+        qubits = [qubit for state in states for qubit in state]
+        if not register.in_use.isdisjoint(qubits):
+            return True
+        own = self._reservations.get(job.sized_slot)
+        return job.sized_slot is not None and register.is_reserved([*qubits, *pairs], own, now)
 
     def _take(self, step: Take, now: int) -> Result:
         place = self._run, step.slots[0]
@@ -106,9 +142,10 @@ class SimulatedProcessor:
             job, passed = queue[0], None
             steps = job.program.steps
             if not job.has_begun:
-                # No other program may enlarge a state between this check and the last step.
-                if not all(in_use.isdisjoint(beside(place)) for place in job.places):
+                if self._must_wait(job, now):
                     return
+                if reservation := self._reservations.pop(job.sized_slot, None):
+                    self._register.cancel(reservation)
                 passed = self._limit_passed(job.program)
                 in_use |= job.places
                 job.has_begun = True
@@ -122,8 +159,7 @@ class SimulatedProcessor:
 
     def _limit_passed(self, program: Execute) -> Limit | None:
         """A half that has yet to be moved counts with its partner, wherever that is."""
-        takes = (step for step in program.steps if program.only_checks and isinstance(step, Take))
-        coming = {step.slots[0]: step.pair for step in takes}
+        coming = _coming_halves(program)
 
         def state_of(slot: int) -> tuple[Hashable, int]:
             place = self._run, slot
@@ -188,3 +224,13 @@ class SimulatedProcessor:
         for place in places:
             if self._decayed_until.pop(place, None) is not None:
                 self._states.measure(place)
+
+
+def _depends_on_size(step: Step) -> bool:
+    return isinstance(step, Control) or (isinstance(step, Show) and step.whole)
+
+
+def _coming_halves(program: Execute) -> dict[int, str]:
+    """Returns the pairs' IDs of a check's halves, by slot."""
+    takes = (step for step in program.steps if program.only_checks and isinstance(step, Take))
+    return {step.slots[0]: step.pair for step in takes}

@@ -5,13 +5,13 @@ The first of a pair's parcels to arrive creates both qubits. The second claims t
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from random import Random
 from typing import NamedTuple, Self
 
 from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.physics import Basis
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from entlink.simulator.parcels import Parcel, Place, unseal
 from entlink.simulator.processor import gates
 from entlink.simulator.processor.states import Draw, States
@@ -19,10 +19,20 @@ from entlink.simulator.processor.states import Draw, States
 MAX_UNCLAIMED = 1 << 16
 UNCLAIMED_NS = 2 * MAX_HOLD_MS * MS
 """No link holds a half for this long."""
+RESERVED_NS = 2 * SECOND
+"""A node that runs has finished or given up a program's moves well before then."""
 
 
 class _OtherHalf(NamedTuple):
     pair: Place
+
+
+class Reservation(NamedTuple):
+    """It keeps a program's states from growing between its check and its first step."""
+
+    names: set[Hashable]
+    """These are its places, and the pairs' IDs of the halves that it has yet to move."""
+    until: int
 
 
 class Register:
@@ -34,6 +44,7 @@ class Register:
         """They are listed by link."""
         self.in_use: set[Hashable] = set()
         """These are the qubits of programs that have begun, and have not ended."""
+        self._reserved: dict[Hashable, Reservation] = {}
         self._unclaimed = OrderedDict[Place, tuple[int, str]]()
         """It has the time at which each pair was created, and its ID, oldest first."""
         self._unclaimed_by_id: dict[str, _OtherHalf] = {}
@@ -54,6 +65,22 @@ class Register:
     def beside_half_of(self, pair_id: str) -> Sequence[Hashable]:
         """Returns the state of a half that is still in its link, if its partner has come here."""
         return self.states.beside(self._unclaimed_by_id.get(pair_id))
+
+    def reserve(self, names: set[Hashable], now: int) -> Reservation:
+        reservation = Reservation(names, now + RESERVED_NS)
+        self._reserved |= dict.fromkeys(names, reservation)
+        return reservation
+
+    def cancel(self, reservation: Reservation) -> None:
+        for name in reservation.names:
+            if self._reserved.get(name) is reservation:
+                del self._reserved[name]
+
+    def is_reserved(self, names: Iterable[Hashable], own: Reservation | None, now: int) -> bool:
+        """Returns whether another program has reserved any of these qubits or pairs."""
+        keys = (self._unclaimed[n.pair][1] if isinstance(n, _OtherHalf) else n for n in names)
+        found = filter(None, map(self._reserved.get, keys))
+        return any(each is not own and now < each.until for each in found)
 
     def take(self, place: Place, sealed: bytes, pair_id: str, now: int) -> bool:
         """Returns whether the half is now in that place. If not, it is gone."""
