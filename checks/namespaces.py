@@ -5,8 +5,10 @@ python checks/namespaces.py [ROUNDS]
 On loopback, a dead host's kernel still refuses connections, and clients can see each other die.
 Here a host vanishes without a word. The operator's commands are those of docs/take-over.md, and
 etcd has three members that ask for client certificates. The machine's own network is not touched.
+Pairs are swapped throughout, on perfect links, so every swap has one right result.
 """
 
+import asyncio
 import json
 import os
 import signal
@@ -16,12 +18,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
-from itertools import pairwise
+from itertools import cycle, pairwise
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from threading import Thread
 
-from entlink import Client, EntlinkError, HeldElsewhere
+from entlink import AsyncClient, Client, EntlinkError, HeldElsewhere, X, Z
 from entlink.runtime import linux
 
 OFFICE = "10.77.0.9"
@@ -31,8 +33,8 @@ MEMBERS = [f"https://{OFFICE}:{port}" for port in (2379, 2479, 2579)]
 ENTLINK = sys.executable, "-m", "entlink"
 KEY = {"pairs": 3000, "min_fidelity": 0.9, "deadline_ms": 300_000}
 LINKS = """a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms
-a,b,20,20,2,100000,0.0002,0.98,5000
-b,c,20,20,2,100000,0.0002,0.98,5000
+a,b,20,20,2,100000,0.0002,1,1e12
+b,c,20,20,2,100000,0.0002,1,1e12
 """
 
 
@@ -68,7 +70,9 @@ class Deployment:
         entlink(
             f"init links.csv --hosts {A},{B},{C} --standby {SPARE} --etcd {','.join(MEMBERS)}",
             "--etcd-ca etcd.pem --etcd-cert client.pem --etcd-key client.key --app key --app probe",
+            "--app swap",
         )
+        entlink("processor set --decay-ms none")
         network = json.loads((path := Path("network/network.json")).read_text())
         network["takeover"]["rest_s"] = 8
         path.write_text(json.dumps(network))
@@ -141,6 +145,49 @@ def client(node, app):
     return Client(f"network/credentials/{node}/{app}.json", timeout_s=30)
 
 
+def longest_gap_s(events_s, since_s):
+    times = [since_s, *(at for at in events_s if at > since_s), time.monotonic()]
+    return max(later - earlier for earlier, later in pairwise(times))
+
+
+class Swaps:
+    """The middle node swaps one pair after another, and the ends compare their bits."""
+
+    def __init__(self):
+        self.right_at, self.wrong_at = [], []
+        Thread(target=asyncio.run, args=(self._run(),), daemon=True).start()
+
+    async def _run(self):
+        a, b, c = (AsyncClient(f"network/credentials/{n}/swap.json", timeout_s=30) for n in "abc")
+        async with a, b, c:
+            await asyncio.gather(a.accept("b/swap"), c.accept("b/swap"))
+            for which in cycle((0, 1)):
+                try:
+                    parity = await asyncio.wait_for(self._swap(a, b, c, which), 1)
+                    (self.wrong_at if parity else self.right_at).append(time.monotonic())
+                except (EntlinkError, TimeoutError, StopAsyncIteration):
+                    await asyncio.sleep(0.05)
+
+    async def _swap(self, a, b, c, which):
+        (left, at_a), (right, at_c) = await self._pair(b, a), await self._pair(b, c)
+        async with b.program() as program:
+            first, second = (program.move(half, phi_plus=True) for half in (left, right))
+            program.cnot(first, second)
+            program.h(first)
+            bits = program.measure(first, second)
+        async with c.program() as program:
+            found = program.measure(program.move(at_c), basis=(basis := (X, Z)[which]))
+        return sum([bits[which], *found, *await a.measure(at_a, basis)]) % 2
+
+    async def _pair(self, near, far):
+        terms = {"pairs": 1, "min_fidelity": 0.8, "deadline_ms": 500, "hold_ms": 500}
+        (half,) = await anext(await near.create_keep(far.credential.node, "swap", **terms))
+        while True:  # Orders of rounds that failed come first.
+            async for (other,) in await far.receive_keep():
+                if other.id == half.id:
+                    return half, other
+
+
 class Probe:
     """Two clients that stay running, and place one small order after another."""
 
@@ -153,8 +200,7 @@ class Probe:
 
     def longest_gap_s(self, since_s, watch_s):
         time.sleep(max(since_s + watch_s - time.monotonic(), 0))
-        times = [since_s, *(at for at in self._fulfilled_at if at > since_s), time.monotonic()]
-        return max(later - earlier for earlier, later in pairwise(times))
+        return longest_gap_s(self._fulfilled_at, since_s)
 
     def _order(self):
         while not time.sleep(0.05):
@@ -221,7 +267,7 @@ def lose_the_holder_too(site, probe, name):
 
 def try_all(rounds, prefix):
     with ExitStack() as stack:
-        site, probe = Deployment(prefix, stack), Probe()
+        site, probe, swaps = Deployment(prefix, stack), Probe(), Swaps()
         assert probe.longest_gap_s(time.monotonic(), 5) < 5
         for number in range(rounds):
             for way in ("dead", "paused", "cut off"):
@@ -241,6 +287,9 @@ def try_all(rounds, prefix):
                 time.sleep(6)
             print(f"{what} is frozen for 6 s: {probe.longest_gap_s(since_s, 0):.1f} s.", flush=True)
         assert json.loads(entlink("status --json"))["takeover"]["version"] == version
+        assert swaps.right_at and not swaps.wrong_at
+        gap_s = longest_gap_s(swaps.right_at, swaps.right_at[0])
+        print(f"All {len(swaps.right_at)} swaps were right. They paused for up to {gap_s:.1f} s.")
         print(entlink("status"))
 
 
