@@ -63,6 +63,9 @@ The whole metro took 5.5 GB. A node had 6.3 MB in the compact heap and 6.4 outsi
 
 A node now gives back what `malloc` has free as soon as it has started, which saves up to 0.2 MB. A further huge page is taken only when it is three quarters full.
 
+New features then took the code to 6.2 MB, so a node's own objects lay beyond its three huge pages. Leaving about 35 seldom-run modules outside brought that to 5.0, and saved 2% of the metro's memory.
+Its effect on CPU is unclear. In five noisy runs side by side the nodes took 0.86 to 1.03, but so did the applications. `cold_turns`, whose heap also holds a simulator, gave 1.02 to 1.04.
+
 ## Prefetching
 
 If a turn waits for memory, then reading that memory ahead should shorten it. We timed the cores of two virtual nodes, with parts of their memory flushed from every cache before each turn.

@@ -31,6 +31,8 @@ We counted the turns of real nodes by their first input, on 48 nodes and three c
 | All four, side by side with a control | The nodes took 0.95 of the CPU, and the stations 1.06. The hand-over's p99 was 5.3 ms against 13. That is one noisy run. |
 | A long batch's outcomes are not acknowledged. | That is two datagrams fewer for each batch. It was too small to time. |
 
+Usage accounts, groups and drains came at the same time. With those, `tidewater-serial` took 0.99 of the CPU of 26d6da29 and `tidewater` 1.01, in one run each side by side.
+
 ## Syncing on the node's own thread
 
 The second thread costs two more wake-ups, and it competes for the interpreter. A node used it whenever any link had an armed grant, which on slow links is most of the time. Yet a herald meets a sync only as

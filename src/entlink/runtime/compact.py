@@ -10,12 +10,24 @@ from entlink._native import use_compact_heap
 
 _PACKAGES = "hardware", "link", "model", "node", "policy", "runtime.io", "storage", "wire"
 _OF_TURNS = (*[f"entlink.{name}." for name in _PACKAGES], "entlink.runtime.parts.node_host")
-_SELDOM_RUN = (
-    "entlink.node.programs.",
-    "entlink.node.workers.",
-    "entlink.hardware.processor",
-    "entlink.storage.memory",
+_SELDOM_RUN_BY_PACKAGE = {
+    "hardware": "processor optics driver",
+    "link": "archive_copy recovery peer_word lead.standing usage.exchange usage.sheets",
+    "link.hardware": "repeats",
+    "link.history": "catch_up deferral left succession",
+    "node": "programs. workers. service.claims service.phases",
+    "node.api": "absences cancels console inquiries look_up reports roll_call usage",
+    "policy": "periods standing_admission starts tuning",
+    "runtime.io": "tls",
+    "storage": "memory shelf segments disk",
+    "wire": "client_messages.reports handshake header keys program_messages",
+}
+_SELDOM_RUN = tuple(
+    f"entlink.{package}.{module}"
+    for package, modules in _SELDOM_RUN_BY_PACKAGE.items()
+    for module in modules.split()
 )
+"""These stay outside, so that the rest and a node's own objects fit in three huge pages."""
 
 
 class _Loader(SourceFileLoader):
