@@ -49,6 +49,8 @@ class UsageExchange:
         """An order that only the peer has open may be counted here, with no entry to show it."""
         book = self._book
         is_damaged = book.link in book.lacking or book.link in book.unread_links
+        # An end that has archived nothing since the order was opened cannot have counted it.
+        may_be_lost &= record.opened <= max(book.marks.filed_through, book.removed.through)
         may_be_filed = may_be_lost or is_damaged or book.is_damaged(record.ticket.name)
         is_counted = may_be_filed and self._meter.has_counted_since(record, self._theirs.stamp)
         is_uncopied = record.opened <= self._uncopied_through
