@@ -145,7 +145,7 @@ Someone who had written neither checked them against the promises.
 ## Changes for 0.4.0
 
 Someone who had written none of them read every change to an existing test, the audit, the search's checks, `checks/` and the load generator.
-For each new allowance of the audit, a true violation was planted beside it. No budget was raised, and no floor was lowered.
+For each new allowance of the audit, a true violation was planted beside it. No budget was raised, and no floor of goodput was lowered.
 
 | Change | Finding |
 |---|---|
@@ -162,3 +162,6 @@ For each new allowance of the audit, a true violation was planted beside it. No 
 | test_named_starts.py went from 40 seeds to 30. | The ten are back, and pass. |
 | test_workloads.py and test_full_machine.py pool four runs, where they took one. | Sound, as the limits are the same. Over 24 seeds the modest share in the first is 0.884, and was 0.868 before. Single runs fell below the floor in 2 and 5 of them. |
 | The independent check 7.2 leaves out a pause of one worker. | Sound, as the other workers serve on. It no longer tests that worker's own links, and still tests whole nodes. |
+| test_groups.py lets a flood of groups get 20, where it needed 25, and a modest application must keep 0.9 of its orders, where 0.75 did. | Accepted. The first floor fell by design, as the price of the second. |
+| The alert and the dashboard leave a group's failed rounds out of broken promises. | Sound for other orders. A link that carries only groups can now fail them all by their deadlines, and fire no `OrdersFailing`. |
+| test_programs.py retries a refusal for `delay` as it did one for `cpu`. | Sound. Those tests are not about admission. |

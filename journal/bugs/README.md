@@ -660,3 +660,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [The audit owed orders that no link could serve](audit-owed-too-much.md)
 - [A follower that missed an archiving lost an outcome or a void](follower-misses-archiving.md)
 - [A hub's other workers believed a false clock](hub-believes-false-clock.md)
+- [Many flows that were a little over their shares all passed as lucky](lasting-luck.md)

@@ -21,6 +21,8 @@ from entlink.policy.plans import Plan
 
 MEMORY_NS = 3 * SECOND
 """Demand and use are averaged over about this long."""
+_LASTING_NS = 4 * MEMORY_NS
+"""Luck hardly moves what a flow asks of a full link over this long."""
 EXPECTED_NS = 90 * SECOND
 """A flow is expected back so long after its first order, and three times its pause after any."""
 _LEAST_EXPECTED_NS, _MOST_EXPECTED_NS = 2 * MEMORY_NS, 10 * EXPECTED_NS
@@ -102,6 +104,10 @@ class Flow:
     had: float = 0.0
     holding: float = 0.0
     """The part of the time for which the flow has asked to hold qubits."""
+    lasting: float = 0.0
+    """`asked`, averaged over a longer time. Only the time in which the link was full counts."""
+    is_always_over: bool = False
+    """Whether that average is clearly above the flow's share."""
     grain: float = 0.0
     """What one of the flow's orders adds to `asked` and `had`."""
     expected_until: int = 0
@@ -172,7 +178,7 @@ class Shares(metaclass=Slotted):
         self.blame = Blame(2 * MEMORY_NS)
         self._asked = self._lately = 0.0
         self._at = 0
-        self._survey_at = 0
+        self._survey_at = self._full_at = 0
         self._owed = self._luck = 0.0
         self._least: list[Flow] = []  # the flows that have asked for least, and had least
         self._examples: list[Flow] | None = None  # found once a survey, if room must be left
@@ -334,6 +340,8 @@ class Shares(metaclass=Slotted):
         """
         if (excess := flow.asked - self.share) <= 0:
             return True
+        if flow.is_always_over:
+            return False
         return excess * excess <= self._luck * flow.grain and flow.asked * flow.job.weight <= 0.5
 
     def room(self, flow: Flow) -> Room | None:
@@ -379,10 +387,19 @@ class Shares(metaclass=Slotted):
                     self._luck = _SIGMAS**2 * self.share / 2
                     break
                 capacity, weight = capacity - flow.asked * flow.job.weight, weight - flow.job.weight
+            self._follow_lasting_demand(flows, now)
         self._owed, self._least, self._examples = 0.0, [], None
         if self.level < math.inf and (under := self._under_the_level()):
             self._owed = sum([f.asked * f.job.weight for f in under if f.asked < self.level])
             self._least = [min(under, key=lambda f: f.asked), under[0]]
+
+    def _follow_lasting_demand(self, flows: list[Flow], now: int) -> None:
+        gap_ns, self._full_at = now - self._full_at, now
+        fading, part = math.exp(-gap_ns / _LASTING_NS), min(gap_ns, SECOND) / _LASTING_NS
+        luck = self._luck * MEMORY_NS / (MEMORY_NS + _LASTING_NS)
+        for flow in flows:
+            flow.lasting = flow.lasting * fading + flow.asked * part
+            flow.is_always_over = flow.lasting > self.share + math.sqrt(luck * flow.grain)
 
     def _under_the_level(self) -> list[Flow]:
         """The flows that have had less than the level, from the least. A lone flow is not one."""
