@@ -54,6 +54,9 @@ A node spends 0.4 ms on one page of an answer. `python -m benchmarks.usage_cost`
 With 100 nodes, an order's median time went from 4.1 ms to between 5.5 and 7.4 ms meanwhile, as the command took one of the two cores. With 1,000 nodes those cores already refused orders for `cpu`,
 and the run was given up when an order went unanswered during the hourly JSON of every link.
 
+The command at first asked 128 nodes at once, which all then wanted the same cores. It now asks four, and passes on from any that takes over 60 ms. Five alternating reports of 150 nodes, on two cores of a busy machine,
+took as long either way. The 99th percentile of the orders beside them fell from 60-370 ms to 23-82 ms, and their refusals from 10 to none.
+
 ## What went wrong
 
 - **Dropping the oldest day as each new one was stored lost 126 days of 128.** Late hold times made a dropped day anew, which pushed the next one out. Days are now ranked by their orders alone, and dropped after all rows are shelved.

@@ -1,11 +1,13 @@
 """`entlink usage` on real processes gives what the clients got, whatever the operator has done."""
 
+import asyncio
 import csv
 import io
 import json
 
 import pytest
 
+from entlink.monitor import usage_survey
 from entlink.runtime.config.export import export_host
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
@@ -100,6 +102,24 @@ def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(make_cluster,
     ]
     assert command(layout, "usage") == 1
     assert "a:b is unavailable" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("turn_s", "expected"), [(60, 4), (0, 12)])
+def test_few_nodes_are_asked_at_once_unless_they_are_slow(tmp_path, monkeypatch, turn_s, expected):
+    links = {(f"n{number}", "z"): FAST for number in range(12)}
+    asked, counts = set(), []
+
+    async def ask(_, node, usages):
+        asked.add(node)
+        counts.append(len(asked))
+        for _ in range(200):
+            await asyncio.sleep(0)
+        asked.remove(node)
+
+    monkeypatch.setattr(usage_survey.UsageSurvey, "_ask", ask)
+    monkeypatch.setattr(usage_survey, "_TURN_S", turn_s)
+    command(create_network(tmp_path / "network", links), "usage")
+    assert max(counts) == expected
 
 
 def test_filters_choose_rows(make_cluster, capsys):

@@ -19,6 +19,9 @@ from entlink.wire.usage import (
 
 _ASKED_AT_ONCE = 128
 """With more nodes than this, answers would time out while this process reads the others."""
+_TURNS, _TURN_S = 4, 0.06
+"""So many nodes work on an answer at once, as more would starve the orders on their machine.
+A node that takes longer than a turn no longer counts."""
 
 
 class UsageSurvey:
@@ -32,6 +35,7 @@ class UsageSurvey:
         self._watched = set(watched_nodes(layout, network))
         self._silent: dict[str, str] = {}  # why, by node
         self._room = asyncio.Semaphore(_ASKED_AT_ONCE)
+        self._turns = asyncio.Semaphore(_TURNS)
 
     async def of(self, links: list[str], only_at: str | None = None) -> list[LinkUsage]:
         found = {link: LinkUsage(link, self._question.hours) for link in links}
@@ -40,15 +44,22 @@ class UsageSurvey:
             for link, usage in found.items():
                 if not usage.is_verified and only_at in (None, node := ends_of(link)[end]):
                     by_node.setdefault(node, []).append(usage)
-            await asyncio.gather(*(self._ask(node, each) for node, each in by_node.items()))
+            await asyncio.gather(*(self._ask_in_turn(*each) for each in by_node.items()))
         return list(found.values())
+
+    async def _ask_in_turn(self, node: str, usages: list[LinkUsage]) -> None:
+        async with self._room:
+            async with self._turns:
+                asking = asyncio.create_task(self._ask(node, usages))
+                await asyncio.wait([asking], timeout=_TURN_S)
+            await asking
 
     async def _ask(self, node: str, usages: list[LinkUsage]) -> None:
         if node not in self._network.nodes:
             self._silent[node] = "it has left the network"
         elif node not in self._watched:
             self._silent[node] = str(credential_trouble(self._layout, self._network, node))
-        async with self._room, aclosing(NodeProbe(self._layout, node, self._timeout_s)) as probe:
+        async with aclosing(NodeProbe(self._layout, node, self._timeout_s)) as probe:
             for usage in usages:
                 if why := self._silent.get(node) or await self._fill(usage, node, probe):
                     usage.why = "; ".join(filter(None, (usage.why, f"{node}: {why}")))
