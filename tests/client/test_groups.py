@@ -11,6 +11,7 @@ import pytest
 
 import entlink
 from entlink.client.leg import Leg
+from entlink.client.live_order import LiveOrder
 from tests.client.test_examples import EXAMPLES, numbers, output_of, started
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.defects import wrap
@@ -113,6 +114,20 @@ def test_an_interrupt_between_two_verdicts_counts_the_whole_round_and_frees_it(
         with pytest.raises(KeyboardInterrupt):
             once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS | {"hold_ms": 50_000}))
     assert len({future.result().name for future in receiving}) == 1
+    assert_the_hub_holds_nothing(cluster)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a set that was being taken stays held")
+def test_an_interrupt_while_a_set_is_taken_frees_it(cluster, clients, monkeypatch):
+    def hand_over(original, *args):
+        original(*args)
+        raise KeyboardInterrupt
+
+    wrap(monkeypatch, LiveOrder, "_hand_over", hand_over)
+    with pytest.raises(KeyboardInterrupt):
+        once_admitted(lambda: clients[0].create_group(RECEIVERS, **TERMS | {"hold_ms": 50_000}))
+    eventually(lambda: not clients[0].open_orders())
+    monkeypatch.setattr("tests.support.cluster.PATIENCE_S", 1)
     assert_the_hub_holds_nothing(cluster)
 
 
