@@ -55,6 +55,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Why the channel is in C](native.md)
 - [Fewer wake-ups and syncs between the two ends](fewer-wake-ups.md)
 - [A lean turn](lean-turn.md)
+- [The hand-over's path, and a station's wake-ups](hand-over-path.md)
 - [What a key stream costs on a slow link](key-streams.md)
 - [A compact heap in huge pages](compact-heap.md)
 - [Starting and supervising 400 processes](processes.md)

@@ -51,6 +51,21 @@ four. Waits rank above cores, so the supervisor now watches first. The two kerne
 100 µs a wake-up, and the line is at 40. On the slower machine the gain stays: against a2db86f, `overload` went from
 0.910 to 0.918 of capacity to 0.929 to 0.939. The 8-core machines were not run again.
 
+## A machine with a CPU for each part
+
+Pinning hurt the metro because its nodes had to share CPUs. A small network's need not. Its mean wait is too short for the supervisor to notice, but [a trace](hand-over-path.md#the-tail) showed
+that a few wake-ups in a hundred still landed on the waker's CPU, and margins follow the slow hand-overs. These are single runs of one seed for 6 s on 32 quiet cores. The trace itself gave each part and each load generator a CPU.
+
+| | As the kernel likes | A CPU each |
+|---|---|---|
+| `fleeting`, orders fulfilled | 89.7% | 91.7% |
+| Its hand-over p50 and p99, ms | 0.43, 1.56 | 0.44, 1.06 |
+| `uneven`, share of capacity | 0.932 | 0.947 |
+| Its hand-over p50 and p99, ms | 0.47, 1.79 | 0.46, 1.19 |
+
+Five more unpinned runs with other small changes gave 88.6 to 89.9%, and 0.925 and 0.934. So a calm machine of 8 CPUs or more now pins its parts if they need at most three quarters of them.
+A replay's generators run on the rest. Part of the gain comes from that, and an operator must do the same for real applications.
+
 ## A busy machine
 
 A full metro ran late with a quarter of its CPUs idle. Its nodes take short turns, and its stations and load generators take long ones, behind which a node that wakes on the same CPU waits.

@@ -20,7 +20,7 @@ CPUS = [2, 0, 3, 1]
 
 
 class Machine:
-    def __init__(self, wait_ns=100_000, cpus=CPUS):
+    def __init__(self, wait_ns=100_000, cpus=CPUS, more_parts=()):
         self.wait_ns, self.waited_ns, self.runs = wait_ns, 0, 0
         self.now, self.idle_ns, self.confined = 0, Counter(), {}
         self.interrupts, self.is_batch = Counter(), {}
@@ -35,6 +35,8 @@ class Machine:
         self.affinity.assign("a", 10)
         self.affinity.assign("b", 20)
         self.affinity.assign("c", 21)
+        for part, pid in more_parts:
+            self.affinity.assign(part, pid)
         self.run(2, busy=[0] * len(cpus))
 
     def waits(self, _pid):
@@ -61,11 +63,24 @@ def test_each_process_of_a_calm_machine_has_a_cpu_of_its_own(machine):
 
 def large_machine(nodes=40, cpus=12):
     """It has a station whose process is 1, and nodes whose processes count from 100."""
-    machine = Machine(wait_ns=5_000, cpus=list(range(cpus)))
-    machine.affinity.assign("station.0", 1)
-    for number in range(nodes):
-        machine.affinity.assign(f"n{number}", 100 + number)
-    return machine
+    parts = [("station.0", 1), *((f"n{number}", 100 + number) for number in range(nodes))]
+    return Machine(wait_ns=5_000, cpus=list(range(cpus)), more_parts=parts)
+
+
+def test_few_parts_have_a_cpu_each_on_any_kernel_and_applications_get_the_rest():
+    machine = large_machine(nodes=5)
+    assert sorted(machine.confined.values()) == [[cpu] for cpu in range(9)]
+    assert machine.affinity.cpus_beside_nodes == [9, 10, 11]
+
+
+@pytest.mark.parametrize(("grows", "busy"), [(True, 0), (False, 0.5)])
+def test_few_parts_are_left_to_the_kernel_once_they_are_many_or_busy(grows, busy):
+    machine, every_cpu = large_machine(nodes=5), list(range(12))
+    if grows:
+        machine.affinity.assign("new", 99)
+    machine.run(0.25, busy=[busy] * 12)
+    assert list(machine.confined.values()) == [every_cpu] * (9 + grows)
+    assert machine.affinity.cpus_beside_nodes == every_cpu
 
 
 def test_a_busy_machines_nodes_leave_cpus_to_the_stations_until_it_is_calm():

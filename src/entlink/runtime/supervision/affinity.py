@@ -1,10 +1,12 @@
-"""Keeps a machine's processes on CPUs of their own, if its kernel would crowd them.
+"""Keeps a machine's processes on CPUs of their own, if it has plenty or would crowd them.
 
 Some kernels pack light processes onto a few CPUs, though others are idle. Each step of a hand-over
 then waits for the last step's process to finish its turn. Other kernels, and any on a busy machine,
-do better by themselves. But a busy machine's many nodes would wait behind the long turns of its
-stations, so those two get separate CPUs. They also keep off a CPU that the disk keeps interrupting,
-and a node lets the one before it finish its turn. journal/cpu-affinity.md has the measurements.
+do better by themselves, unless each process can have a CPU that no other has.
+
+A busy machine's many nodes would wait behind the long turns of its stations, so those two get
+separate CPUs. They also keep off a CPU that the disk keeps interrupting, and a node lets the one
+before it finish its turn. journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -25,6 +27,8 @@ _RETRY_AFTER_NS = 5 * SECOND
 """A CPU that was full may be calm only because its processes have left."""
 _CROWDED_WAIT_NS = 40 * US
 """A mean wait for a CPU that a calm machine has no excuse for."""
+_ROOMY = 0.75
+"""A machine with at most so many parts for each CPU can leave the other CPUs to applications."""
 _RUNS_A_SAMPLE = 200
 _SAMPLES_IN_A_ROW = 3
 _WATCHED = 12
@@ -90,8 +94,19 @@ class CpuAffinity:
 
     @property
     def cpus_beside_nodes(self) -> list[int]:
-        """The CPUs on which stations and busy applications should run."""
+        """The CPUs on which busy applications should run."""
+        if self._pinned and self._is_roomy:
+            return self._cpus[len(self._cpu_of) :]
+        return self._stations_cpus
+
+    @property
+    def _stations_cpus(self) -> list[int]:
         return self._usable(self._cpus[: self._apart]) or self._cpus
+
+    @property
+    def _is_roomy(self) -> bool:
+        cpus = len(self._cpus)
+        return cpus >= LEAST_CPUS_TO_DIVIDE and len(self._cpu_of) <= _ROOMY * cpus
 
     def assign(self, part: str, pid: int) -> None:
         """A part has the same CPU after a restart."""
@@ -122,9 +137,9 @@ class CpuAffinity:
             # The stations, which wake most often, come first.
             parts = sorted(self._pids, key=is_hardware, reverse=True)[:_WATCHED]
             self._crowding.watch([self._pids[part] for part in parts], calm=machine < _CALM)
-            return
+        may_pin = machine <= _FULL_MACHINE and (self._is_roomy or self._crowding.found)
         for cpu, share in busy.items():
-            if machine > _FULL_MACHINE:
+            if not may_pin:
                 self._pinned.discard(cpu)
             elif cpu in before and share > _FULL_CPU:
                 self._pinned.remove(cpu)
@@ -167,7 +182,7 @@ class CpuAffinity:
                 if cpu in self._pinned:
                     allowed = [cpu]
                 elif is_hardware(part):
-                    allowed = self.cpus_beside_nodes
+                    allowed = self._stations_cpus
                 else:
                     allowed = self._usable(self._cpus[self._apart :])
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
