@@ -33,6 +33,7 @@ from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
 from entlink.wire.header import FromReplaced
 from entlink.wire.peer_messages import Draining
+from entlink.wire.strays import Strays
 
 _NEXT_TURN_NS = 20 * US
 _encode_lines = msgspec.json.Encoder().encode_lines
@@ -71,6 +72,7 @@ class Node(metaclass=Slotted):
         self.channels = self._links.channels
         self.datagram_received = self.channels.receive
         """It returns any answer for the sender. `Replaced` means that this node must stop."""
+        self._strays = Strays()
         self._rounds = NewsRounds(self._links)
         load.announce = clients.lags.announce = self._rounds.want
         console = Console(self._links, clients, self._host, now)
@@ -265,6 +267,7 @@ class Node(metaclass=Slotted):
                 return refusal.notice
         else:
             self._processor.receive(data, now)
+            self._strays.examine(data, (each for _, each in self._links.by_channel.values()), now)
         return None
 
     def _may_pause(self, pause_ns: int) -> bool:

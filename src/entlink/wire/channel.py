@@ -189,6 +189,11 @@ class Channel(SealedStream, metaclass=Slotted):
         """For a station or a device. A node uses it only while their calibrations are the same."""
         self._handshake.calibration_name = name
 
+    def note_other_version(self, datagram: bytes) -> None:
+        """The datagram is of another wire version. It counts only if the other end signed it."""
+        if self._handshake.secret_of(datagram) is not None:
+            self._failed(OtherVersion(datagram[0]))
+
     def reset(self) -> None:
         """End the session. A new one follows."""
         self._leave()

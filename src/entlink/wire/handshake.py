@@ -119,17 +119,23 @@ class Handshake:
         return self._derive(secret, b"key %d of %b" % (generation, self._peer_role), challenges)
 
     def receive(self, datagram: bytes, now: int) -> Agreement | None:
-        signed, mac = datagram[:-_MAC_BYTES], datagram[-_MAC_BYTES:]
-        for secret in self.secrets:
-            if hmac.compare_digest(mac, self._mac(secret, self._peer_role, signed)):
-                if signed[0] != VERSION:
-                    raise OtherVersion(signed[0])
-                greeting = Greeting(*_GREETING.unpack_from(signed, HEADER.size))
-                self._check_parties(greeting, secret, now)
-                return self._greeted(greeting, secret, now)
+        if (secret := self.secret_of(datagram)) is not None:
+            if datagram[0] != VERSION:
+                raise OtherVersion(datagram[0])
+            greeting = Greeting(*_GREETING.unpack_from(datagram[:-_MAC_BYTES], HEADER.size))
+            self._check_parties(greeting, secret, now)
+            return self._greeted(greeting, secret, now)
         if datagram[0] != VERSION:  # An end that is still in its last session sends no greeting.
             raise UnprovenVersion(datagram[0])
         raise Mismatch("a greeting matches none of the secrets")
+
+    def secret_of(self, datagram: bytes) -> bytes | None:
+        """Returns the secret with which the other end has signed this greeting, if it has."""
+        signed, mac = datagram[:-_MAC_BYTES], datagram[-_MAC_BYTES:]
+        for secret in self.secrets:
+            if hmac.compare_digest(mac, self._mac(secret, self._peer_role, signed)):
+                return secret
+        return None
 
     def announcement(self, now: int, secret: bytes | None = None) -> bytes:
         """A greeting that answers nothing. It disturbs no session that both ends are in."""
