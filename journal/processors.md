@@ -70,6 +70,8 @@ and a program that lost that race was refused with its halves already moved.
 A reservation names a half by its pair's ID, so it also covers a partner that arrives later. Programs with reservations have a queue of their own, or one could stand
 behind a program that waits for it. A reservation ends after 2 s, so a dead node holds no other up for long. The register therefore still checks again before the gates.
 
+On real processes, both ends of each pair raced to grow its state past the limit. Before the change, 28 of 29 programs that were refused for that had lost their half. After it, none of 588 had.
+
 ## Costing nothing
 
 A listener without a session announces itself four times a second, which would wake every node for ever. So both ends create
@@ -94,6 +96,20 @@ beside 20 loops of programs with 200 operations:
 
 The price of a program is a constant for each operation, and not its measured time, so the virtual cluster paces it as a real node does.
 The register's lower priority was not measured apart. Without it, a crowded machine would run the register ahead of its nodes.
+
+Most of the remaining delay is waiting for a CPU. In a later trial the flooded node, the register and the flood each had a core, which other work also used. The kernel's `schedstat` told
+which orders had met no such wait. These are the medians of two rounds, of 57 to 200 such orders each:
+
+| Programs | All orders | Orders that did not wait for a CPU |
+|---|---|---|
+| none | 3.1 and 2.9 ms | 2.4 and 2.4 ms |
+| on 2 qubits, at an unrelated node | 4.2 and 3.1 ms | 2.4 and 2.2 ms |
+| on 2 qubits | 5.0 and 3.5 ms | 2.3 and 2.8 ms |
+| on 12 qubits | 3.2 and 3.0 ms | 2.0 and 3.0 ms |
+| refused | 5.5 and 3.8 ms | 2.2 and 3.7 ms |
+| sent to a paused register | 3.8 and 3.4 ms | 2.6 and 3.3 ms |
+
+That selection favours quick orders, and the rounds differ by up to 1.5 ms, so a smaller wait in the node would not show. One must exist: a program of 200 operations takes about 1.2 ms of the node's only thread.
 
 ## Searching seeds
 

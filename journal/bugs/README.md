@@ -541,6 +541,7 @@ Setting up, editing, reloading, draining and moving.
 - [A second drain trusted the answer that ended the first](second-drain-trusts-old-answer.md)
 - [A short pause of the neighbour ended a drain's wait](short-pause-ends-drain.md)
 - [The processors refused reloads once they had another standby](standby-upsets-processors.md)
+- [A node did not name a neighbour of the previous wire version](older-neighbour-goes-unnamed.md)
 - [A `restart` that was terminated left its node drained](terminated-restart-keeps-drain.md)
 - [Two `init` at once mixed their secrets](two-inits-mix-secrets.md)
 - [`drain --undo` from another folder lasted only until a restart](undo-elsewhere-keeps-drain.md)
