@@ -63,7 +63,8 @@ that a few wake-ups in a hundred still landed on the waker's CPU, and margins fo
 | `uneven`, share of capacity | 0.932 | 0.947 |
 | Its hand-over p50 and p99, ms | 0.47, 1.79 | 0.46, 1.19 |
 
-Five more unpinned runs with other small changes gave 88.6 to 89.9%, and 0.925 and 0.934. So a calm machine of 8 CPUs or more now pins its parts if they need at most three quarters of them.
+Five more unpinned runs with other small changes gave 88.6 to 89.9%, and 0.925 and 0.934. A sixth gave 0.873 while its host withheld CPU time.
+So a calm machine of 8 CPUs or more now pins its parts if they need at most three quarters of them.
 A replay's generators run on the rest. Part of the gain comes from that, and an operator must do the same for real applications.
 
 ## A busy machine
