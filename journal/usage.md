@@ -64,6 +64,7 @@ took as long either way. The 99th percentile of the orders beside them fell from
 - **Refused orders counted as failed,** if the lead had admitted them before their node gave up waiting. The seed search found this and the next.
 - **A fulfilled order's made-up pairs all counted as lost,** though an earlier client may have had them.
 - **Orders counted twice after both ends had lost disks,** in three of 3,000 seeds of `archives`. The design is exact by construction only while one end keeps the link's history. Beyond that, the rule about lost archives and one in `rules.merge` choose to count too little.
+- **That rule in `rules.merge` first needed disks that were known to be old.** Seed 8300103 of `standing` counted an order twice with disks that nobody knew to be old, so any restart of both ends is now enough.
 - **The start of a link's records depended on the answering end's clock,** so the ends disagreed.
 - **A link whose first catch-up broke off was incomplete for good,** as both ends still looked restored.
 

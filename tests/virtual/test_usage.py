@@ -369,3 +369,26 @@ def test_only_the_operator_may_read_usage():
     assert cluster.app("a").ask(wire.GetUsage, peer="b", **fields).code == "denied"
     assert cluster.operator("a").ask(wire.GetUsage, peer="b", **fields).page
     assert not cluster.operator("a").ask(wire.GetUsage, peer="z", **fields).page
+
+
+@pytest.mark.parametrize("had_failed", [False, True])
+def test_no_order_counts_twice_when_disks_of_two_histories_meet(had_failed):
+    cluster = Cluster([link()])
+    first, _ = (cluster.app("a").order("b", key(100_000, 3_000_000)) for _ in range(2))
+    cluster.run(0.1)
+    if had_failed:  # Its unread pairs keep it open.
+        cluster.inject("pause_app", "b", for_s=20)
+        cluster.run(10)
+        cluster.app("a").cancel(first)
+        cluster.run(1)
+    old = {node: checkpointed(cluster, node) for node in "ab"}
+    cluster.inject("kill_app", "a", for_s=1000)
+    cluster.operator("a").ask(wire.Cancel, order=first.name)
+    cluster.run_until(lambda: first.name not in end_of(cluster, "a").book.open, within_s=200)
+    for _ in range(2):
+        restart(cluster, b=checkpointed(cluster, "b"))
+    of_first_history = checkpointed(cluster, "a")
+    restart(cluster, **old)
+    restart(cluster, a=of_first_history, b=checkpointed(cluster, "b"))
+    cluster.run(5)
+    assert sum(total(cluster, "a")[:4]) <= 2

@@ -340,11 +340,11 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
 
 
 def _join_counts(one: Record, other: Record) -> Counted | None:
-    """Once both disks were lost, either copy's rows may prevail. No order may then count twice."""
+    """If both disks may be old, either copy's rows may prevail. No order may then count twice."""
     if one.counted is None or other.counted is None:
         return one.counted or other.counted
     earlier, later = sorted((one.counted, other.counted))
-    if one.notes.restored | other.notes.restored == BOTH_SIDES and not any(later.amount):
+    if (one.both_ends_restarted or other.both_ends_restarted) and not any(later.amount):
         return replace(later, amount=earlier.amount)
     return later
 
