@@ -133,7 +133,8 @@ def play_on_two_hosts(folder, victim, sign, meanwhile, drain_s):
     try:
         for host in HOSTS:
             start(host)
-        while not any(sign in p.read_bytes() for p in (shares / victim).glob("history/*.jsonl")):
+        # The latest records are in a part's tail.
+        while not any(sign in p.read_bytes() for p in (shares / victim).glob("history/*.jsonl*")):
             assert latest[victim].poll() is None
             time.sleep(0.02)
         latest[victim].kill()
