@@ -160,8 +160,14 @@ For each new allowance of the audit, a true violation was planted beside it. No 
 | `checks/operations.py` allows for late answers and for refusals for `cpu`. | The first is bounded by the unanswered orders. The second was **tightened:** it passed if the dashboard counted no such refusal, or if no order of a drained link was refused as `draining`. |
 | The generator wakes less, keeps to one CPU, and records through a mapped file. | No time is stamped elsewhere than before. It sees fewer freezes, so the audit excuses less. Part of the applications' gain in CPU, and about 0.1 ms of the hand-over's, is the generator's and not the service's. docs/scenarios.md now says so. |
 | test_named_starts.py went from 40 seeds to 30. | The ten are back, and pass. |
-| test_workloads.py and test_full_machine.py pool four runs, where they took one. | Sound, as the limits are the same. Over 24 seeds the modest share in the first is 0.884, and was 0.868 before. Single runs fell below the floor in 2 and 5 of them. |
+| test_workloads.py and test_full_machine.py pool four runs, where they took one. | Sound, as the limits are the same. Over 24 seeds the modest share in the first is 0.884, and was 0.868 before. Single runs fell below the floor in 2 and 5 of them. Over 12 seeds of the second, 2% of the modest orders are shut out, where 6% were, and every single run is within the limit. |
 | The independent check 7.2 leaves out a pause of one worker. | Sound, as the other workers serve on. It no longer tests that worker's own links, and still tests whole nodes. |
 | test_groups.py lets a flood of groups get 20, where it needed 25, and a modest application must keep 0.9 of its orders, where 0.75 did. | Accepted. The first floor fell by design, as the price of the second. |
 | The alert and the dashboard leave a group's failed rounds out of broken promises. | Sound for other orders. A link that carries only groups can now fail them all by their deadlines, and fire no `OrdersFailing`. |
 | test_programs.py retries a refusal for `delay` as it did one for `cpu`. | Sound. Those tests are not about admission. |
+| test_blocking_syncs.py orders every 3 ms, where it did every 5. | It follows a tuned constant: a node may now block while its syncs take a twentieth of the time, and not a fiftieth. It tests no promise. |
+| The multi-host tests also look in a history's tail for the moment of their kill. | Sound. That restores the moment which they had before records went through a tail. |
+| test_programs.py refuses the later of two racing programs whole. | It is stricter than before, when the earlier one could fail half done. |
+| test_search.py shrinks five leaks, and four must come down to one order. It was one leak and two things. | The checker made this change, and nobody else has read it. The test had shrunk another case than the one that failed. |
+| The audit owes no pairs to an order that two lost disks have stopped. | The checker made this one too. It needs both the reason `history_lost` and both disks' loss on record. |
+| Mix 9028 is an expected failure again. | It had passed only because one of its orders was admitted, which showed the audit the disks' speed. A copy with a few easy orders is an ordinary test. |
