@@ -88,6 +88,22 @@ These are single runs of `tidewater` for 4 s on 32 cores, whose host withheld up
 | 2 station processes against 8 on 2 cores, and 5 against 8 on 32 | We saw no difference, so the default stays. |
 | `SCHED_BATCH`, or slices of 0.2 ms at equal priority | Both were worse. The second starved the generators. |
 
+## A calm metro on fewer CPUs
+
+An order seemed to cost the nodes a fifth less on three cores than on 32, so we expected much from packing a calm network together. These are runs of `tidewater` for 6 s on 32 cores,
+with three seeds. The CPUs were set from outside, as `benchmarks/cpu_sets.py` of 2993288e does.
+
+| The nodes and stations may use | Nodes' cores | Hand-over p99, ms |
+|---|---|---|
+| All 32 CPUs | 2.75, 2.44 | 2.7, 2.0 |
+| 16 of them | 2.47, 2.85, 2.37 | 2.0, 2.5, 2.0 |
+| 10 of them | 2.74, 2.62, 2.35 | 2.2, 2.1, 2.2 |
+| 4 each | 2.66, 2.42 | 1.9, 2.1 |
+| 1 each | 2.38, 2.60, 2.55 | 1.7, 6.1, 2.0 |
+| 1 for each station, and 8 others for the nodes | 2.66, 2.64 | 3.7, 2.0 |
+
+No choice gains more than the runs differ among themselves, so nothing changed.
+
 ## What is left
 
 The thresholds (30%, 40% and 60% busy) are reasoned from queueing, and were not tuned. Applications are not
