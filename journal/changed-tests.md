@@ -171,3 +171,4 @@ For each new allowance of the audit, a true violation was planted beside it. No 
 | test_search.py shrinks five leaks, and four must come down to one order. It was one leak and two things. | The checker made this change, and nobody else has read it. The test had shrunk another case than the one that failed. |
 | The audit owes no pairs to an order that two lost disks have stopped. | The checker made this one too. It needs both the reason `history_lost` and both disks' loss on record. |
 | Mix 9028 is an expected failure again. | It had passed only because one of its orders was admitted, which showed the audit the disks' speed. A copy with a few easy orders is an ordinary test. |
+| test_room_for_others.py takes 96 seeds for its narrow margin, where it took the first 32. | The checker made this one too, and kept the floor of 0.88. Over 128 seeds the share is 0.905 ± 0.011, and was 0.916 ± 0.010 when the floor was set. One block of 32 seeds in four fell below it then as well. |

@@ -133,7 +133,7 @@ def test_another_flows_easy_orders_do_not_excuse_a_flood():
     assert run.fulfilled("flood") > 200
 
 
-@pytest.mark.parametrize(("seeds", "share"), [(5, 0.8), (32, 0.88)])
+@pytest.mark.parametrize(("seeds", "share"), [(5, 0.8), (96, 0.88)])
 def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin(seeds, share):
     patient = Request(0, "patient", Terms("keep", 2500, 0.8, 60_000, hold_ms=0))
     requests = [Request(1 + n / 2, "modest", SENSING) for n in range(24)]
