@@ -110,6 +110,7 @@ which orders had met no such wait. These are the medians of two rounds, of 57 to
 | sent to a paused register | 3.8 and 3.4 ms | 2.6 and 3.3 ms |
 
 That selection favours quick orders, and the rounds differ by up to 1.5 ms, so a smaller wait in the node would not show. One must exist: a program of 200 operations takes about 1.2 ms of the node's only thread.
+In two rounds on quieter cores, the flood on 2 qubits added 0.9 and 0.2 ms to the median of all orders, and the others added nothing.
 
 ## Searching seeds
 

@@ -30,4 +30,6 @@ fifth of its first orders. The pauses now begin after 3 s of lateness, and grow 
 The start failed again when a small machine's nodes got a niceness of 7 in place of 15. Each station then had about 1% of a core, and spent it on reading: it emptied its socket
 before answering each link. It now reads at most 16 times in a turn. That alone did not help within 60 s, so a machine with 100 nodes a CPU keeps the niceness of 15.
 
+In one later run on four idle cores, 1,000 nodes with 3,000 links were ready after 59 s, and used 0.6 cores 10 s later. Ten orders on ten links were then fulfilled.
+
 **Test.** tests/wire/test_budget.py.

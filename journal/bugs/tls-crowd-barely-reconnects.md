@@ -23,6 +23,7 @@ same, and only the quick test showed that. Runs differ so much that the table is
 then holds up no turn, and is not charged to the strangers' allowance. On 23 cores that other work kept about half busy, all 3,000 were back
 after 4, 12 and 8 s. In turn with the last two, the old code took 25 s and over 30 s. On five full cores the new code took 27 s. There the
 applications' own halves of the handshakes, 3 ms each, compete with the node. The third cause was not looked for again.
+Later, on nine cores that were mostly idle, all were back after 7, 7 and 8 s, counted from half a second after the kill.
 
 **A wrong guess.** An Ed25519 certificate in place of P-256 changed nothing. The time goes into the key exchange, because this machine's OpenSSL
 configuration prefers P-384, for which OpenSSL 3.0 has no fast code. The node leaves that choice to its machine.
