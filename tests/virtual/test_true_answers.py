@@ -99,10 +99,10 @@ def test_parked_cancellations_cost_in_proportion_to_their_number(monkeypatch):
     cluster = Cluster([LINK], ("flood",))
     cluster.inject("cut", "a:b", 0.05)
     flood = cluster.app("b", "flood")
-    for _ in range(200):
+    for _ in range(1400):
         flood.cancel(flood.order("a", SENSING))
     cluster.run(0.02)
-    assert len(looks) < 20 * 200
+    assert len(looks) < 20 * 1400
 
 
 def test_a_warm_memory_makes_way_for_a_measured_order():
