@@ -189,7 +189,7 @@ def test_bad_settings_are_named_and_write_nothing(tmp_path, links, settings, mes
         ('"version": 1', '"version": 2', "has version 2"),
         ('"qubits":20', '"qubits":"many"', "qubits"),
         ('"qubits":20', '"qubits":0', "qubits"),
-        ('"decay_ms":5000', '"decay_ms":0', "decay_ms"),
+        ('"decay_ms":100000', '"decay_ms":0', "decay_ms"),
         ('"station":"station.0"', '"station":"station.9"', "unknown station"),
         ('"a:b"', '"a:z"', "unknown node"),
         ('"links": {', '"links": [', "network.json"),

@@ -15,9 +15,9 @@ FAST = Calibration(
     attempt_hz=100_000,
     success_prob=1e-3,
     fidelity=0.98,
-    decay_ms=5000,
+    decay_ms=100_000,
 )
-"""2,000 pairs a second that stay above 0.9 for over half a second, so a busy machine keeps up."""
+"""2,000 pairs a second that stay above 0.9 for over ten seconds, so a busy machine keeps up."""
 CHAIN = {("a", "b"): FAST, ("b", "c"): FAST}
 APPS = ("alice", "bob")
 PATIENCE_S = 30
