@@ -168,7 +168,8 @@ For each new allowance of the audit, a true violation was planted beside it. No 
 | test_blocking_syncs.py orders every 3 ms, where it did every 5. | It follows a tuned constant: a node may now block while its syncs take a twentieth of the time, and not a fiftieth. It tests no promise. |
 | The multi-host tests also look in a history's tail for the moment of their kill. | Sound. That restores the moment which they had before records went through a tail. |
 | test_programs.py refuses the later of two racing programs whole. | It is stricter than before, when the earlier one could fail half done. |
-| test_search.py shrinks five leaks, and four must come down to one order. It was one leak and two things. | The checker made this change, and nobody else has read it. The test had shrunk another case than the one that failed. |
-| The audit owes no pairs to an order that two lost disks have stopped. | The checker made this one too. It needs both the reason `history_lost` and both disks' loss on record. |
+| test_search.py shrinks five leaks, and four must come down to one order. It was one leak and two things. | The checker made this change, and a second reader accepted it. The test had shrunk another case than the one that failed. |
+| The audit owes no pairs to an order that two lost disks have stopped. | The checker made this one too. It needs both the reason `history_lost` and both disks' loss on record, and a second reader accepted it. |
 | Mix 9028 is an expected failure again. | It had passed only because one of its orders was admitted, which showed the audit the disks' speed. A copy with a few easy orders is an ordinary test. |
 | test_room_for_others.py takes 96 seeds for its narrow margin, where it took the first 32. | The checker made this one too, and kept the floor of 0.88. Over 128 seeds the share is 0.905 ± 0.011, and was 0.916 ± 0.010 when the floor was set. One block of 32 seeds in four fell below it then as well. |
+| The pairs of the real-process tests' links last twenty times as long. | The checker accepted it. On starved cores a new link's first order was rightly refused for `delay`, which failed tests of other things, also at 26d6da29. Loose checks of fidelity in those tests now hardly exercise decay. |

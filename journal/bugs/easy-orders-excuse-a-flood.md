@@ -41,6 +41,9 @@ with seed 72003, on four cores of a shared machine. The check asks for eight. A 
 
 So the check's bar of 85% was not reached here with no flood at all, and a failure does not show unfairness. The check is unchanged.
 
+At 246d3a38, two runs with twelve free cores each refused the modest application 26 of 65 and 13 of 38 calm orders, mostly for `queue`. The first broke the check, and neither broke any other.
+We ran no control without the flood.
+
 **A check that would.** Turn the flood on and off in spells of 20 s, within one run. Require that the modest application gets 85% as much with it as without.
 Keep the bar of 85% of all orders for the drills of 5.13, which have no crowd. That is no easier on the flood: the rows with a watch of 100 ms give 75% before the fix,
 and 84% after it. It needs longer runs to reach p < 1e-6, and we have not built it.

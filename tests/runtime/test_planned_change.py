@@ -11,8 +11,8 @@ from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, assert_serves, key_order
 
 NEW_LINKS = """\
 a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms
-a,c,20,20,2,100000,0.001,0.98,5000
-d,b,20,20,2,100000,0.001,0.98,5000
+a,c,20,20,2,100000,0.001,0.98,1e5
+d,b,20,20,2,100000,0.001,0.98,1e5
 """
 
 
@@ -80,7 +80,7 @@ def test_links_and_a_node_come_and_go(cluster, tmp_path):
 def test_an_edited_file_is_shown_and_then_applied(make_cluster, tmp_path, capsys):
     cluster = make_cluster(KEY_CHAIN | {("c", "e"): FAST})
     layout, edited = cluster.layout, tmp_path / "links.csv"
-    edited.write_text(NEW_LINKS.replace("a,c,20,20", "c,b,8,8") + "a,b,20,20,2,1e5,0.005,0.98,5000")
+    edited.write_text(NEW_LINKS.replace("a,c,20,20", "c,b,8,8") + "a,b,20,20,2,1e5,0.005,0.98,1e5")
     before = layout.network_file.read_text()
     operate(cluster, "apply", edited, "--dry-run")
     assert capsys.readouterr().out.splitlines() == [
