@@ -4,12 +4,13 @@ import os
 import random
 import socket
 import stat
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from entlink.client.credential import Credential
-from entlink.runtime.config import addresses, changes
+from entlink.runtime.config import addresses, changes, files
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.keyring import load_keyring, node_config, station_configs
 from entlink.runtime.config.network_file import load_neighbourhood, load_network
@@ -76,6 +77,19 @@ def test_a_power_cut_at_any_point_of_an_edit_leaves_whole_files_that_fit(tmp_pat
     export_host(layout, "127.0.0.1", tmp_path / "out")
     assert {"network.json", "rotation.json", "d.json", "alice.json"} <= {*renamed}
     assert not unsynced_folders
+
+
+def test_two_writers_of_one_file_both_succeed(tmp_path, monkeypatch):
+    path = tmp_path / "network.json"
+
+    def let_another_write(_):
+        monkeypatch.undo()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(files.write, path, b"earlier", files.PUBLIC).result()
+
+    monkeypatch.setattr(files, "flush", let_another_write)
+    files.write(path, b"later", files.PUBLIC)
+    assert [each.read_bytes() for each in tmp_path.iterdir()] == [b"later"]
 
 
 def test_every_wrong_entry_of_the_network_file_is_named(layout):

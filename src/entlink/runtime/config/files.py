@@ -3,6 +3,7 @@
 import fcntl
 import os
 import stat
+import threading
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -79,7 +80,8 @@ def write_all(contents: Mapping[Path, bytes], mode: int, *, for_owner: bool = Tr
     All are durable on return. Written together, they share the disk's commits. With
     `for_owner`, each belongs to its folder's owner.
     """
-    drafts = {path: path.with_name(f".{path.name}.draft") for path in contents}
+    writer = threading.get_native_id()  # A warden takes no lock, so writers share no draft.
+    drafts = {path: path.with_name(f".{writer}.{path.name}.draft") for path in contents}
     folders = {path.parent for path in contents}
     for path, draft in drafts.items():
         folders.update(folder.parent for folder in path.parents if not folder.is_dir())
