@@ -4,6 +4,7 @@ import pytest
 
 from entlink.client import events
 from entlink.lab.virtual.cluster import Cluster
+from entlink.link import knowledge
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS, acknowledged
@@ -152,14 +153,14 @@ def test_requests_that_wait_cost_other_links_nothing(cluster, monkeypatch):
         eve.send("resume", order=f"a/other/{number}", peer="b", through=0)
     cluster.run(0.5)
     (parked,) = cluster.nodes["a"].node._links.parking.orders
-    must_wait = type(parked).must_wait
+    must_wait = knowledge.must_wait
 
     def ask_only_other_links(end, *args):
         if end is parked:
             pytest.fail("the requests that wait were looked at again")
         return must_wait(end, *args)
 
-    monkeypatch.setattr(type(parked), "must_wait", ask_only_other_links)
+    monkeypatch.setattr(knowledge, "must_wait", ask_only_other_links)
     cluster.inject("kill_station", "a:b", for_s=0.1)
     assert run_to_end(cluster, cluster.app("a").order("c", ONE_PAIR)) == ["fulfilled"]
 

@@ -3,6 +3,7 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.link import troubles
 from entlink.model.orders import Terms
 from tests.support.virtual import audited, link, run_to_end
 
@@ -61,7 +62,7 @@ def test_a_nodes_own_pause_is_not_held_against_its_peer(node, peer, pause_s):
     cluster.run_until(lambda: end.peer.backlog)
     end.peer.probe()
     end.peer.transmit(process.now(), [])
-    assert end.trouble(process.now() + pause_s * 10**9) is None
+    assert troubles.of_link(end, process.now() + pause_s * 10**9) is None
 
 
 def test_an_earlier_pause_does_not_make_a_cut_look_like_a_lack_of_cpu():

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Span, Timing
-from entlink.link.end import End
+from entlink.link import knowledge
 from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, SECOND
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
@@ -94,8 +94,8 @@ def test_a_flood_of_cancelled_orders_leaves_places_for_a_bystander():
 
 @pytest.mark.xfail(reason="each turn looks at every parked request", raises=AssertionError)
 def test_parked_cancellations_cost_in_proportion_to_their_number(monkeypatch):
-    looks, lacks_word = [], End.lacks_word
-    monkeypatch.setattr(End, "lacks_word", lambda *args: looks.append(1) or lacks_word(*args))
+    looks, lacks_word = [], knowledge.lacks_word
+    monkeypatch.setattr(knowledge, "lacks_word", lambda *args: looks.append(1) or lacks_word(*args))
     cluster = Cluster([LINK], ("flood",))
     cluster.inject("cut", "a:b", 0.05)
     flood = cluster.app("b", "flood")

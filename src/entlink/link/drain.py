@@ -42,11 +42,8 @@ class LinkDrain(metaclass=Slotted):
         leads: bool,
     ) -> None:
         self.count = count
-        self.is_on = is_drained(count)
         self.rests = False
         """Whether this end has stopped serving, which only a new epoch undoes."""
-        self.refuses = self.is_on
-        """Whether new orders are refused. That lasts until the rest is over."""
         self.retests = False
         """Whether the link has vouched for nothing since its rest."""
         self.peer_drains = False
@@ -61,16 +58,24 @@ class LinkDrain(metaclass=Slotted):
         self._alarms = alarms
         self._changed = changed
 
+    @property
+    def is_on(self) -> bool:
+        return is_drained(self.count)
+
+    @property
+    def refuses(self) -> bool:
+        """Whether new orders are refused. That lasts until the rest is over."""
+        return self.rests or is_drained(self.count)
+
     def hear(self, count: int, now: int) -> None:
         book = self._replica.book
         is_news = (count := max(count, book.drains.count)) > self.count
         if count > book.drains.count:
             self._replica.save(Drains(count), urgent=True)
         if is_news:
-            was_on, self.count, self.is_on = self.is_on, count, is_drained(count)
+            was_on, self.count = self.is_on, count
             if was_on != self.is_on:
                 _log.info("%s is %s", book.link, "drained" if self.is_on else "no longer drained")
-            self.note_rest(self.rests)
             self._peer.send(Drains(count))
             self._changed(now)
         if self.is_on:
@@ -97,7 +102,7 @@ class LinkDrain(metaclass=Slotted):
             self._stop_attempts()
 
     def note_rest(self, rests: bool) -> None:
-        self.rests, self.refuses = rests, rests or self.is_on
+        self.rests = rests
 
     def _stop_attempts(self) -> None:
         """The device forgets its rule. The ends' nonces differ, so the station asks for no test."""

@@ -1,11 +1,9 @@
 """One end of a link. It owns the link's parts and channels, and passes each message to its part."""
 
-import logging
 from collections import deque
 from typing import Any
 
 from msgspec import msgpack
-from msgspec.structs import replace
 
 from entlink.hardware import device
 from entlink.link.alarms import Alarms
@@ -36,10 +34,8 @@ from entlink.link.usage.holds import HoldTimes
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
-from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.names import link_name
-from entlink.model.orders import Cause, Quote, Reason, Terms
-from entlink.model.refusals import NO_FAULT, refusal
+from entlink.model.orders import Reason
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
@@ -50,7 +46,6 @@ from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Route
 from entlink.wire.usage import UsageRows
 
-_log = logging.getLogger("entlink.link")
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
 _EARLY_NS = 5 * MS
 """The lead need not hear of qubits that are freed within this of their hold's end."""
@@ -243,83 +238,6 @@ class End(metaclass=Slotted):
         if self.grants.needs_the_time:
             self.grants.follow_turns(None, now)
         return min(alarms.values()) if alarms else NEVER
-
-    def trouble(self, now: int, deadline_ns: int = 0) -> Reason | None:
-        """Why this end would refuse any order now. One with a long deadline can outwait a stall."""
-        if self.is_removed and self.replica.caught_up:  # Until then it may be a repeat.
-            return Reason.NO_SUCH_LINK
-        if self.disks.stop_orders(now):  # which also keep a link from catching up
-            return Reason.DISK_TROUBLE
-        if not self.replica.caught_up:
-            is_under_way = self.peer.session and not self.replica.awaits_operator
-            return Reason.CATCHING_UP if is_under_way else Reason.LINK_DOWN
-        is_stalled = self.peer.is_stalled(now)
-        is_down = is_stalled and self.peer.is_down(now, 4 * self.ration.strain.waits.slow_ns)
-        if self.replica.state is not SERVING or is_down:
-            return Reason.LINK_DOWN
-        if self.leads and self.book.has_gaps:  # It cannot tell a repeat from a new order.
-            return Reason.CATCHING_UP
-        own, theirs = self.own_trouble(now), self.role.trouble()
-        if not (own or theirs or is_stalled):
-            return None
-        for reason in own, theirs:
-            if reason not in NO_FAULT:
-                return reason
-        if Reason.DRAINING in (own, theirs):
-            return Reason.DRAINING
-        return Reason.OVERLOADED if deadline_ns <= ANSWER_PATIENCE_NS else None
-
-    def objection(self, terms: Terms, now: int) -> Quote | None:
-        """The refusal that the link's trouble earns these terms."""
-        if (reason := self.trouble(now, terms.deadline_ns)) is None:
-            return None
-        if self.drain.is_on and reason is not Reason.NO_SUCH_LINK:
-            return refusal(Reason.DRAINING)  # Any other trouble may be the planned work itself.
-        if reason is Reason.OVERLOADED:
-            return replace(refusal(reason), cause=self.cause_of_delay(now))
-        return refusal(reason)
-
-    def cause_of_delay(self, now: int) -> Cause:
-        """A stall and a brief cut look alike, and `delay` is true of both."""
-        strain = self.ration.strain
-        is_silent = self.peer.is_stalled(now) or self.hardware.trouble(now) or self.role.trouble()
-        # Only long waits for a CPU can explain a silence.
-        is_busy = strain.waits.slow_ns or (not is_silent and (strain.gap_ns or strain.was_late))
-        return self.disks.cause_of_delay(now) or (Cause.CPU if is_busy else Cause.DELAY)
-
-    def is_timed(self, order: LinkOrder) -> bool:
-        """Whether this end has the order's deadline, or a guess that the peer cannot better."""
-        may_move = order.uncertainty_ns and deadlines.is_outdated(order, self.clock)
-        is_final = not may_move or self.deadlines_moved_to == self.clock.name
-        return order.expires is not None and is_final
-
-    def must_wait(self, name: str) -> bool:
-        """Whether this end cannot yet answer for an order, or check what is said of it."""
-        unanswered = name not in self.book.open and self.host.link_of_request.get(name) == self.link
-        is_unsure = name in self.fences.inherited or self.book.is_damaged(name)
-        return unanswered or is_unsure or not self.replica.caught_up
-
-    def lacks_word(self, name: str, since: int, opened: int = 0) -> bool:
-        """Whether an order that this end lacks may have existed at that time all the same.
-
-        A removed link may have no peer to ask, and admits no orders that this end could miss. But
-        an order that was `opened` after all that this disk has shows that the disk is old. The
-        network file may then be old too, and the link serving.
-        """
-        if self.book.may_lack(name):
-            return True
-        if self.book.removed.is_in_force:
-            is_unseen = opened > self.book.last_stamp and not self.peer_word.is_since(since)
-            return is_unseen or not self.replica.caught_up
-        return self.book.has_gaps or not self.peer_word.is_since(since)
-
-    def own_trouble(self, now: int) -> Reason | None:
-        if self.host.log.trouble:
-            return Reason.DISK_TROUBLE
-        trouble = self.hardware.trouble(now)
-        if (self.host.draining or self.drain.refuses) and trouble in NO_FAULT:
-            return Reason.DRAINING
-        return trouble
 
     def follow_sessions(self, now: int) -> None:
         """Any new session ends the epoch, as a herald or a command may have gone with the old."""

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from entlink.hardware.device import Occupied
+from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines
@@ -98,7 +99,7 @@ class Follower:
 
     def new_condition(self, now: int) -> None:
         end, told = self._end, self._condition
-        hardware, trouble = end.hardware, end.own_trouble(now)
+        hardware, trouble = end.hardware, troubles.of_own_end(end, now)
         end.hardware_trouble = hardware.trouble(now)
         moved = deadlines.corrections(end.book.open.values(), end.clock)
         times = end.clock.name, moved, self._vouching.tested_at(now)

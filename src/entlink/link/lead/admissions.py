@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.lead.backlogs import Backlogs
 from entlink.link.lead.epochs import Epochs
@@ -109,7 +110,7 @@ class Admissions:
                 return
             self._answer(ticket, limits.bounded(work.quote), now)
         elif epoch is not self._epochs.current:
-            quote = end.objection(ticket.terms, now) or refusal(Reason.CATCHING_UP)
+            quote = troubles.objection(end, ticket.terms, now) or refusal(Reason.CATCHING_UP)
             self._answer(ticket, quote, now)
         elif is_late or (work and end.clock.at_least(now) - work.not_before > _PREPARE_WITHIN_NS):
             self._answer(ticket, kept_waiting(ticket.terms), now)
@@ -136,7 +137,9 @@ class Admissions:
         end, record, epoch = self._end, order.record, self._epochs.current
         reason = record.failure or (record.verdict and record.verdict.reason)
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
-        is_calm = epoch and record.opened >> STAMP_BITS == epoch.number and not end.trouble(now)
+        is_calm = (
+            epoch and record.opened >> STAMP_BITS == epoch.number and not troubles.of_link(end, now)
+        )
         if not (is_plain and is_calm and record.chance):
             return
         if reason == Reason.DEADLINE:
@@ -164,7 +167,7 @@ class Admissions:
         end, ticket = self._end, request.ticket
         flow, book = flow_of(ticket.name), end.book
         is_unready = request.clock != end.clock.name or not self.reservations.are_restored(now)
-        if quote := end.objection(ticket.terms, now):
+        if quote := troubles.objection(end, ticket.terms, now):
             return quote
         reason = Reason.CATCHING_UP if is_unready else None
         if reason is None and request.holder is not None:
@@ -220,7 +223,9 @@ class Admissions:
             wait = self.policy.lobby.waits.get(job)
             if job not in self._waiting:
                 self.policy.remove(job, link_now)
-            elif (quote := end.objection(self._waiting[job].ticket.terms, now)) or not wait:
+            elif (
+                quote := troubles.objection(end, self._waiting[job].ticket.terms, now)
+            ) or not wait:
                 self.policy.remove(job, link_now)
                 ticket = self._waiting.pop(job).ticket
                 self._answer(ticket, quote or refusal(Reason.CATCHING_UP), now)

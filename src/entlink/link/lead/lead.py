@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from msgspec.structs import astuple, replace
 
 from entlink.hardware.device import Occupied
+from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
@@ -185,7 +186,7 @@ class Lead(metaclass=Slotted):
                 continue
             if rules.acknowledged(record) >= record.committed:
                 lingered = now - since >= short_ns
-            elif not order.stored and end.trouble(now) in GIVEN_UP:
+            elif not order.stored and troubles.of_link(end, now) in GIVEN_UP:
                 lingered = False  # An end may still await its outcomes.
             else:
                 order.waited_ns += served_ns if since < now else 0

@@ -5,6 +5,7 @@ be out of date, so each needs its peer's word from after the request came: see `
 Another application's order gets the same answers as one that does not exist.
 """
 
+from entlink.link import knowledge
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
@@ -34,7 +35,7 @@ def answer(
             if isinstance(request, Resume):
                 connection.send(Status(name, "catching_up", claim=request.claim))
             return
-        if link.end.lacks_word(name, arrived, held_order(request)):
+        if knowledge.lacks_word(link.end, name, arrived, held_order(request)):
             links.parking.await_word(link.end, connection, request, arrived, now)
             return
     if isinstance(request, Verdict):
@@ -63,7 +64,7 @@ def answer_cancel(
         connection.await_link(request.peer)
         return
     possible, opened = ([named], request.opened) if named else ([*links], 0)
-    unsure = [link for link in possible if link.end.lacks_word(name, arrived, opened)]
+    unsure = [link for link in possible if knowledge.lacks_word(link.end, name, arrived, opened)]
     awaited = [link for link in unsure if link.end.peer_word.can_come(now)]
     for link in awaited:
         links.stirred[link] = None

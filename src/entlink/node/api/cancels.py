@@ -1,5 +1,6 @@
 """Requests to cancel an order. `ok` says that the order will not go on, after any fault."""
 
+from entlink.link import knowledge
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
@@ -30,7 +31,7 @@ def handle(
     incoming_on = links.to(origin_of(name))
     if link is None and incoming_on and not incoming_on.end.replica.caught_up:
         link = incoming_on  # This disk may have lost the order.
-    if link and link.end.must_wait(name):
+    if link and knowledge.must_wait(link.end, name):
         asked = link.placing.asked.get(name)
         if not (asked and asked.connection is None and (is_own or is_operator)):
             links.parking.park(name, link.end, connection, request, arrived or now)

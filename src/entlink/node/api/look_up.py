@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from entlink.link import stages
+from entlink.link import knowledge, stages
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Quote
@@ -27,7 +27,7 @@ def link_of(
         return links.use(connection.reading[name])
     if not isinstance(request, Ack) and request.peer:
         link = links.to(request.peer)
-        if link and (link.end.must_wait(name) or link.end.book.has(name)):
+        if link and (knowledge.must_wait(link.end, name) or link.end.book.has(name)):
             return link
         if link and link.end.book.may_lack(name):
             return link

@@ -1,5 +1,6 @@
 """New orders and quotes: answered at once if this end can, or else put to the link's lead."""
 
+from entlink.link import troubles
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
 from entlink.model.names import order_name
@@ -56,9 +57,12 @@ class Ordering:
         elif is_new and link.end.book.lacks.uncopied and link.end.book.may_lack(name):
             # The peer could not be asked whether this is a repeat.
             link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now, submitted)
-        elif is_new and (quote := link.end.objection(ticket.terms, now)):
+        elif is_new and (quote := troubles.objection(link.end, ticket.terms, now)):
             # A drain hides that the link is down, and the peer may have admitted an earlier try.
-            is_cut = quote.reason is Reason.DRAINING and link.end.trouble(now) is Reason.LINK_DOWN
+            is_cut = (
+                quote.reason is Reason.DRAINING
+                and troubles.of_link(link.end, now) is Reason.LINK_DOWN
+            )
             is_unsure = is_cut and not connection.is_first_with(name, submitted)
             link.tally.refuse(connection, ticket, quote, now, submitted, is_given_up=is_unsure)
         elif is_new and (quote := link.end.ration.objection(ticket, now, withheld)):
@@ -78,7 +82,9 @@ class Ordering:
             self._clients.config.name, connection.app, f"?{self._quotes}"
         )  # not a valid ID
         ticket = self._ticket(name, connection, request.terms, "", ())
-        if quote := link.end.objection(ticket.terms, now) or link.end.ration.objection(ticket, now):
+        if quote := troubles.objection(link.end, ticket.terms, now) or link.end.ration.objection(
+            ticket, now
+        ):
             connection.send(client.Quoted(request.ref, quote))
         else:
             deadline = request.now + request.terms.deadline_ns

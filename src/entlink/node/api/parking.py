@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec import json
 
+from entlink.link import knowledge
 from entlink.link.end import End
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.model.names import origin_of
@@ -64,7 +65,7 @@ class _Queue:
     def take_last_words(self, end: End) -> list[tuple[str, _Parked]]:
         """The closed clients' requests that need wait no longer, each with its order."""
         taken = []
-        for key in [key for key in self.last_words if not end.must_wait(key[0])]:
+        for key in [key for key in self.last_words if not knowledge.must_wait(end, key[0])]:
             name, app, _, kind = key
             if end.book.may_lack(name):
                 end.archive_copy.ask(name)
@@ -100,7 +101,7 @@ class Parking:
         self, name: str, end: End, connection: ClientConnection, request: _Request, arrived: int
     ) -> None:
         """Keep the request until the link can answer for an order of this name."""
-        if isinstance(request, client.Cancel | client.Verdict) and end.must_wait(name):
+        if isinstance(request, client.Cancel | client.Verdict) and knowledge.must_wait(end, name):
             order = end.book.open.get(name)
             if order and (order.app == connection.app or self._is_operator(connection)):
                 order.is_unwanted = True
@@ -181,7 +182,7 @@ class Parking:
                 for then in queue.inquiries.pop(name):
                     then(now)
         for name, waiting in list(queue.by_order.items()):
-            if not (end.must_wait(name) or _all_await_word(name, waiting, end, now)):
+            if not (knowledge.must_wait(end, name) or _all_await_word(name, waiting, end, now)):
                 self.retry(end, name, now)
             elif end.book.lacks.uncopied:
                 end.archive_copy.ask(name)
@@ -237,7 +238,7 @@ def _all_await_word(name: str, waiting: list[_Parked], end: End, now: int) -> bo
     first = {parked.connection: parked for parked in reversed(waiting)}
     return all(
         (parked.needs_word or end.book.may_lack(name))
-        and end.lacks_word(name, parked.arrived, held_order(parked.request))
+        and knowledge.lacks_word(end, name, parked.arrived, held_order(parked.request))
         and (type(parked.request) is not client.Cancel or end.peer_word.can_come(now))
         for parked in first.values()
         if not parked.awaits_pong(now)

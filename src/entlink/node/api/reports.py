@@ -1,5 +1,6 @@
 """A node's account of its links, for applications and operators."""
 
+from entlink.link import troubles
 from entlink.link.hardware.qubits import hold_ns_of
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
@@ -30,7 +31,7 @@ _DISAGREEMENTS: dict[type[Mismatch], Disagreement] = {
 
 
 def state(link: ServedLink, now: int) -> LinkState:
-    match link.end.trouble(now):
+    match troubles.of_link(link.end, now):
         case Reason.CATCHING_UP:
             return "catching_up"
         case Reason.LINK_DOWN | Reason.DISK_TROUBLE | Reason.NO_SUCH_LINK:
@@ -95,7 +96,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
         removals=end.config.removals,
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
-        trouble=end.trouble(now) or (Reason.DRAINING if end.drain.peer_drains else None),
+        trouble=troubles.of_link(end, now) or (Reason.DRAINING if end.drain.peer_drains else None),
         disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
         incarnation=end.config.parties.own.number,
         has_whole_history=end.replica.has_merged and end.book.is_whole,

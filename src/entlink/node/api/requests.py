@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from functools import partial
 
+from entlink.link import knowledge
 from entlink.link.order import LinkOrder
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason
@@ -233,7 +234,11 @@ class Requests:
         if not ((order := self._find(link, connection, request, now, arrived)) and link):
             return
         knows_more = statements.knows_more(link.end.link, connection.client, request, order)
-        if knows_more and link.end.lacks_word(order.name, arrived) and not connection.closed:
+        if (
+            knows_more
+            and knowledge.lacks_word(link.end, order.name, arrived)
+            and not connection.closed
+        ):
             # The answer would be `unknown`, but it may be this node that is out of date.
             self._parking.await_word(link.end, connection, request, arrived, now)
             return
@@ -257,7 +262,7 @@ class Requests:
         """The order that the request may act on now. Without one, it is parked or answered here."""
         if link:
             name, end = request.order, link.end
-            may_wait = self._parking.orders or end.must_wait(name)
+            may_wait = self._parking.orders or knowledge.must_wait(end, name)
             if may_wait and self._must_park(connection, request, link):
                 self._parking.park(name, end, connection, request, arrived)
                 return None
@@ -288,7 +293,7 @@ class Requests:
         name = request.order
         if self._parking.orders and self._parking.end_of(name, connection) is link.end:
             return True
-        if not (link.end.must_wait(name) or link.end.book.may_lack(name)):
+        if not (knowledge.must_wait(link.end, name) or link.end.book.may_lack(name)):
             return False
         if isinstance(request, client.Verdict) and made_no_order(link, connection, request):
             return False

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from entlink.link import stages
+from entlink.link import knowledge, stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
@@ -101,7 +101,7 @@ class Claims:
             return
         request, record, replica = claim.request, order.record, self._end.replica
         if claim.place is Seating.WAIT:
-            if self._end.is_timed(order) or record.ended or not claim.is_wanted:
+            if knowledge.is_timed(self._end, order) or record.ended or not claim.is_wanted:
                 self._start_over(order.name, now)
             return
         if request.send_from < order.cursor.through and not replica.is_safely_settled(order):
@@ -113,7 +113,11 @@ class Claims:
             is_decided = outcome(self._end, order)[0] != "running"
             if not (holding or is_over) or not replica.is_safe(order):
                 return
-            if holding and claim.is_wanted and not (is_decided or self._end.is_timed(order)):
+            if (
+                holding
+                and claim.is_wanted
+                and not (is_decided or knowledge.is_timed(self._end, order))
+            ):
                 return  # The new holder needs the time to its deadline.
             if not holding:  # The order ended before it could be taken over.
                 is_gone = request.if_abandoned or not self._readers.has_holder(order)
@@ -158,7 +162,7 @@ class Claims:
             stage=end.replica.stage(order),
             state=outcome(end, order)[0],
             reader=reader.client if reader else "",
-            is_timed=end.is_timed(order),
+            is_timed=knowledge.is_timed(end, order),
             is_alive=end.host.is_alive(present.lifeline),
             may_be_fulfilled=statements.may_be_fulfilled(end, claim.client, request, order, now),
         )

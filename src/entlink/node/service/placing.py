@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from entlink.link import troubles
 from entlink.link.end import End
 from entlink.link.line import last_call
 from entlink.link.order import LinkOrder
@@ -204,9 +205,9 @@ class Placing:
     def _why_unanswered(self, terms: Terms, now: int) -> Quote:
         """A peer that is late for one order may only have stalled, so its link is not down."""
         end = self._end
-        if end.trouble(now) not in (*NO_FAULT, Reason.DISK_TROUBLE):
+        if troubles.of_link(end, now) not in (*NO_FAULT, Reason.DISK_TROUBLE):
             return replace(_LINK_DOWN, cause=end.disks.cause_of_delay(now))
-        return replace(kept_waiting(terms), cause=end.cause_of_delay(now))
+        return replace(kept_waiting(terms), cause=troubles.cause_of_delay(end, now))
 
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)

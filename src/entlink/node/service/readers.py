@@ -3,7 +3,7 @@
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from entlink.link import stages
+from entlink.link import stages, troubles
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.replica import SERVING
@@ -312,7 +312,7 @@ class Readers(metaclass=Slotted):
         reader, record = self._readers.get(order.name), order.record
         is_unanswered = order.side == REQUESTER and reader and not reader.announced
         if is_unanswered and not (record.ended or _is_accepted(record)):
-            self._end.cancel(order, self._end.trouble(now) or Reason.NOT_ACCEPTING, now)
+            self._end.cancel(order, troubles.of_link(self._end, now) or Reason.NOT_ACCEPTING, now)
 
     def _refuse(
         self, order: LinkOrder, connection: ClientConnection, reason: Reason, now: int

@@ -5,7 +5,7 @@
 
 from msgspec.structs import replace
 
-from entlink.link import stages
+from entlink.link import stages, troubles
 from entlink.link.end import End
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
@@ -198,7 +198,7 @@ class Verdicts:
         if not is_overdue or stages.knowledge(order) is stages.FAILURE:
             return False
         holder = self._clients.find(order.app, order.holder)
-        if holder is None or self._end.trouble(now) in GIVEN_UP:
+        if holder is None or troubles.of_link(self._end, now) in GIVEN_UP:
             return False  # With the peer down, its verdicts come only a few at a time.
         return (self._pulses.take(order, holder, now) or 0) >= 2
 
