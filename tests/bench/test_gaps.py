@@ -3,6 +3,7 @@
 from entlink.lab.audit.records import VERSION, ClockSample, Fault, Header, Killed
 from entlink.lab.bench.multihost.gaps import Probes
 from entlink.lab.bench.multihost.kit import ReplayPlan
+from entlink.lab.bench.multihost.moves import Move
 from entlink.lab.bench.settings import Settings
 from entlink.lab.scenario import Link, Order, Scenario
 from entlink.model.time import MS
@@ -16,14 +17,15 @@ PLAN = ReplayPlan(
     settings=Settings(1, 10, "entlink"),
     node_hosts={"a": "x", "b": "y", "c": "x"},
     station_hosts={"a:b": "x", "a:c": "x", "b:c": "y"},
+    application_hosts={"a": "x", "b": "y", "c": "x"},
 )
 CLOCK = "x/life/boot"
 
 
-def cuts(answered_ms, end_ms):
+def cuts(answered_ms, end_ms, *moves):
     samples = [ClockSample(at * MS, at * MS + 1, "y/life/boot", at) for at in answered_ms]
-    probes = Probes(PLAN, Scenario(LINKS), [Header(VERSION, CLOCK), *samples])
-    records = probes.cuts(probes.silences({CLOCK: end_ms * MS}))
+    probes = Probes(PLAN, Scenario(LINKS), [Header(VERSION, CLOCK), *samples], moves)
+    records = *probes.cuts(probes.silences({CLOCK: end_ms * MS})), *probes.takeovers()
     return [(r.t // MS, r.until // MS, r.target) for r in records if isinstance(r, Fault)]
 
 
@@ -50,3 +52,19 @@ def test_a_longer_silence_cuts_only_the_links_between_the_two_hosts():
 
 def test_a_silence_that_never_ends_lasts_to_the_end_of_the_run():
     assert cuts([0, 400], end_ms=9000) == [(400, 9000, "a:b"), (400, 9000, "b:c")]
+
+
+def test_a_lost_host_excuses_its_links_only_until_they_are_taken_over():
+    move = Move("b", "y", "z", CLOCK, 3000 * MS)
+    assert cuts([0, 400], 9000, move) == [(400, 3000, "a:b"), (400, 3000, "b:c")]
+
+
+def test_a_move_lasts_from_the_last_answer_until_its_destination_hears_of_it():
+    move = Move("b", "y", "x", CLOCK, 3000 * MS)
+    assert (400, 3000, "b") in cuts([0, 400, 8000], 9000, move)
+
+
+def test_a_host_that_is_cut_off_does_not_speak_for_the_nodes_that_it_lost():
+    move = Move("a", "x", "z", "z/life/boot", 3000 * MS)
+    probes = cuts([0, 400], 9000, move)
+    assert [each for each in probes if ":" in each[2]] == [(400, 9000, "b:c")]

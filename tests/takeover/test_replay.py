@@ -1,10 +1,15 @@
-"""`entlink bench` strikes whole hosts."""
+"""Replays in which whole hosts are lost."""
 
 import json
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
 
 import pytest
 
 from entlink.cli import main
+from entlink.lab.bench.etcd import LocalEtcd
 from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.scenario import Fault, Link, Order, Scenario, write_scenario
 from tests.support.sites import need_etcd
@@ -34,3 +39,37 @@ def test_two_faults_of_one_host_must_not_overlap(tmp_path, capsys):
     faults = [Fault(1, "cut_host", "a", 4), Fault(2, "kill_host", "*", 1)]
     assert bench(tmp_path, faults, "--virtual") == 2
     assert "strike one host at once" in capsys.readouterr().err
+
+
+def test_a_replay_across_machines_follows_a_host_that_is_lost_for_good(tmp_path, capsys):
+    need_etcd()
+    scenario, kits, shares, out = (str(tmp_path / name) for name in ("in", "kits", "shares", "out"))
+    write_scenario(Scenario(LINKS[:1], ORDERS[:1]), tmp_path / "in")
+    hosts = victim, other, standby = "127.0.0.1", "127.0.0.2", "127.0.0.3"
+    with LocalEtcd(tmp_path / "etcd") as etcd, ExitStack() as stack:
+        options = "--hosts", f"{victim},{other}", "--standby", standby, "--expendable", victim
+        options += "--drain", "20"
+        assert (
+            main(["multihost", "prepare", scenario, "--out", kits, "--etcd", etcd.url, *options])
+            == 0
+        )
+        running = {}
+        for host in hosts:
+            command = "multihost", "run", f"{kits}/{host}", "--out", f"{shares}/{host}"
+            running[host] = stack.enter_context(
+                subprocess.Popen([sys.executable, "-m", "entlink", *command])
+            )
+            stack.callback(running[host].kill)
+        records = tmp_path / "shares" / standby / "history"
+        while not any(b'"cursor"' in part.read_bytes() for part in records.glob("*.jsonl*")):
+            assert running[standby].poll() is None
+            time.sleep(0.02)
+        running.pop(victim).kill()
+        assert [process.wait() for process in running.values()] == [0, 0]
+
+    survivors = (f"{shares}/{host}" for host in running)
+    assert main(["multihost", "merge", scenario, *survivors, "--out", out]) == 0
+    assert f"{standby} took over 1 of {victim}'s nodes" in "".join(capsys.readouterr())
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["failure_reasons"] == {"cancelled": 1}
+    assert report["leftovers"]["silent_nodes"] == 0

@@ -13,6 +13,7 @@ from pathlib import Path
 from entlink.cli import numbers
 from entlink.cli.bench import add_settings, expected_failures, print_summary, say, settings_of
 from entlink.cli.errors import CommandError
+from entlink.cli.takeover import add_takeover_options, plan_of, words
 from entlink.lab.bench.host_faults import hosting_for
 from entlink.lab.bench.multihost.kit import Kit, prepare
 from entlink.lab.bench.multihost.merge import find_shares, merge
@@ -31,7 +32,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     step.add_argument("--hosts", required=True, metavar="A,B,...", help="names or IP addresses")
     step.add_argument("--out", type=Path, required=True, metavar="DIR", help="gets DIR/HOST")
     step.add_argument("--base-port", type=int, metavar="N", help="each host's lowest port")
+    step.add_argument(
+        "--expendable",
+        type=words,
+        default=(),
+        metavar="HOST,...",
+        help="with --etcd: hosts that you will strike, whose applications run on the standbys",
+    )
     add_settings(step)
+    add_takeover_options(step)
     step.set_defaults(step=_prepare)
 
     step = steps.add_parser("run", help="play this host's share; run it again after a crash")
@@ -70,7 +79,10 @@ def _prepare(args: argparse.Namespace) -> int:
     scenario = read_scenario(args.folder)
     if hosting_for(scenario.faults):
         raise CommandError("only `entlink bench` can strike a whole host")
-    for kit in prepare(title, scenario, settings_of(args), hosts, args.base_port, args.out):
+    settings, takeover = settings_of(args), plan_of(args)
+    for kit in prepare(
+        title, scenario, settings, hosts, args.base_port, args.out, takeover, args.expendable
+    ):
         print(kit.folder)
     return 0
 

@@ -3,7 +3,7 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -45,15 +45,19 @@ def open_stage(
     parts: Path,
     clock: str,
     host: str | None = None,
+    used_nodes: Collection[str] | None = None,
 ) -> Iterator["ReplayStage"]:
-    """Start all that is placed on `host`. Its records go into `parts`, with times on `clock`."""
+    """Start all that is placed on `host`, and the applications of `used_nodes`.
+
+    By default that is everything. The records go into `parts`, with times on `clock`.
+    """
     linux.raise_open_file_limit()
     network = load_network(layout)
-    here = {name for name, part in network.parts.items() if host in (None, part.host)}
+    here = set(network.parts_on(host))
     stations = {name: link.station for name, link in network.links.items() if link.station in here}
     nodes = [node for node in network.nodes if node in here]
-    seed = settings.seed
-    supervisor = LocalHosts(layout, seed) if network.takeover else Supervisor(layout, host, seed)
+    seed, is_all_hosts = settings.seed, network.takeover and host is None
+    supervisor = LocalHosts(layout, seed) if is_all_hosts else Supervisor(layout, host, seed)
     with (
         supervisor,
         Recorder(next_part(parts), clock) as recorder,
@@ -62,25 +66,32 @@ def open_stage(
         injectors: list[Injector | HostInjector] = [Injector(supervisor, steps, recorder.write)]
         if isinstance(supervisor, LocalHosts):
             injectors.append(HostInjector(supervisor, scenario.faults, recorder.write))
-        with Pool(
-            scenario, deal(scenario, here, settings.generators), layout, parts, clock
-        ) as pool:
-            yield ReplayStage(scenario, nodes, supervisor, pool, injectors)
+        seats = deal(scenario, nodes if used_nodes is None else used_nodes, settings.generators)
+        with Pool(scenario, seats, layout, parts, clock) as pool:
+            yield ReplayStage(scenario, host, supervisor, pool, injectors)
 
 
 class ReplayStage:
     def __init__(
         self,
         scenario: Scenario,
-        nodes: list[str],
+        host: str | None,
         supervisor: Site,
         pool: Pool,
         injectors: list[Injector | HostInjector],
     ) -> None:
         self.supervisor = supervisor
-        self._scenario, self._nodes = scenario, nodes
+        self._scenario, self._host = scenario, host
         self._pool, self._injectors = pool, injectors
         self._next_progress_s = 0.0
+
+    @property
+    def _nodes(self) -> list[str]:
+        """Those that are here now, which a take-over changes."""
+        if self._host is None:
+            return self._scenario.nodes
+        nodes = load_network(self.supervisor.layout).nodes
+        return [name for name, node in nodes.items() if node.host == self._host]
 
     @property
     def accepting(self) -> bool:

@@ -1,18 +1,20 @@
 """A kit is the folder that one host needs for one replay: the plan, scenario and its secrets."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from entlink.lab.bench.errors import BenchError
+from entlink.lab.bench.multihost.moves import node_hosts, station_hosts
 from entlink.lab.bench.settings import Settings, create_network_for
 from entlink.lab.scenario import Scenario, write_scenario
 from entlink.runtime.config import addresses, files
-from entlink.runtime.config.export import export_host
+from entlink.runtime.config.export import export_hosts
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.setup import TakeoverPlan
 
 
 class ReplayPlan(files.Versioned):
@@ -27,6 +29,12 @@ class ReplayPlan(files.Versioned):
     node_hosts: dict[str, str]
     station_hosts: dict[str, str]
     """By link."""
+    application_hosts: dict[str, str]
+    """By node."""
+
+    def nodes_used_from(self, host: str) -> list[str]:
+        """The nodes whose applications run on a host."""
+        return [node for node, where in self.application_hosts.items() if where == host]
 
 
 class Manifest(files.Versioned):
@@ -56,36 +64,49 @@ def prepare(
     title: str,
     scenario: Scenario,
     settings: Settings,
-    hosts: Sequence[str],
+    working: Sequence[str],
     base_port: int | None,
     folder: Path,
+    takeover: TakeoverPlan | None = None,
+    expendable: Collection[str] = (),
 ) -> list[Kit]:
-    """Write a kit for each host, in a subfolder of its name."""
+    """Write a kit for each host, in a subfolder of its name.
+
+    The applications of an `expendable` host run on their nodes' standbys, and so outlive it.
+    """
+    hosts = [*working, *(takeover.spares or () if takeover else ())]
     kits = [Kit(folder / host) for host in hosts]
-    if len(set(hosts)) < len(hosts) or len(hosts) > len(scenario.nodes):
+    if expendable and not (takeover and set(expendable) <= set(working)):
+        raise BenchError("--expendable needs --etcd, and names some of --hosts")
+    if len(set(hosts)) < len(hosts) or len(working) > len(scenario.nodes):
         raise BenchError("name each host once, and no more hosts than the scenario has nodes")
     if any(not host or "/" in host or host.startswith(".") for host in hosts):
         raise BenchError("each host must be a host name or an IP address")
     if taken := [kit.folder for kit in kits if kit.folder.exists()]:
         raise BenchError(f"{taken[0]} exists; each replay needs new kits")
     with TemporaryDirectory() as scratch:
-        layout = create_network_for(scenario, Path(scratch), settings, hosts, base_port)
+        layout = create_network_for(scenario, Path(scratch), settings, working, base_port, takeover)
         network = load_network(layout)
-        beacon_port = max(part.port for part in network.parts.values()) + 1
+        ports = [part.port for part in network.parts.values()]
+        beacon_port = max(*ports, *(entry.port for entry in network.hosts.values())) + 1
         if base_port is None and addresses.is_loopback(hosts[0]):
             beacon_port = next(addresses.free_ports(min(hosts)))  # as the parts' ports were found
         plan = ReplayPlan(
             run=os.urandom(8).hex(),
             title=title,
-            hosts=list(hosts),
+            hosts=hosts,
             beacon_port=beacon_port,
             settings=settings,
-            node_hosts={name: node.host for name, node in network.nodes.items()},
-            station_hosts={n: network.stations[e.station].host for n, e in network.links.items()},
+            node_hosts=node_hosts(network),
+            station_hosts=station_hosts(network),
+            application_hosts={
+                name: node.standby if node.host in expendable else node.host
+                for name, node in network.nodes.items()
+            },
         )
         key = os.urandom(32)
+        export_hosts(layout, {kit.folder.name: kit.layout.directory for kit in kits})
         for host, kit in zip(hosts, kits, strict=True):
-            export_host(layout, host, kit.layout.directory)
             write_scenario(scenario, kit.scenario)
             files.write_private({kit.manifest: Manifest(plan, host, key)})
     return kits

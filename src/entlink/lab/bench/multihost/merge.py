@@ -1,5 +1,6 @@
 """Joins the hosts' output folders into the records of one replay."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -57,7 +58,16 @@ def merge(
         say(f"{host} did not finish, or its output is missing: its pairs stay unverified")
 
     clock_parts = [part for share, _ in shares for part in parts_in(share.clocks)]
-    probes = Probes(plan, scenario, (record for part in clock_parts for record in read_part(part)))
+    samples = (record for part in clock_parts for record in read_part(part))
+    probes = Probes(plan, scenario, samples, [move for _, state in shares for move in state.moves])
+    taken = Counter(
+        (move.destination, move.origin, move.learnt_ns - since)
+        for move, since in probes.arrivals()
+        if move.target in plan.node_hosts
+    )
+    for (host, origin, after_ns), count in taken.items():
+        when = f"{after_ns / SECOND:.1f} s after it last heard that host"
+        say(f"{host} took over {count} of {origin}'s nodes, {when}")
     spans = {}
     for state, usage in finished.values():
         clock, start_ns = list(state.starts_ns.items())[-1]
@@ -81,6 +91,7 @@ def merge(
             RunStarted(start_ns),
             RunEnded(start_ns + length_ns),
             *probes.cuts(silences),
+            *probes.takeovers(),
             *probes.lost_history(finished),
             *probes.lost_writes(finished),
         )

@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +15,7 @@ from entlink.lab.audit import records
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.multihost.beacon import Beacon
 from entlink.lab.bench.multihost.kit import Kit, Manifest, ReplayPlan
+from entlink.lab.bench.multihost.moves import Move, MoveWatch
 from entlink.lab.bench.recording import Recorder, next_part, pack, tail_of
 from entlink.lab.bench.stage import POLL_S, ReplayStage, Say, open_stage
 from entlink.lab.bench.usage import Usage
@@ -41,6 +43,7 @@ class ShareState(files.Versioned):
     """Random. A host that comes back without its output folder has a new one."""
     starts_ns: dict[str, int] = {}  # noqa: RUF012
     """Time zero on each clock that the host has had."""
+    moves: list[Move] = []  # noqa: RUF012
     usage: Usage | None = None
     """Set once the host has finished and packed its records."""
 
@@ -89,16 +92,18 @@ def run_share(kit: Kit, share: ShareFolder, wait_s: float, say: Say) -> None:
     )
     if state.starts_ns:
         _record_restart(share, state, clock)
+    share_of = state.host, plan.nodes_used_from(state.host)
     with (
         _beaconing(manifest, share, clock, state.starts_ns.get(clock)) as beacon,
-        open_stage(scenario, kit.layout, plan.settings, share.history, clock, state.host) as stage,
+        open_stage(scenario, kit.layout, plan.settings, share.history, clock, *share_of) as stage,
     ):
         say(f"{state.host} is up; waiting for time zero")
         start_ns, ready_s = _await_start(stage, beacon, began_s + wait_s, say)
         state.starts_ns[clock] = start_ns
         _save(share, state)
         say(f"the scenario's clock reads {(now_ns() - start_ns) / SECOND:.1f} s")
-        usage = stage.play(start_ns, plan.settings.drain_s, say, alone=False)
+        with _noting_moves(kit, share, state, clock):
+            usage = stage.play(start_ns, plan.settings.drain_s, say, alone=False)
     usage.startup_s = ready_s and ready_s - began_s
     _pack_records(kit, share, state)
     state.usage = usage
@@ -205,6 +210,27 @@ def _beaconing(
             finally:
                 over.set()
                 thread.join()
+
+
+@contextmanager
+def _noting_moves(kit: Kit, share: ShareFolder, state: ShareState, clock: str) -> Iterator[None]:
+    known = {move.target: move.destination for move in state.moves}
+    watch = MoveWatch(kit.layout, clock, state.plan.node_hosts | state.plan.station_hosts | known)
+    over = threading.Event()
+
+    def note() -> None:
+        while not over.wait(POLL_S):
+            if moves := watch.news():
+                state.moves += moves
+                files.write_private({share.state: state})
+
+    with ThreadPoolExecutor(1) as thread:
+        noting = thread.submit(note)
+        try:
+            yield
+        finally:
+            over.set()
+        noting.result()
 
 
 def _pack_records(kit: Kit, share: ShareFolder, state: ShareState) -> None:
