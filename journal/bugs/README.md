@@ -276,6 +276,7 @@ What nodes record and report about how an order ended.
 
 - [A full list of lost runs cost good pairs](full-list-costs-good-pairs.md)
 - [An order's acknowledgements waited for another link](acks-parked-on-other-link.md)
+- [Parked requests slowed every turn](parked-requests-slow-every-turn.md)
 - [The load generator's backlog excused a slow client on a shared CPU](backlog-excuses-slow-client.md)
 - [A confirmed cancel was forgotten](cancel-forgotten.md)
 - [A cancel ended as `deadline`](cancel-with-peer-down.md)

@@ -92,7 +92,6 @@ def test_a_flood_of_cancelled_orders_leaves_places_for_a_bystander():
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 
-@pytest.mark.xfail(reason="each turn looks at every parked request", raises=AssertionError)
 def test_parked_cancellations_cost_in_proportion_to_their_number(monkeypatch):
     looks, lacks_word = [], knowledge.lacks_word
     monkeypatch.setattr(knowledge, "lacks_word", lambda *args: looks.append(1) or lacks_word(*args))

@@ -12,11 +12,16 @@ def is_timed(end: End, order: LinkOrder) -> bool:
     return order.expires is not None and is_final
 
 
+def is_unanswered(end: End, name: str) -> bool:
+    """Whether an order of this name has been asked for here, and may yet be admitted."""
+    return name not in end.book.open and end.host.link_of_request.get(name) == end.link
+
+
 def must_wait(end: End, name: str) -> bool:
     """Whether this end cannot yet answer for an order, or check what is said of it."""
-    unanswered = name not in end.book.open and end.host.link_of_request.get(name) == end.link
-    is_unsure = name in end.fences.inherited or end.book.is_damaged(name)
-    return unanswered or is_unsure or not end.replica.caught_up
+    if name in end.fences.inherited or not end.replica.caught_up:
+        return True
+    return name not in end.book.open and (end.book.is_damaged(name) or is_unanswered(end, name))
 
 
 def lacks_word(end: End, name: str, since: int, opened: int = 0) -> bool:

@@ -18,12 +18,12 @@ class PeerWord:
     def __init__(self, replica: Replica, channel: Channel) -> None:
         self._replica = replica
         self._channel = channel
-        self._wanted_since = self._heard_since = -NEVER
+        self._wanted_since = self.heard_since = -NEVER
         self._asked_in = 0  # the session in which an answer is owed
 
     def is_since(self, since: int) -> bool:
         """Whether the peer has answered a question that was sent at that time or later."""
-        return self._heard_since >= since
+        return self.heard_since >= since
 
     def can_come(self, now: int) -> bool:
         """Whether an answer is likely within a round trip, and would then prove an absence."""
@@ -48,5 +48,5 @@ class PeerWord:
             self._channel.send(Echo(echo.asked_at, is_answer=True))
             return
         assert self._asked_in == self._channel.session and echo.asked_at <= now
-        self._heard_since, self._asked_in = echo.asked_at, 0
+        self.heard_since, self._asked_in = echo.asked_at, 0
         self.ask_if_due(now)

@@ -1,7 +1,5 @@
 """One of a node's links: its end of the protocol, joined to the clients that use it."""
 
-from functools import partial
-
 from msgspec.structs import replace
 
 from entlink.link.end import End
@@ -45,7 +43,7 @@ class ServedLink(metaclass=Slotted):
         self.removal = Removal(end)
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
-        self.placing = Placing(end, self.readers, self.tally, partial(parking.retry, end))
+        self.placing = Placing(end, self.readers, self.tally, parking)
         self.verdicts = Verdicts(end, self.steps, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
         self.progress = Progress(end, self.steps, self.readers)

@@ -1,4 +1,9 @@
-"""Requests about an order that its link cannot answer for yet. Each link has a queue of its own."""
+"""Requests about an order that its link cannot answer for yet. Each link has a queue of its own.
+
+Thousands may wait for a peer that is cut off, so a turn looks only at the orders that are *awake*.
+One that awaits the lead's answer sleeps until that comes. One that awaits the peer's word sleeps
+until the link's `_Outlook` changes.
+"""
 
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -8,6 +13,7 @@ from msgspec import json
 
 from entlink.link import knowledge
 from entlink.link.end import End
+from entlink.link.history.entries import Lacks
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.model.names import origin_of
 from entlink.model.orders import Terms
@@ -37,16 +43,46 @@ class _Parked(NamedTuple):
         return now < self.pong_by and clock.is_pinged and clock.doubt_ns > 0
 
 
+class _Outlook(NamedTuple):
+    """All that can end a wait for the peer's word."""
+
+    heard_since: int
+    can_come: bool
+    is_cut_off: bool
+    has_gaps: bool
+    lacks: Lacks
+    removed_through: int | None
+
+    @classmethod
+    def of(cls, end: End, now: int) -> "_Outlook":
+        word, book = end.peer_word, end.book
+        is_cut_off = not end.peer.session or end.peer.is_silent(now)
+        through = book.last_stamp if book.removed.is_in_force else None
+        return cls(
+            word.heard_since, word.can_come(now), is_cut_off, book.has_gaps, book.lacks, through
+        )
+
+
 class _Queue:
     def __init__(self) -> None:
         self.by_order: dict[str, list[_Parked]] = {}
         self.by_connection: dict[ClientConnection, Counter[str]] = {}
         self.counts: Counter[ClientConnection] = Counter()
         self.bytes: Counter[str] = Counter()  # by application
-        self.last_words: dict[tuple[str, str, str, type], _Parked] = {}
+        self.last_words: dict[str, dict[tuple[str, str, type], _Parked]] = {}
         """The last request of each closed client, by order, application, client and kind."""
         self._last_bytes: Counter[tuple[str, type]] = Counter()
         self.inquiries: dict[str, list[Callable[[int], None]]] = {}
+        self.awake: dict[str, None] = {}
+        self.awaiting_word: dict[str, None] = {}
+        self.outlook: _Outlook | None = None
+
+    def wake(self, name: str) -> None:
+        self.awaiting_word.pop(name, None)
+        if name in self.by_order or name in self.last_words:
+            self.awake[name] = None
+        else:
+            self.awake.pop(name, None)
 
     def add(self, name: str, parked: _Parked) -> None:
         connection = parked.connection
@@ -54,25 +90,21 @@ class _Queue:
         self.by_connection.setdefault(connection, Counter())[name] += 1
         self.counts[connection] += 1
         self.bytes[connection.app] += parked.size
+        self.wake(name)
 
     def keep_last_word(self, name: str, parked: _Parked) -> None:
         app, kind = parked.connection.app, type(parked.request)
-        earlier = self.last_words.get(key := (name, app, parked.connection.client, kind))
+        earlier = self.last_words.get(name, {}).get(key := (app, parked.connection.client, kind))
         size = self._last_bytes[app, kind] + parked.size - (earlier.size if earlier else 0)
         if size <= _LAST_WORDS_BYTES:
-            self.last_words[key], self._last_bytes[app, kind] = parked, size
+            self.last_words.setdefault(name, {})[key], self._last_bytes[app, kind] = parked, size
+            self.wake(name)
 
-    def take_last_words(self, end: End) -> list[tuple[str, _Parked]]:
-        """The closed clients' requests that need wait no longer, each with its order."""
-        taken = []
-        for key in [key for key in self.last_words if not knowledge.must_wait(end, key[0])]:
-            name, app, _, kind = key
-            if end.book.may_lack(name):
-                end.archive_copy.ask(name)
-                continue
-            taken.append((name, parked := self.last_words.pop(key)))
+    def take_last_words(self, name: str) -> list[_Parked]:
+        taken = self.last_words.pop(name, {})
+        for (app, _, kind), parked in taken.items():
             self._last_bytes[app, kind] -= parked.size
-        return taken
+        return [*taken.values()]
 
     def take(self, name: str, sender: ClientConnection | None = None) -> list[_Parked]:
         """Remove the requests about the order, of one connection or of all."""
@@ -86,6 +118,7 @@ class _Queue:
             self.bytes[connection.app] -= size
             if not self.counts[connection]:
                 del self.counts[connection], self.by_connection[connection]
+        self.wake(name)
         return taken
 
 
@@ -172,22 +205,48 @@ class Parking:
         """Handle the requests that were waiting for this link, if they need wait no longer."""
         if (queue := self.orders.get(end)) is None or not end.replica.caught_up:
             return
-        for name, (connection, request, _, arrived, *_) in queue.take_last_words(end):
-            connection.reading[name] = end.link  # Another link may have an order of that name.
-            self.handle(connection, request, now, arrived)
+        if (outlook := _Outlook.of(end, now)) != queue.outlook:
+            queue.awake, queue.awaiting_word = queue.awaiting_word | queue.awake, {}
+            queue.outlook = outlook
+        for name in [name for name in queue.awake if name in queue.last_words]:
+            if not (knowledge.must_wait(end, name) or end.book.may_lack(name)):
+                for connection, request, _, arrived, *_ in queue.take_last_words(name):
+                    connection.reading[name] = end.link  # Another link may have that name too.
+                    self.handle(connection, request, now, arrived)
         for name in list(queue.inquiries):
             if end.book.may_lack(name) and end.peer_word.can_come(now):
                 end.archive_copy.ask(name)
             else:
                 for then in queue.inquiries.pop(name):
                     then(now)
-        for name, waiting in list(queue.by_order.items()):
-            if not (knowledge.must_wait(end, name) or _all_await_word(name, waiting, end, now)):
-                self.retry(end, name, now)
-            elif end.book.lacks.uncopied:
-                end.archive_copy.ask(name)
+        for name in list(queue.awake):
+            self._look_at(name, queue, end, now)
         if not (queue.by_order or queue.last_words or queue.inquiries):
             self.orders.pop(end, None)
+
+    def _look_at(self, name: str, queue: _Queue, end: End, now: int) -> None:
+        """Handle the order's requests, or let it sleep if something is sure to wake it."""
+        if name not in queue.by_order and name not in queue.last_words:
+            queue.awake.pop(name, None)
+            return
+        waiting, must_wait = queue.by_order.get(name, []), knowledge.must_wait(end, name)
+        if waiting and not (must_wait or _all_await_word(name, waiting, end, now)):
+            self.retry(end, name, now)
+            return
+        if may_lack := end.book.may_lack(name):
+            end.archive_copy.ask(name)
+            awaits_word = bool(queue.outlook and queue.outlook.is_cut_off)
+        else:
+            awaits_word = name not in queue.last_words
+        if awaits_word and not (must_wait or any(each.awaits_pong(now) for each in waiting)):
+            queue.awaiting_word[name] = queue.awake.pop(name, None)
+        elif knowledge.is_unanswered(end, name) and not may_lack:
+            queue.awake.pop(name, None)
+
+    def answered(self, end: End, name: str) -> None:
+        """The order has been admitted or refused, so this link's turn looks at its requests."""
+        if end in self.orders:
+            self.orders[end].wake(name)
 
     def retry(self, end: End, name: str, now: int) -> None:
         """Handle the requests about one order again. Any that must still wait are parked anew."""

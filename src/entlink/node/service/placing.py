@@ -1,7 +1,6 @@
 """Orders and quotes that this end has put to the lead, until they are answered."""
 
 from collections import Counter
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,6 +15,7 @@ from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason, Terms
 from entlink.model.refusals import NO_FAULT, kept_waiting, refusal
 from entlink.model.time import MS, SECOND
+from entlink.node.api.parking import Parking
 from entlink.node.connection import ClientConnection
 from entlink.node.service.phases import Phases
 from entlink.node.service.readers import Readers
@@ -50,11 +50,8 @@ def is_same_order(one: Ticket, other: Ticket) -> bool:
 
 
 class Placing:
-    def __init__(
-        self, end: End, readers: Readers, tally: Tally, given_up: Callable[[str, int], None]
-    ) -> None:
-        """`given_up` is told of each order that is refused for want of an answer."""
-        self._given_up = given_up
+    def __init__(self, end: End, readers: Readers, tally: Tally, parking: Parking) -> None:
+        self._parking = parking
         self.asked: dict[str, _Asked] = {}
         self._by_flow: Counter[str] = Counter()
         self.phases = Phases(end, readers)
@@ -169,6 +166,8 @@ class Placing:
         if (asked := self.asked.get(order.name)) is None:
             return
         end, connection = self._end, asked.connection
+        if self._parking.orders:
+            self._parking.answered(end, order.name)
         order.note_stated_deadline(asked.deadline)
         if order.standing and connection and (terms := asked.request.ticket.terms).start_ms:
             starts = asked.deadline - terms.deadline_ns + terms.start_ns
@@ -200,7 +199,7 @@ class Placing:
         elif order := self._end.book.open.get(name):
             self.admitted(order, now)
             self._readers.detach(order, now)
-        self._given_up(name, now)
+        self._parking.retry(self._end, name, now)
 
     def _why_unanswered(self, terms: Terms, now: int) -> Quote:
         """A peer that is late for one order may only have stalled, so its link is not down."""
@@ -212,6 +211,8 @@ class Placing:
     def _close(self, name: str) -> _Asked:
         self._end.alarms.pop((self._give_up, name), None)
         del self._end.host.link_of_request[name]
+        if self._parking.orders:
+            self._parking.answered(self._end, name)
         count_down(self._by_flow, flow_of(name))
         return self.asked.pop(name)
 

@@ -1,0 +1,31 @@
+"""A turn skips most parked requests, but never one that could have been handled."""
+
+from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.trial import run_case
+from entlink.link import knowledge
+from entlink.node.api import parking
+
+
+def count_sleepers(queue, end, now):
+    names = {*queue.by_order, *queue.last_words}
+    assert {*queue.awake, *queue.awaiting_word} <= names
+    for name in (asleep := names - {*queue.awake}):
+        if not knowledge.must_wait(end, name):
+            assert parking._all_await_word(name, queue.by_order.get(name, []), end, now)
+            assert name not in queue.last_words or end.book.may_lack(name)
+    return len(asleep)
+
+
+def test_no_request_sleeps_once_its_wait_is_over(monkeypatch):
+    sleepers, resume = [], parking.Parking.resume
+
+    def checked_resume(self, end, now):
+        resume(self, end, now)
+        if end in self.orders and end.replica.caught_up:
+            sleepers.append(count_sleepers(self.orders[end], end, now))
+
+    monkeypatch.setattr(parking.Parking, "resume", checked_resume)
+    for draw in DRAWS.values():
+        for seed in range(2):
+            assert not run_case(draw(seed)).failures
+    assert any(sleepers)
