@@ -1,5 +1,6 @@
 """Promise 5."""
 
+import cProfile
 import math
 import random
 from itertools import product
@@ -11,7 +12,7 @@ from entlink.lab.audit import records as r
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.promises.chances import tail
 from entlink.lab.audit.report import ChanceTally
-from tests.support.histories import KEY, LINK, PREFIX, SENSING
+from tests.support.histories import KEY, LINK, PREFIX, SENSING, Run
 
 
 def test_admission_below_the_confidence(run):
@@ -118,6 +119,23 @@ def test_only_one_drought_a_link_is_allowed_for(run):
     burst_fails(run, SECOND, (20, 8))
     burst_fails(run, 2 * SECOND, (40, 16))
     assert run.found() == {"chances_overstated"}
+
+
+@pytest.mark.parametrize(
+    ("chance", "bursts", "apart_ms", "found"),
+    [
+        pytest.param(0.8, 1, 0, set(), id="one slow order fails those behind it"),
+        pytest.param(0.8, 3, 0, {"chances_overstated"}, id="three times"),
+        pytest.param(0.8, 1, 200, {"chances_overstated"}, id="one after another"),
+        pytest.param(0.9, 1, 0, {"chances_overstated"}, id="too rare to take on trust"),
+    ],
+)
+def test_doubtful_orders_that_fail_together_are_one_event(run, chance, bursts, apart_ms, found):
+    for burst, place in product(range(bursts), range(12)):
+        at = SECOND + (500 * burst + apart_ms * place) * MS
+        name = run.submit(at, structs.replace(SENSING, confidence=0.5), chance)
+        run.end(at + 195 * MS, name, "failed", "deadline")
+    assert run.found() - {"share_denied"} == found
 
 
 def test_a_drought_does_not_explain_failures_after_it(run):
@@ -280,3 +298,18 @@ def test_no_pairs_are_owed_to_an_order_that_two_lost_disks_stopped(run, wiped, r
     run.history += r.Killed(2 * SECOND, "a", "x"), r.Resumed(*about, 0)
     run.history.append(r.LookedUp(*about, 3 * SECOND, "unconfirmed", reason))
     assert ("standstill" in run.found()) == is_found
+
+
+def calls_to_audit(orders):
+    run = Run()
+    for at in range(SECOND, SECOND + orders * 200 * MS, 200 * MS):
+        run.sensing_order(at)
+        run.key_order(at)
+        run.history.append(r.Frozen(at + 100 * MS, "a", "x", at + 101 * MS))
+    with cProfile.Profile() as profile:
+        run.audit()
+    return sum(entry.callcount for entry in profile.getstats())
+
+
+def test_the_audit_s_work_is_in_proportion_to_a_run_s_length():
+    assert calls_to_audit(400) < 4.4 * calls_to_audit(100)

@@ -210,8 +210,8 @@ class Disruptions:
             )
         )
 
-    def unsteady(self, story: Story) -> Spells:
-        """When anything may have cost a standing order its periods."""
+    def unsteady(self, story: Story, since: int = -FOREVER, until: int = FOREVER) -> Spells:
+        """When anything may have cost an order its pace. It is exact from `since` to `until`."""
         spells = [*self._on_link(story.link, faults.hinders_orders), *self.lingering(story.link)]
         for who, end in zip(applications(story), (story.requester, story.receiver), strict=True):
             spells += (spell for _, spell in self._faults.get("/".join(who), ()))
@@ -223,7 +223,7 @@ class Disruptions:
                     spells.append((at, min((t for t in returns if t >= at), default=FOREVER)))
                 elif after_ns > -UNNOTICED_KILL_NS and reports and reports[0].is_resumption:
                     spells.append((at, returns[0]))  # The order went to the dead client.
-        idle = (spell for spells in self.idleness(story) for spell in spells)
+        idle = (spell for spells in self.idleness(story) for spell in spells.within(since, until))
         return Spells([*((a, b + RECOVERY_NS) for a, b in spells), *idle])
 
     def overstays(self, story: Story) -> Spells:

@@ -16,6 +16,8 @@ from entlink.lab.audit.report import Kind, ViolationLog
 SIGNIFICANCE = 1e-6
 DROUGHT = 0.05
 """Luck with photons that is commoner than this explains nothing."""
+COMMON_RISK = 0.1
+"""The luck that fails an order of a higher risk is so common that the records need not show it."""
 
 
 class _Trial(NamedTuple):
@@ -77,13 +79,14 @@ def _overstatement(trials: Sequence[_Trial], luck: Luck, clocks: Clocks) -> str:
 
 
 def _worst_drought(trials: Sequence[_Trial], luck: Luck, clocks: Clocks) -> list[_Trial]:
-    """The most orders that waited together, and failed for luck rarer than each one's risk."""
+    """The most orders that waited together, and failed for luck that their risks allow for."""
     unlucky = []
     for trial in trials:
         verdict = trial.story.verdict
         if verdict and verdict.reason == "deadline":
             start, end = clocks.earliest(trial.story.submitted), clocks.latest(verdict.at)
-            if SIGNIFICANCE <= luck.rarity(start, end, clocks) <= min(trial.risk, DROUGHT):
+            commonest = 1 if trial.risk > COMMON_RISK else min(trial.risk, DROUGHT)
+            if SIGNIFICANCE <= luck.rarity(start, end, clocks) <= commonest:
                 unlucky.append((start, end, trial))
     groups = ([t for start, end, t in unlucky if start <= at <= end] for at, _, _ in unlucky)
     return max(groups, key=len, default=[])

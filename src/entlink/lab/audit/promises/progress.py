@@ -1,9 +1,10 @@
 """Promise 5: a measured order moves and keeps its pace while it can, and is not given up early."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
@@ -91,6 +92,18 @@ class ProgressChecker:
                 by_flow[applications(story)[0]].append(story)
         return [stored_order_spells(each, self._clocks, held=True) for each in by_flow.values()]
 
+    @cached_property
+    def _gathering(self) -> tuple[list[int], list[int]]:
+        """When each set was ordered, in rising order, and the latest end of the sets up to it."""
+        clocks = self._clocks
+        spells = sorted(
+            (clocks.earliest(story.submitted), clocks.latest(story.open_until))
+            for story in self._admitted
+            if story.terms and story.terms.together and story.terms.mode == "keep"
+            if not story.is_standing
+        )
+        return [start for start, _ in spells], list(accumulate((end for _, end in spells), max))
+
     def _standstills(self, story: Story) -> Iterator[Interval]:
         """The long spells in which an end got nothing, and nothing was wrong."""
         assert story.acknowledged_at is not None
@@ -128,7 +141,8 @@ class ProgressChecker:
             return ""
         over = [story.open_until, *filter(None, [story.cancelled_at])]
         last = min(disruptions.ended, *map(clocks.earliest, over))
-        spells = (*disruptions.unsteady(story), *disruptions.absences(story))
+        unsteady = disruptions.unsteady(story, start - BRIEF_STALL_NS, last + BRIEF_STALL_NS)
+        spells = (*unsteady, *disruptions.absences(story))
         last = min([last, *(a for a, b in spells if b >= start and b - a >= BRIEF_STALL_NS)])
         waited_ns = self._wait_behind_set(start) if story.fulfilled else 0
         allowed_ns, got = min(MOST_BEHIND_NS, MOST_BEHIND * deadline_ns + waited_ns), 0
@@ -143,14 +157,9 @@ class ProgressChecker:
 
     def _wait_behind_set(self, start: int) -> int:
         """For how long one earlier set went on gathering, beyond the usual wait for a turn."""
-        clocks = self._clocks
-        ends = (
-            clocks.latest(other.open_until)
-            for other in self._admitted
-            if other.terms and other.terms.together and other.terms.mode == "keep"
-            if not other.is_standing and clocks.earliest(other.submitted) <= start
-        )
-        return max(max(ends, default=0) - start - USUAL_WAIT_NS, 0)
+        starts, latest_ends = self._gathering
+        earlier = bisect_right(starts, start)
+        return max(latest_ends[earlier - 1] - start - USUAL_WAIT_NS, 0) if earlier else 0
 
     def _link_was_idle(self, story: Story, start: int, end: int) -> bool:
         """Whether the other orders left most of the link's time unused."""

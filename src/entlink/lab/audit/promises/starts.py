@@ -17,7 +17,8 @@ def named_start(story: Story, disruptions: Disruptions) -> tuple[float, float] |
     clocks, start_ns = disruptions.clocks, story.terms.start_ms * MS
     soonest, latest = clocks.span(story.submitted)
     is_upset = disruptions.clock_upset_at(story) < latest + start_ns
-    if is_upset or disruptions.unsteady(story).touch(soonest, clocks.latest(story.acknowledged_at)):
+    placing = soonest, clocks.latest(story.acknowledged_at)
+    if is_upset or disruptions.unsteady(story, *placing).touch(*placing):
         return None
     return soonest + start_ns - EARLY_NS, latest + start_ns + LATE_NS
 
