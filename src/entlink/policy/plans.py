@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from entlink.hardware.device import MIN_CUTOFF_NS
 from entlink.model.delays import ONE_WAY, Delays, coarse
 from entlink.model.orders import Terms
-from entlink.model.physics import STALE_DECAYS, Calibration
+from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.policy.duration import FOREVER, Cumulants, plus, risk, stages
@@ -400,6 +400,8 @@ def _plan(
     filling = gathering(source, 0, at_once, usable_ns, life_ns + grace_ns)
     keeps_warm = filling.left(0, math.inf)[0] < 1.5 * filling.left()[0]
     keeps_warm &= life_ns <= _testable_ns(source)
+    # A link that vouches for nothing needs all of its qubits for test pairs.
+    keeps_warm &= link.fidelity > 1 - MAX_LOSS
     if (cutoff_ns := life_ns + grace_ns) > link.decay_ms * MS * STALE_DECAYS:
         # Such pairs are too old to test, so a memory that is full of them would hide a noisy link.
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
