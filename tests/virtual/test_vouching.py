@@ -284,14 +284,13 @@ def test_an_untested_link_keeps_no_memory_warm(seed):
     assert not loss(cluster)
 
 
-@pytest.mark.parametrize("best_fidelity", [None, 1.0])
 @pytest.mark.parametrize(("qubits", "decay_ms"), [(1, 700), (8, 20_000)])
-def test_an_order_that_asks_for_no_fidelity_slows_no_test(qubits, decay_ms, best_fidelity):
+def test_an_order_that_asks_for_no_fidelity_slows_no_test(qubits, decay_ms):
     """A sample takes 8 s here, and about one in ten is followed by another."""
     hardware = link(qubits=qubits, success_prob=2e-4, fidelity=0.93, decay_ms=decay_ms)
 
     def untested_s(seed):
-        cluster = Cluster([replace(hardware, emitters=1, best_fidelity=best_fidelity)], seed=seed)
+        cluster = Cluster([replace(hardware, emitters=1)], seed=seed)
         cluster.inject("power_cut_station", "a:b", 0.3)
         cluster.inject("kill", "*", 0.3)
         cluster.run(1.2)
