@@ -66,7 +66,7 @@ Eight earlier faults, before the knocks were paced and on a machine that was sho
 | Other trial | Result |
 |---|---|
 | Half an hour of 60 nodes on three cores, offered over three times what they fulfilled | No lease lapsed, and the audit found no broken promise in 809,690 orders. |
-| Half an hour of the whole metro at twice its load, on eight cores, with its folders in memory (a7eb5d2c) | The logs show that each part started once, so nothing moved. We stopped the audit after 18 minutes, while it checked the pace of measured orders, so the run has no verdict. |
+| Half an hour of the whole metro at twice its load, on eight cores, with its folders in memory (a7eb5d2c) | The logs show that each of the 412 parts started once, so nothing moved. [The audit](bugs/audit-is-quadratic.md) found no broken promise in 1,799,090 orders, of which 720,757 were fulfilled and 5,174 failed. It could not verify 525,944 refusals for `cpu`. |
 | `checks/namespaces.py`, once, with three nodes | No order was fulfilled for 2.4 to 2.6 s after a host died, paused or was cut off. That was 0.4 to 0.8 s for a move back, and 2.8 s for `entlink upgrade`. Freezing etcd for 6 s did nothing. |
 | `entlink search --draw hosts` | None of 9,600 seeds failed. In the first 600, nodes returned 48 times, and a link needed the operator 3 times. |
 

@@ -659,6 +659,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A dead receiver took its successor's outcome with it](dead-receiver-takes-outcome.md)
 - [The audit blamed the link for three waits that the promises allow](audit-blames-the-link.md)
 - [Delays outlived a full machine](delays-outlive-a-full-machine.md)
+- [The audit's time grew with the square of a run's length](audit-is-quadratic.md)
 - [The audit owed orders that no link could serve](audit-owed-too-much.md)
 - [A follower that missed an archiving lost an outcome or a void](follower-misses-archiving.md)
 - [A hub's other workers believed a false clock](hub-believes-false-clock.md)

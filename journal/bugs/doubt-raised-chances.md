@@ -13,8 +13,11 @@ The tests are in tests/virtual/test_doubtful_chances.py, test_short_measured_ord
 ## A chance that was true
 
 In 14 of 200 lives of seed 11022507, twelve measured orders failed where 3.3 were stated. We took that for a fault of tunable links. But over 600 lives
-they were told 1,865 failures and had 1,573. The first order takes all of their time once in seven tries, and the audit takes failures to be independent.
-Letting it excuse a drought of any rarity up to the stated risk still left 4 alarms in 300, so the audit is unchanged.
+they were told 1,865 failures and had 1,573. The first order takes all of their time once in seven tries, and the audit took failures to be independent.
+Letting it excuse a drought of any rarity up to the stated risk still left 4 alarms in 300. The link's yield showed luck of 0.07 to 1 in those lives, as so common a delay leaves no trace in it.
+
+If each of some waiting orders was told a risk of over 10%, they can all fail together one time in ten, and no single such event is evidence at 1e-6. So those orders
+now need no drought to count as one event. The allowance is still one event a link, and orders with lower risks are judged as before. The test is in tests/virtual/test_open_seeds.py.
 
 ## What failed
 

@@ -1,19 +1,13 @@
 """Seeds of the search that still fail, or once did. `entlink search` shows each one."""
 
 import pytest
+from msgspec.structs import replace
 
-from entlink.lab.virtual.search.sweep import run_seed
+from entlink.lab.virtual.search.sweep import case_of, run_seed
+from entlink.lab.virtual.search.trial import run_case
 
 SEEDS = {
-    ("standing", 9161083): "after a restart of all its parts, a link needs a second sample",
-    ("mixed", 882105): "after a restart of all its parts, a link's first tests take over a second",
-    ("forgetful", 17006839): "a slow link waits for tests, and a key order misses its deadline",
-    ("mixed", 11022507): "the audit takes orders behind one slow order to fail independently",
-    ("removal", 9111077): "withdrawn secrets cut off three orders' heralds, which no chance covers",
-    ("turmoil", 83300954): "a slow link waits for tests, and a key order misses its deadline",
     ("mixed", 122033268): "a grant names the station's earlier run, so its count is in doubt",
-    ("turmoil", 122002097): "a slow link waits for tests, and a key order misses its deadline",
-    ("mixed", 7400520): "after a restart of all its parts, a link's first tests take a second",
 }
 
 
@@ -47,13 +41,18 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
         *[("turmoil", 71031028), ("turmoil", 83300569), ("archives", 74005096)],
         *[("turmoil", 12022686), ("moves", 121044132)],
         *[("archives", 74004378), ("mixed", 7400286), ("mixed", 7200272)],
+        *[("forgetful", 17006839), ("turmoil", 83300954), ("turmoil", 122002097)],
     ],
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):
     assert run_seed(seed, draw).failures == []
 
 
-@pytest.mark.xfail(reason="all its parts restart, and tests take a second", raises=AssertionError)
-@pytest.mark.parametrize("seed", [91500692], ids=["slow_recovery"])
-def test_a_seed_with_workers_breaks_no_promise(seed):
-    assert run_seed(seed, "turmoil", split=True).failures == []
+def test_a_slow_link_with_workers_is_tested_in_time_for_a_key_order():
+    assert run_seed(137000021, "mixed", split=True).failures == []
+
+
+def test_orders_that_fail_behind_one_slow_order_break_no_promise():
+    """That happens in about one life in ten."""
+    case = case_of(11022507, "mixed", split=False)
+    assert [life for life in range(40) if run_case(replace(case, seed=life)).failures] == []

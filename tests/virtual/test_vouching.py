@@ -305,9 +305,22 @@ def test_a_key_order_waits_for_no_warm_memory_after_a_reboot():
     assert run_seed(9300313, "turmoil").failures == []
 
 
-@pytest.mark.xfail(reason="test pairs take time, and can be unlucky", raises=AssertionError)
+@pytest.mark.xfail(reason="no order is judged between epochs", raises=AssertionError, strict=True)
+def test_a_link_refuses_no_order_just_as_its_tests_clear_it():
+    cluster = metro_link(1)
+    cluster.inject("power_cut_station", "a:b", 0.3)
+    cluster.inject("kill", "*", 0.3)
+    cluster.run(0.5)
+    orders = []
+    for _ in range(1000):
+        orders.append(cluster.app("a").order("b", Terms("keep", 21, 0.25, 200, together=True)))
+        cluster.run(0.001)
+    assert {order.declined.reason for order in orders[:-9]} == {Reason.TOO_FEW_QUBITS}
+
+
+@pytest.mark.xfail(reason="one sample in ten is unlucky", raises=AssertionError, strict=True)
 def test_a_link_serves_within_a_second_of_a_restart_of_all_its_parts():
-    for seed in range(10):
+    for seed in range(300):
         cluster = metro_link(seed, fidelity=0.93)
         cluster.inject("power_cut_station", "a:b", 0.3)
         cluster.inject("kill", "*", 0.3)
