@@ -49,6 +49,24 @@ def test_a_brief_stall_excuses_no_more_than_its_own_length(run):
     assert run.found() == {"late_outcome"}
 
 
+@pytest.mark.parametrize(
+    ("frozen_ms", "behind", "found"),
+    [
+        (50, 100, "timings_undecided?"),
+        (50, 70, "late_outcome"),
+        (19, 100, "late_outcome"),
+        (0, 9999, "late_outcome"),
+    ],
+)
+def test_a_queue_of_outcomes_counts_only_for_as_long_as_the_freeze(run, frozen_ms, behind, found):
+    """The process runs for 20 ms after the freeze."""
+    run.failed_order()
+    run.change(r.Outcome, "a", t=DEADLINE + (frozen_ms + 20) * MS, behind=behind)
+    run.history.append(r.Frozen(DEADLINE, "*", "*", DEADLINE + frozen_ms * MS))
+    assert run.found() == {found}
+    assert run.audit().late_while_frozen == 0
+
+
 def test_a_stall_that_may_be_the_process_s_own_leaves_the_timing_undecided(run):
     run.failed_order()
     run.change(r.Outcome, "a", t=DEADLINE + 9 * MS)

@@ -108,3 +108,30 @@ def test_an_outcome_does_not_wait_for_the_generators_releases(tmp_path, monkeypa
     write_scenario(Scenario(links, orders, [Fault(0.5, "pause", "a", 2)]), tmp_path / "in")
     out = tmp_path / "out"
     assert main(["bench", str(tmp_path / "in"), "--out", str(out), "--generators", "1"]) == 0
+
+
+def test_a_stop_counts_although_the_alarm_is_held_up_too():
+    frozen_s, _ = watched(hold_ups.stopped_with_its_alarm)
+    assert frozen_s > 0.9 * HOLD_UP_S
+
+
+def test_outcomes_that_pile_up_in_a_brief_freeze_are_not_held_to_be_late(tmp_path, monkeypatch):
+    monkeypatch.setattr(pool, "run_generator", hold_ups.run_generator_that_is_stopped_briefly)
+    link = Link("a", "b", 8, 8, 5, 100_000, 5e-4, 0.98, 5000)
+    orders = [
+        Order(0.2, f"app{n % 20}", "a", "b", "keep", 2, 0.9, 300, True, 2) for n in range(300)
+    ]
+    write_scenario(Scenario([link], orders, [Fault(0, "pause", "a", 1)]), tmp_path / "in")
+    out = tmp_path / "out"
+    assert main(["bench", str(tmp_path / "in"), "--out", str(out), "--generators", "1"]) == 0
+
+
+def test_an_outcome_does_not_wait_for_the_cancellations_at_the_end(tmp_path, monkeypatch):
+    """The cancellations take 2.4 s, across the deadline of an order whose margin is 50 ms."""
+    monkeypatch.setattr(pool, "run_generator", hold_ups.run_generator_whose_cancels_are_slow)
+    link = Link("a", "b", 8, 8, 5, 100_000, 5e-4, 0.98, 5000)
+    orders = [Order(0, f"app{n}", "a", "b", "keep", 1, 0.99, 300, True, 2) for n in range(120)]
+    orders.append(Order(0.2, "late", "a", "b", "measure", 800, 0.9, 2600, False, 0))
+    write_scenario(Scenario([link], orders), tmp_path / "in")
+    options = "--out", str(tmp_path / "out"), "--generators", "1", "--drain", "0.1"
+    assert main(["bench", str(tmp_path / "in"), *options]) == 0

@@ -150,6 +150,25 @@ def test_an_outcome_that_is_due_does_not_wait_for_the_loops_other_connections(is
     asyncio.run(main())
 
 
+def test_an_outcome_that_falls_due_does_not_wait_for_other_connections_waiting_lines():
+    async def main():
+        loop, steps = asyncio.get_running_loop(), []
+        async with await loop.create_server(lambda: Node([]), "127.0.0.1", 0) as node:
+            credential = Credential("alice", "a", *node.sockets[0].getsockname(), "secret")
+            connections = [Connection(credential, print) for _ in range(3)]
+            loose_timers = timers_of(loop, is_exact=False)
+            for each in connections:
+                each.session.advance = lambda *_, **__: steps.append("lines")
+                loose_timers.set(each._send_waiting_lines, now_ns())
+            timers_of(loop).set(partial(steps.append, "outcome"), now_ns())
+            loose_timers.ring_overdue(now_ns())
+            assert steps == ["lines", "outcome", "lines", "lines"]
+            for each in connections:
+                await each.close()
+
+    asyncio.run(main())
+
+
 def test_a_loose_timer_that_is_cancelled_does_not_wake_the_loop(monkeypatch):
     async def main():
         timers = timers_of(asyncio.get_running_loop(), is_exact=False)

@@ -2,11 +2,13 @@
 
 import mmap
 import os
+import signal
 import subprocess
 import time
 
 from entlink.client import events
 from entlink.client.connection import Connection
+from entlink.client.session import Session
 from entlink.lab.bench.load.freezes import FreezeWatch
 from entlink.lab.bench.load.generator import run_generator
 from entlink.lab.bench.load.player import Player
@@ -42,6 +44,12 @@ def stopped(for_s=HOLD_UP_S):
     subprocess.run(f"kill -STOP {pid}; sleep {for_s}; kill -CONT {pid}", shell=True, check=True)
 
 
+def stopped_with_its_alarm():
+    """A host can withhold the CPU of the alarm's timer, while the process wakes on another."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+    stopped()
+
+
 def busy_loop_on_a_shared_cpu():
     for _ in range(50):
         stopped(0.03)
@@ -61,6 +69,7 @@ def watch(hold_up):
     with FreezeWatch(freezes.append) as freeze_watch:
         freeze_watch.expect(now := linux.now_ns(), now)
         hold_up()
+        freeze_watch.expect(now := linux.now_ns(), now)
     frozen_ns = sum(freeze.until - freeze.t for freeze in freezes)
     return frozen_ns / 1e9, (linux.cpu_waits(os.getpid())[0] - waited_ns) / 1e9
 
@@ -76,6 +85,22 @@ def run_generator_that_is_stopped_once_it_has_ordered(assignment, *arguments):
 
     Player.submit = submit_and_stop
     run_generator_with_a_busy_client(assignment, *arguments, hold_up=lambda: busy_loop(0.002))
+
+
+def run_generator_that_is_stopped_briefly(*arguments):
+    """The stop comes as the first outcome is told, and each outcome takes 30 µs more."""
+    stops = [0.07]
+
+    def hold_up():
+        return stopped(stops.pop()) if stops else busy_loop(30e-6)
+
+    run_generator_with_a_busy_client(*arguments, hold_up=hold_up)
+
+
+def run_generator_whose_cancels_are_slow(*arguments):
+    """Each application takes 10 ms, whether or not it has an order open."""
+    Session.hurry = lambda *_: time.sleep(0.01)
+    run_generator(*arguments)
 
 
 def run_generator_whose_releases_are_slow(*arguments):

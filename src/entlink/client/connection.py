@@ -288,6 +288,7 @@ class Connection:
     def _send_waiting_lines(self) -> None:
         self._lines_at = NEVER
         self._advance()
+        self._timers.ring_overdue(now_ns())
 
     def _wake(self) -> None:
         self._timer_at = NEVER

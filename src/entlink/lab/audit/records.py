@@ -243,6 +243,8 @@ class Outcome(_AboutOrder):
 
     state: Literal["fulfilled", "failed", "unconfirmed"]
     reason: str | None = None
+    behind: int = 0
+    """Since it fell due, its process has told so many failures, and refusals of this client's."""
 
 
 class LookedUp(_AboutOrder):

@@ -206,7 +206,8 @@ class History:
 
     def _outcome(self, record: records.Outcome) -> None:
         _, end = self._end(record)
-        end.outcomes += (Told(self._origin + record.t, record.state, record.reason),)
+        at = self._origin + record.t
+        end.outcomes += (Told(at, record.state, record.reason, behind=record.behind),)
 
     def _looked_up(self, record: records.LookedUp) -> None:
         answer = Told(self._origin + record.t, record.state, record.reason)

@@ -16,6 +16,7 @@ class Told(Struct, gc=False):
     state: str
     reason: str | None
     cause: str | None = None
+    behind: int = 0
 
 
 class Lookup(Struct, gc=False):

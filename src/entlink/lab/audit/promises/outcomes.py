@@ -9,6 +9,8 @@ from entlink.lab.audit.report import Doubt, Kind, ViolationLog
 
 THAW_NS = 5 * MS
 """The most running time that a thawed process gets to tell an overdue outcome."""
+QUEUED_NS = MS // 5
+"""Each outcome or refusal that had to go first leaves so much more time in doubt."""
 SEEMS_LOST_NS = 2_800 * MS
 """A disconnected client seems lost when frozen for 3 s, less the time to redial."""
 SEEMS_LOST_UNSEEN_NS = 59 * SECOND
@@ -95,10 +97,11 @@ def _looked_up_ending(story: Story) -> bool:
 
 def _was_frozen(story: Story, late_ns: int, disruptions: Disruptions, *, or_doubtful: bool) -> bool:
     """Whether a freeze accounts for this much time after the deadline."""
-    start, until = story.deadline - THAW_NS, story.deadline + late_ns
+    thaw_ns = THAW_NS + (story.verdict.behind * QUEUED_NS if story.verdict and or_doubtful else 0)
+    start, until = story.deadline - thaw_ns, story.deadline + late_ns
     freezes = disruptions.freezes(story.requester, start, until, or_doubtful=or_doubtful)
     running_ns = late_ns - freezes.length_within(story.deadline, until)
-    return running_ns <= min(THAW_NS, freezes.length_within(start, until))
+    return running_ns <= min(thaw_ns, freezes.length_within(start, until))
 
 
 def _check_single(

@@ -58,6 +58,8 @@ class FreezeWatch:
 
         A client may have to tell an outcome at `outcome_at`.
         """
+        if now > self._since[0] + ALARM_EVERY_NS:
+            self._on_alarm()  # The alarm's timer may be on another CPU, which is still withheld.
         wait_ns = max(min(at, outcome_at) - now, 0)
         self._outcome_at, self._sleeps = outcome_at, _count_sleeps() if now >= outcome_at else None
         self._since = now + wait_ns, time.thread_time_ns(), time.clock_gettime_ns(TICKS_CLOCK)

@@ -24,6 +24,7 @@ from entlink.lab.audit.records import VERSION, Frozen, Header
 from entlink.lab.bench.load.event_loop import LeanLoop
 from entlink.lab.bench.load.freezes import FreezeWatch
 from entlink.lab.bench.load.player import Player
+from entlink.lab.bench.load.setbacks import Setbacks
 from entlink.lab.bench.load.succession import Seat, read_legacy
 from entlink.lab.bench.recording import Recorder
 from entlink.lab.scenario import Order
@@ -143,7 +144,8 @@ class _Application:
         self.connection = Connection(credential, self._handle)
         session, node, app = self.connection.session, credential.node, credential.app
         session.is_patient = True  # A player waits for no incoming order's outcome.
-        self.player = Player(session, node, app, recorder.write, now_ns, tally=generator.tally)
+        shared = generator.tally, generator.failures
+        self.player = Player(session, node, app, recorder.write, now_ns, None, *shared)
         self.player.on_earlier_wake = partial(generator.schedule_release, self)
 
     def _handle(self, event: Event) -> None:
@@ -159,6 +161,7 @@ class _Generator:
         self, assignment: Assignment, recorder: Recorder, freezes: FreezeWatch, loop: LeanLoop
     ) -> None:
         self.tally: Counter[str] = Counter()
+        self.failures = Setbacks()
         self._recorder = recorder
         self._orders = assignment.orders
         self._due: list[tuple[int, int, Order]] = []  # the next is last
@@ -200,9 +203,9 @@ class _Generator:
     def cancel_open(self) -> None:
         self._due.clear()
         for application in self._applications.values():
-            application.player.cancel_open()
+            application.player.cancel_open(after_each=partial(self._flush, application))
             application.connection.session.hurry(now_ns())
-            application.connection.flush()
+            self._flush(application)
 
     def progress(self, *, last: bool = False) -> LoadProgress:
         self._not_yet_accepting = [
@@ -226,6 +229,11 @@ class _Generator:
         if at < NEVER:
             heapq.heappush(self._releases, (at, id(application), application))
             self._loop.wake_by(at - self._ahead_ns)
+
+    def _flush(self, application: _Application) -> None:
+        """Outcomes can fall due in the middle of a long job."""
+        application.connection.flush()
+        self._deadlines.ring_overdue(now_ns())
 
     def _wake(self, now: int) -> None:
         """Outcomes go first, and orders one at a time, so that decaying pairs need not wait."""

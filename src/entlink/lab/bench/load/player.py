@@ -13,6 +13,7 @@ from entlink.client.session import MAX_OPEN_ORDERS, Session
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.bench.load.setbacks import Setbacks
 from entlink.lab.scenario import Order
 from entlink.model.orders import MAX_PAIRS, Quote, Terms
 from entlink.model.time import NEVER
@@ -26,6 +27,7 @@ class Player:
 
     Its host passes every event of the session to `handle`, and calls `advance` at `wake_at`.
     `clock` is the application's own. If that is not the recorder's, `true_time` maps it there.
+    The players of one process share their `failures`.
     """
 
     def __init__(
@@ -37,6 +39,7 @@ class Player:
         clock: Callable[[], int],
         true_time: Callable[[int], int] | None = None,
         tally: Counter[str] | None = None,
+        failures: Setbacks | None = None,
     ) -> None:
         self.accepting = False
         self.has_predecessor = False
@@ -55,6 +58,7 @@ class Player:
         self._drifts = true_time is not None
         self._true_time = true_time or int
         self._accept_ref = 0
+        self._failures, self._refusals = failures or Setbacks(), Setbacks()
         self._open: dict[str, ClientOrder] = {}
         self._streams: dict[str, ClientOrder] = {}
         self._holds: list[tuple[int, str, list[str]]] = []
@@ -110,11 +114,12 @@ class Player:
             self._release(name, pair_ids, at)
         self.wake_at = holds[0][0] if holds else NEVER
 
-    def cancel_open(self) -> None:
+    def cancel_open(self, after_each: Callable[[], object] = int) -> None:
         for order in list(self._open.values()):
             now = self._clock()
             self._record(records.Cancelled(*self._about(order.name, now)))
             self._session.cancel(order, now)
+            after_each()
 
     def handle(self, event: events.Event) -> None:
         if handler := _HANDLERS.get(type(event)):
@@ -156,13 +161,19 @@ class Player:
             about = self._about(order.name)
             self._record(records.LookedUp(*about, about[0], state, reason))
         else:
-            self._note(
-                records.Outcome(self._clock(), self._node, self._app, order.name, state, reason)
-            )
+            now, behind, submitted = self._clock(), 0, order.submitted_ns
+            if submitted is not None and now > (due := submitted + order.terms.deadline_ns):
+                due -= order.terms.verdict_margin_ns
+                behind = self._failures.count_since(due) + self._refusals.count_since(due)
+            if state == "failed":
+                self._failures.add(now)
+            name = order.name
+            self._note(records.Outcome(now, self._node, self._app, name, state, reason, behind))
         self._close(order, state)
 
     def _on_refused(self, event: events.OrderRefused) -> None:
         self._record(_refused(self._about(event.order.name), event.quote))
+        self._refusals.add(self._clock())
         self._close(event.order, "refused")
 
     def _on_voided(self, event: events.PairsVoided) -> None:

@@ -1,0 +1,32 @@
+# The audit found late outcomes on a starved machine, for a third time
+
+**How it showed.** While a host withheld much CPU time, `overload` had three failures told 1 to 37 ms late, and `tidewater --load 10` had hundreds.
+Those histories were not kept. [Two](thawed-applications-held-late.md) earlier [mends](outcome-waits-for-other-connections.md) had not been enough.
+
+**How we reproduced it.** We stopped one generator over and over, for 2 to 99 ms or for 0.2 to 3 ms. That alone showed little, as few orders reach their deadlines.
+Pausing all nodes for a part of each second made most orders end by the client's timer.
+
+| Run, with the longer stops | `late_outcome` before | After |
+|---|---|---|
+| One link of `overload` at load 100 | 360 | 0 |
+| 15% of `tidewater` at load 20 | 552 | 0 |
+
+**Causes.** The first two were traced in those histories. The others were found in the code, and shown by tests.
+
+1. **Outcomes queue up in a freeze.** A stop of 70 ms left one process with 100 to 300 overdue outcomes. It told them at once, at 15 to 35 µs each, and did nothing else.
+   But the audit allowed a flat 5 ms after any freeze of under 100 ms, which no client could meet. A queue also made outcomes late that fell due just after the freeze.
+2. **The generator's last job held outcomes up.** It cancelled the open orders of all its applications in one go, and rang no timer meanwhile.
+3. **The library wrote the waiting lines of all of a loop's connections in one go**, and rang no deadline's timer between them. That was the client's own fault.
+4. **The watch could drop a freeze.** A host withholds single CPUs. If the alarm's timer is on such a CPU and the process wakes on another, no signal comes.
+   The watch then began its next span without accounting for the last. No signal of ours can cause that, so it is only the likeliest cause for `overload`, whose queues are short.
+
+**Fix.** The generator and the library ring the deadlines' timers between those steps. The watch accounts for an overdue span before it starts the next.
+A late outcome's record says how many it was `behind`: its process's failures and its own client's refusals, since it fell due.
+The audit leaves 0.2 ms in doubt for each. That is never more than the freezes lasted, and such an outcome is unverified, never passed.
+
+**Options that lost.** Doubting the whole turn after every freeze would hide a slow client on a shared CPU. Counting other clients' refusals would hide
+a library that reads all its sockets before it tells an outcome.
+
+**A wrong guess.** We suspected that the watch misses freezes of under 10 ms. It does, but only while no outcome is due.
+
+**Tests.** tests/bench/test_freezes.py, tests/client/test_timer.py and tests/audit/test_one_outcome.py.
