@@ -616,6 +616,8 @@ Status, metrics, logs, the dashboard and `explain`.
 - [Waits of over 5 s were shown as 5 s](waits-capped-at-5s.md)
 - [A flood of warnings could drop an error from the log](warnings-hide-errors.md)
 - [A report had 5,000 pairs and 0 heralds a second](zero-heralds.md)
+- [Usage was called complete after both disks were rolled back](usage-complete-after-rollback.md)
+- [A refusal that no disk had was counted as a failure](unrecorded-refusal-billed-as-failed.md)
 
 ## Hardware drivers
 

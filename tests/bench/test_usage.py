@@ -43,7 +43,7 @@ def settled_usage(layout):
         survey = UsageSurvey(layout, network, Question(), PATIENCE_S)
         for usage in asyncio.run(survey.of(links_at(node, network.links), node)):
             ends[usage.link.endswith(f":{node}")].update(accounts_of(usage))
-            if usage.state != "complete":
+            if usage.state not in ("complete", "presumed"):
                 return None
     return ends[0] == ends[1] and not any(f.running for f in ends[0].values()) and ends[0]
 

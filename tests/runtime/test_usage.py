@@ -104,6 +104,21 @@ def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(make_cluster,
     assert "a:b is unavailable" in capsys.readouterr().err
 
 
+def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, capsys):
+    cluster = make_cluster(CHAIN)
+    layout, supervisor = cluster.layout, cluster.supervisor
+    for step in supervisor.kill, supervisor.start:
+        for node in "ab":
+            step(node)
+    for node, peer in "ab", "bc":
+        await_link(layout, node, peer)
+    capsys.readouterr()
+    assert command(layout, "usage", "--csv", "--per", "total") == 3
+    out, notes = capsys.readouterr()
+    states = {(row["link"], row["state"]) for row in csv.DictReader(io.StringIO(out))}
+    assert states == {("a:b", "presumed"), ("b:c", "complete")} and "old disks" in notes
+
+
 @pytest.mark.parametrize(("turn_s", "expected"), [(60, 4), (0, 12)])
 def test_few_nodes_are_asked_at_once_unless_they_are_slow(tmp_path, monkeypatch, turn_s, expected):
     links = {(f"n{number}", "z"): FAST for number in range(12)}

@@ -15,6 +15,7 @@ from entlink.link.history import deferral
 from entlink.link.lead.epochs import Epochs
 from entlink.link.usage import meter
 from entlink.model.time import SECOND
+from entlink.monitor.usage_report import UsageReport
 from entlink.storage import shelf
 from entlink.wire import client_messages as wire
 from entlink.wire.channel import KEEPALIVE_NS
@@ -44,12 +45,12 @@ def total(cluster, node):
     return figures
 
 
-def agreed(cluster):
+def agreed(cluster, state="complete"):
     """The usage of both ends, which must be the same, complete, and what the clients recorded."""
     filed(cluster)
     cluster.run(KEEPALIVE_NS / SECOND + 8)
     lead, follower = (usage_at(cluster, node, "a:b") for node in "ab")
-    assert lead.amounts() == follower.amounts() and lead.state == follower.state == "complete"
+    assert lead.amounts() == follower.amounts() and lead.state == follower.state == state
     assert [*disagreements(cluster.history, accounts_of(lead))] == []
     return lead
 
@@ -68,10 +69,14 @@ def checkpointed(cluster, node):
     return cluster.nodes[node].disk.snapshot()
 
 
-def use_for_days(cluster, days):
+def order_daily(cluster, days):
     for _ in range(days):
         fulfil(cluster)
         cluster.nodes["a"].skews_ns.append(DAY_NS)
+
+
+def use_for_days(cluster, days):
+    order_daily(cluster, days)
     filed(cluster)
 
 
@@ -255,6 +260,32 @@ def test_what_two_backups_have_lost_is_shown_as_a_gap():
         assert usage.state == "incomplete" and total(cluster, node).fulfilled == 2
 
 
+@pytest.mark.parametrize("is_b_empty", [False, True])
+def test_rows_that_two_old_disks_may_lack_orders_of_are_not_called_complete(is_b_empty):
+    cluster = Cluster([link()])
+    use_for_days(cluster, 1)
+    cluster.app("a").order("b", key(100_000, 3_000_000))  # It adds to the second day throughout.
+    order_daily(cluster, 2)
+    old = {node: checkpointed(cluster, node) for node in "ab"}
+    fulfil(cluster)
+    restart(cluster, a=old["a"], b={} if is_b_empty else old["b"])
+    order_daily(cluster, 2)
+    restart(cluster, b={})
+    restart(cluster, a=checkpointed(cluster, "a"))
+    for node in "ab":
+        usage = usage_at(cluster, node, "a:b")
+        rows = UsageReport([usage], "day", lambda *_: True).rows(usage)
+        assert [row.state for row in rows] == ["complete", *["presumed"] * 3, "complete"]
+
+
+def test_a_restart_of_both_ends_shows_although_the_clock_has_gone_back_decades():
+    cluster = Cluster([link()])
+    use_for_days(cluster, 1)
+    cluster.nodes["a"].skews_ns.append(-20_000 * DAY_NS)
+    restart(cluster, **{node: checkpointed(cluster, node) for node in "ab"})
+    agreed(cluster, "presumed")
+
+
 def test_records_begin_anew_once_both_disks_are_empty():
     cluster = Cluster([link()])
     use_for_days(cluster, 1)
@@ -276,7 +307,7 @@ def test_a_first_catch_up_that_breaks_off_leaves_no_gap(monkeypatch):
     cluster.inject("kill", "a", for_s=0.01)
     cluster.run(1)
     fulfil(cluster)
-    agreed(cluster)
+    agreed(cluster, "presumed")
 
 
 def test_an_order_that_was_admitted_and_then_refused_is_not_counted():
@@ -288,13 +319,36 @@ def test_an_order_that_was_admitted_and_then_refused_is_not_counted():
     assert agreed(cluster).amounts() == {}
 
 
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+@pytest.mark.parametrize("down_s", [0.1, 100])
+def test_a_refusal_that_no_disk_has_is_not_counted_as_a_failure(node, peer, down_s):
+    cluster = Cluster([link()])
+    cluster.inject("pause", peer, for_s=2)
+    order = cluster.app(node).order(peer, replace(ONE_PAIR, deadline_ms=5000))
+    cluster.run_until(lambda: order.declined)
+    cluster.inject("kill_app", node, for_s=1000)
+    cluster.inject("power_cut", node, for_s=2 + down_s)
+    cluster.run(200)
+    agreed(cluster)
+    assert total(cluster, "a")[:5] == Figures(failed_or_refused=1)[:5]
+
+
+def test_an_acknowledged_order_has_failed_even_if_its_holder_is_lost():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", replace(ONE_PAIR, pairs=8, together=True))
+    cluster.run_until(lambda: order.chance)
+    cluster.inject("kill_app", "a", for_s=1000)
+    cluster.run(100)
+    assert total(cluster, "a")[:5] == Figures(failed=1)[:5]
+
+
 def test_pairs_that_a_lost_client_never_confirmed_are_in_doubt():
     cluster = Cluster([link()])
     cluster.app("a").order("b", replace(ONE_PAIR, pairs=8, together=True))
     cluster.run_until(lambda: end_of(cluster, "b").qubits.by_pair)
     cluster.inject("kill_app", "b/app", for_s=1000)
     cluster.run(10)
-    assert total(cluster, "a")[:7] == total(cluster, "b")[:7] == (0, 1, 0, 0, 0, 8, 0)
+    assert total(cluster, "a")[:8] == total(cluster, "b")[:8] == (0, 1, 0, 0, 0, 0, 8, 0)
 
 
 def test_an_order_whose_holder_dies_before_its_verdict_is_unconfirmed():
@@ -323,7 +377,7 @@ def test_an_end_that_has_yet_to_catch_up_does_not_vouch_for_its_figures():
     cluster.run(1)
     assert usage_at(cluster, "a", "a:b").state == "unverified"
     cluster.run(5)
-    agreed(cluster)
+    agreed(cluster, "presumed")
 
 
 @pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
@@ -391,4 +445,4 @@ def test_no_order_counts_twice_when_disks_of_two_histories_meet(had_failed):
     restart(cluster, **old)
     restart(cluster, a=of_first_history, b=checkpointed(cluster, "b"))
     cluster.run(5)
-    assert sum(total(cluster, "a")[:4]) <= 2
+    assert sum(total(cluster, "a")[:5]) <= 2

@@ -6,7 +6,8 @@ entlink usage --since 2027-01 --until 2027-02 --per total --csv      January's b
 An order counts for the application that placed it, in the hour (UTC) in which it was admitted.
 
 Exit status: 0 if every link's figures are complete; 1 if some are not, which the output names;
-2 if the nodes could not be asked.
+2 if the nodes could not be asked; 3 if they are complete unless old disks were put back, which a
+link's ends cannot tell once they have restarted together.
 """
 
 import argparse
@@ -85,7 +86,7 @@ def run(args: argparse.Namespace) -> int:
     sys.stdout.flush()
     for note in report.notes():
         print(note, file=sys.stderr)
-    return int(any(usage.state != "complete" for usage in links))
+    return {"complete": 0, "presumed": 3}.get(report.state, 1)
 
 
 def _links(network: Network, args: argparse.Namespace) -> list[str]:

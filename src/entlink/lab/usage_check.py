@@ -31,11 +31,16 @@ class _Order:
     pairs: defaultdict[str, set[tuple[str, int]]] = field(default_factory=lambda: defaultdict(set))
     """By node, the pairs that its application was handed."""
 
-    def outcomes(self, is_holder_lost: bool) -> set[str]:
+    def outcomes(self, *, is_holder_lost: bool, were_there_faults: bool) -> set[str]:
         """The ways in which the order may be counted. "" stands for not at all."""
         if self.is_refused:
             is_unsure = is_holder_lost or not self.is_refusal_recorded
-            return {"", "failed", "unconfirmed"} if is_unsure else {""}
+            return {"", "failed_or_refused", "unconfirmed"} if is_unsure else {""}
+        known = self._outcomes_if_not_refused(is_holder_lost)
+        is_unsure = "failed" in known and (were_there_faults or not self.is_admitted)
+        return {*known, "failed_or_refused"} if is_unsure else known
+
+    def _outcomes_if_not_refused(self, is_holder_lost: bool) -> set[str]:
         if self.nodes_say in ("fulfilled", "failed"):
             return {self.nodes_say} if self.is_admitted else {self.nodes_say, ""}
         known = {self.holder_says} if self.holder_says else {*_OUTCOMES}
@@ -54,10 +59,10 @@ def disagreements(
     for account in sorted({*most, *usage}):
         figures = usage.get(account, Figures())
         low, high = least[account], most[account]
-        counted = figures._asdict() | {"orders": sum(figures[:4])}
+        counted = figures._asdict() | {"orders": sum(figures[:5])}
         is_lossy = account[0] in lossy_links
         checked = ("orders", "fulfilled", "pairs", "booked_us")
-        for name in checked if is_lossy else (*checked, "failed", "unconfirmed", "running"):
+        for name in checked if is_lossy else (*checked, *Figures._fields[1:5]):
             if not (0 if is_lossy else low[name]) <= counted[name] <= high[name]:
                 yield f"{account}: {name} is {counted[name]}, not {low[name]} to {high[name]}"
         if not is_lossy and figures.pairs + figures.pairs_in_doubt < high["pairs"]:
@@ -70,12 +75,13 @@ def _bounds(
     history: Iterable[records.HistoryRecord],
 ) -> tuple[defaultdict[Account, Counter[str]], defaultdict[Account, Counter[str]]]:
     least, most = (defaultdict[Account, Counter[str]](Counter) for _ in range(2))
-    orders, lost_clients = _read(history)
+    orders, lost_clients, were_there_faults = _read(history)
     for name, order in orders.items():
         if (placed := order.placed) is None:
             continue
         account = link_name(placed.node, placed.peer), flow_of(name), placed.receiver
-        outcomes, terms = order.outcomes(flow_of(name) in lost_clients), placed.terms
+        is_lost, terms = flow_of(name) in lost_clients, placed.terms
+        outcomes = order.outcomes(is_holder_lost=is_lost, were_there_faults=were_there_faults)
         pairs = len(order.pairs[placed.node] & order.pairs[placed.peer])
         pair_us = 2 * round(terms.hold_ms * 1000) if terms.mode == "keep" else 0
         most[account].update(outcomes, pairs=pairs, booked_us=pairs * pair_us)
@@ -88,11 +94,13 @@ def _bounds(
     return least, most
 
 
-def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], set[str]]:
-    """Each order by its name, and the applications that have lost a client."""
-    orders, lost_clients = defaultdict[str, _Order](_Order), set[str]()
+def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], set[str], bool]:
+    """Each order by its name, the applications that have lost a client, and if faults struck."""
+    orders, lost_clients, were_there_faults = defaultdict[str, _Order](_Order), set[str](), False
     for record in history:
         match record:
+            case records.Fault():
+                were_there_faults = True
             case records.Killed():
                 lost_clients.add(f"{record.node}/{record.app}")
             case records.Submitted():
@@ -111,4 +119,4 @@ def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], 
             case records.Outcome() | records.LookedUp() if record.state in _OUTCOMES:
                 orders[record.order].nodes_say = record.state
                 orders[record.order].is_refusal_recorded = record.reason in GIVEN_UP
-    return orders, lost_clients
+    return orders, lost_clients, were_there_faults

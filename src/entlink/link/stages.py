@@ -134,7 +134,7 @@ def verdict_without_holder(
     """
     known = knowledge(order)
     if known is FAILURE:
-        return RecordedVerdict("failed", _reason(order, now))
+        return RecordedVerdict("failed", _reason(order, now), may_be_refused=not order.acknowledged)
     if known is HOLDER_ONLY and has_heir:
         return RecordedVerdict("fulfilled") if _is_fulfilled_in_time(order, now) else None
     return unconfirmed(order.record) if known in (HOLDER_ONLY, FAILURE_IF_SHOWN) else None

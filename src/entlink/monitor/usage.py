@@ -20,7 +20,7 @@ from entlink.wire.usage import (
 DAY_S = HOURS_A_DAY * HOUR_S
 ALL_HOURS = range(-HOURS_A_DAY << 24, HOURS_A_DAY << 24)
 
-LinkState = Literal["complete", "incomplete", "unverified", "unavailable"]
+LinkState = Literal["complete", "presumed", "incomplete", "unverified", "unavailable"]
 Use = tuple[int, str, str]
 """The first hour of a period, a requester as `node/application`, and a receiver."""
 
@@ -59,7 +59,7 @@ class LinkUsage(Struct):
     def state(self) -> LinkState:
         if not self.is_verified:
             return "unverified" if self.pages else "unavailable"
-        return "incomplete" if self.gaps else "complete"
+        return "incomplete" if self.gaps else "presumed" if self.restarts else "complete"
 
     @property
     def since_s(self) -> int | None:
@@ -74,14 +74,22 @@ class LinkUsage(Struct):
     @property
     def gaps(self) -> list[Gap]:
         """The later times that were asked for, and whose orders may be missing."""
-        if (since_s := self.since_s) is None:
-            return []
-        last = self.pages[-1]
-        earliest_s = min([since_s, *(day * DAY_S for day in last.days)])
-        gaps = [(max(start, earliest_s), end) for start, end in last.gaps[1:]]
+        gaps = [gap for page in self.pages[-1:] for gap in page.gaps[1:]]
         gaps += (
             (day * DAY_S, (day + 1) * DAY_S) for page in self.pages for day in page.unreadable_days
         )
+        return self._asked_for(gaps)
+
+    @property
+    def restarts(self) -> list[Gap]:
+        """The times that were asked for, and that lack orders if both disks were rolled back."""
+        return self._asked_for([gap for page in self.pages[-1:] for gap in page.restarts])
+
+    def _asked_for(self, gaps: list[Gap]) -> list[Gap]:
+        if (since_s := self.since_s) is None:
+            return []
+        earliest_s = min([since_s, *(day * DAY_S for day in self.pages[-1].days)])
+        gaps = [(max(start, earliest_s), end) for start, end in gaps]
         first_s, end_s = self.hours.start * HOUR_S, self.hours.stop * HOUR_S
         return sorted((a, b) for a, b in gaps if a <= b and first_s < b and a < end_s)
 

@@ -13,7 +13,7 @@ import msgspec
 from entlink.monitor.columns import columns
 from entlink.monitor.usage import ALL_HOURS, DAY_S, LinkState, LinkUsage
 from entlink.runtime.errors import NetworkError
-from entlink.wire.usage import HOUR_S, HOURS_A_DAY, Figures
+from entlink.wire.usage import HOUR_S, HOURS_A_DAY, Figures, Gap
 
 VERSION = 1
 MAX_TABLE_ROWS = 100_000
@@ -39,6 +39,7 @@ class UsageRow(msgspec.Struct):
     failed: int
     unconfirmed: int
     running: int
+    failed_or_refused: int
     pairs: int
     pairs_in_doubt: int
     pairs_lost: int
@@ -57,19 +58,32 @@ class UsageReport(NamedTuple):
     is_wanted: Callable[[str, str], bool]
     """Whether to show this requester's orders from this receiver."""
 
+    @property
+    def state(self) -> LinkState:
+        """What can be said of all the figures together."""
+        states = {usage.state for usage in self.links} - {"complete"}
+        return "incomplete" if states - {"presumed"} else "presumed" if states else "complete"
+
     def rows(self, usage: LinkUsage) -> Iterator[UsageRow]:
         period_of, link = _PERIOD_OF[self.per], usage.link
         sound: LinkState = "complete" if usage.is_verified else "unverified"
-        gaps = [(period_of(a // HOUR_S), max(a, b - 1) // HOUR_S) for a, b in usage.gaps]
+        doubts = [
+            (period_of(a // HOUR_S), max(a, b - 1) // HOUR_S, state)
+            for (a, b), state in _doubts(usage)
+        ]
+
+        @cache
+        def state_of(hour: int) -> LinkState:
+            return next((state for a, b, state in doubts if a <= hour <= b), sound)
+
         for (hour, flow, receiver), amount in sorted(usage.amounts(period_of).items()):
             if self.is_wanted(flow, receiver):
                 node, _, app = flow.partition("/")
-                state = "incomplete" if gaps and any(a <= hour <= b for a, b in gaps) else sound
-                names = _period(hour, self.per), link, node, app, receiver, state
+                names = _period(hour, self.per), link, node, app, receiver, state_of(hour)
                 each = Figures(*amount)
                 # An end can time a running order's qubits before its record has their pairs.
                 times = each.booked_us / 1e6, each.held_us / 1e6, max(each.qubits_untimed, 0)
-                yield UsageRow(*names, *each[:7], *times)
+                yield UsageRow(*names, *each[:-3], *times)
 
     def write_table(self, out: TextIO) -> None:
         every = (row for usage in self.links for row in self.rows(usage))
@@ -81,8 +95,7 @@ class UsageReport(NamedTuple):
             )
         if len(rows) > 1:
             sums = map(sum, list(zip(*rows, strict=True))[_FIRST_FIGURE:])
-            is_complete = all(usage.state == "complete" for usage in self.links)
-            rows.append(("all", "", "", "", "", "complete" if is_complete else "incomplete", *sums))
+            rows.append(("all", "", "", "", "", self.state, *sums))
         headings = [name.replace("_", " ").upper() for name in _FIELDS]
         lines = columns(headings, [list(map(_cell, row)) for row in rows])
         print("\n".join(lines) or "No recorded order matches.", file=out)
@@ -97,7 +110,7 @@ class UsageReport(NamedTuple):
                 cells[:4] = map(_as_text, cells[:4])
                 cells[-3:-1] = f"{cells[-3]:.6f}", f"{cells[-2]:.6f}"
                 writer.writerow((period, *cells, since))
-            unknown = [(f"{moment(a)}/{moment(b)}", "incomplete") for a, b in usage.gaps]
+            unknown = [(f"{moment(a)}/{moment(b)}", state) for (a, b), state in _doubts(usage)]
             for period, state in unknown if usage.is_verified else [*unknown, ("", usage.state)]:
                 blanks = [""] * len(Figures._fields)
                 writer.writerow((period, _as_text(usage.link), "", "", "", state, *blanks, since))
@@ -107,7 +120,7 @@ class UsageReport(NamedTuple):
         head = {
             "version": VERSION,
             "per": self.per,
-            "complete": all(usage.state == "complete" for usage in self.links),
+            "complete": self.state == "complete",
             "links": list(map(_described, self.links)),
             "rows": [],
         }
@@ -134,10 +147,28 @@ class UsageReport(NamedTuple):
                 yield f"{link}: {usage.node}'s clock is {usage.clock_error_s:+,} s from this one."
             if days := [moment(day * DAY_S)[:10] for day in usage.misdated_days]:
                 yield f"{link} also has orders that a wrong clock has dated {_some(days)}."
+        if restarted := {usage.link: times for usage in self.links if (times := usage.restarts)}:
+            when = _when([end for times in restarted.values() for _, end in times])
+            yield (
+                f"Both ends restarted {when} on {_some([*restarted])}. Rows that say `presumed` "
+                "are complete unless old disks were put back, which the nodes cannot tell."
+            )
         if young:
-            first, last = moment(min(young.values())), moment(max(young.values()))
-            when = f"at {first}" if first == last else f"between {first} and {last}"
+            when = _when([*young.values()])
             yield f"Records begin {when} for {_some([*young])}. Any earlier use is not known."
+
+
+def _doubts(usage: LinkUsage) -> Iterator[tuple[Gap, LinkState]]:
+    """The times whose rows have a worse state than the link's other rows, the worst first."""
+    for gap in usage.gaps:
+        yield gap, "incomplete"
+    for gap in usage.restarts if usage.is_verified else ():
+        yield gap, "presumed"
+
+
+def _when(times_s: list[int]) -> str:
+    first, last = moment(min(times_s)), moment(max(times_s))
+    return f"at {first}" if first == last else f"between {first} and {last}"
 
 
 def moment(seconds: int) -> str:
@@ -187,5 +218,6 @@ def _described(usage: LinkUsage) -> dict[str, object]:
         "why": usage.why,
         "since": None if usage.since_s is None else moment(usage.since_s),
         "gaps": [{"from": moment(start), "to": moment(end)} for start, end in usage.gaps],
+        "presumed": [{"from": moment(start), "to": moment(end)} for start, end in usage.restarts],
         "misdated": [moment(day * DAY_S)[:10] for day in usage.misdated_days],
     }

@@ -102,6 +102,8 @@ class RecordedVerdict(Struct, frozen=True, array_like=True):
     reason: Reason | None = None
     refused: bool = False
     """The order was never acknowledged, and nobody knows whether its client heard the refusal."""
+    may_be_refused: bool = False
+    """Neither the node's process nor the holder has said that the order was acknowledged."""
 
 
 class Seat(Struct, frozen=True, array_like=True, omit_defaults=True, order=True):

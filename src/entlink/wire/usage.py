@@ -21,6 +21,8 @@ class Figures(NamedTuple):
     failed: int = 0
     unconfirmed: int = 0
     running: int = 0
+    failed_or_refused: int = 0
+    """The failed orders whose applications may have been told of a refusal instead."""
     pairs: int = 0
     """The pairs that both applications got."""
     pairs_in_doubt: int = 0
@@ -86,6 +88,8 @@ class UsageIndex(Struct, frozen=True, array_like=True, tag=72):
 
     labels: dict[int, SheetLabel]
     gaps: tuple[Gap, ...]
+    restarts: tuple[Gap, ...] = ()
+    """Both ends restarted at the end of each. It is a gap if both came back with old disks."""
 
 
 class UsageSummary(Struct, frozen=True, array_like=True):
@@ -99,6 +103,9 @@ class UsageSummary(Struct, frozen=True, array_like=True):
     wall_s: int = 0
     unreadable: dict[int, SheetLabel] = {}
     """A peer that lacks these days too must know that they are missing."""
+    restarts: tuple[Gap, ...] = ()
+    whole_before_s: int = EVER
+    """However old the end's disk is, it has all that the orders from before this time have used."""
 
 
 class UsagePage(Struct, array_like=True):
@@ -120,6 +127,7 @@ class UsagePage(Struct, array_like=True):
     unreadable_days: list[int] = []
     next_day: int | None = None
     """Where the next page begins, if there is one."""
+    restarts: tuple[Gap, ...] = ()
 
 
 encode_page = msgpack.Encoder().encode

@@ -314,7 +314,7 @@ class CatchUp:
         assert self._theirs is not None
         self.left.finish()
         are_disks_old = self.cold and self._mine.is_restored and self._theirs.is_restored
-        if gaps := self._usage.new_gaps(are_disks_old=are_disks_old):
+        if gaps := self._usage.new_gaps(have_both_restarted=self.cold, are_disks_old=are_disks_old):
             self._save(gaps)
         if are_disks_old:
             for order in list(self._book.open.values()):

@@ -358,7 +358,12 @@ def _join_verdicts(
 ) -> RecordedVerdict | None:
     if one is None or other is None:
         return one or other
-    return max(one, other, key=lambda v: (_VERDICT_RANK[v.state], not v.refused, v.reason or ""))
+    return max(one, other, key=_rank)
+
+
+def _rank(verdict: RecordedVerdict) -> tuple[int, bool, str, bool]:
+    state, reason = _VERDICT_RANK[verdict.state], verdict.reason or ""
+    return state, not verdict.refused, reason, not verdict.may_be_refused
 
 
 def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:

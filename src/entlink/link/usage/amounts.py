@@ -25,10 +25,12 @@ def amount_of(record: Record, is_open: bool) -> Amount:
     pair_us = halves * round(terms.hold_ms * 1000)
     is_whole = verdict and verdict.state == "fulfilled" and not terms.periods
     if is_whole and record.committed <= (pairs := terms.pairs):
-        return 1, 0, 0, 0, pairs, 0, 0, pairs * pair_us, 0, halves * pairs
+        return 1, 0, 0, 0, 0, pairs, 0, 0, pairs * pair_us, 0, halves * pairs
     if _was_refused(record):
         return NOTHING
-    state = verdict.state if verdict else "running" if is_open else "failed"
+    state: str = verdict.state if verdict else "running" if is_open else "failed"
+    if state == "failed" and _may_have_been_refused(record):
+        state = "failed_or_refused"
     made = max(record.committed, *(cursor.through for cursor in record.cursors))
     confirmed = rules.acknowledged(record)
     pairs = terms.pairs if is_whole else confirmed - rules.lost_before(record, confirmed)
@@ -47,9 +49,19 @@ def amount_of(record: Record, is_open: bool) -> Amount:
 def _was_refused(record: Record) -> bool:
     """Whether the requester's node refused the order, though the lead had admitted it."""
     verdict = record.verdict
-    is_given_up = (verdict.reason if verdict else record.failure) in GIVEN_UP
     was_served = rules.acknowledged(record) or not all(each.in_doubt for each in record.commits)
-    return bool(verdict and verdict.refused) or (is_given_up and not was_served)
+    return bool(verdict and verdict.refused) or (_is_given_up(record) and not was_served)
+
+
+def _may_have_been_refused(record: Record) -> bool:
+    """A node that gets no answer refuses at once, so a fault can keep that from every disk."""
+    verdict, cursor = record.verdict, record.cursors[REQUESTER]
+    has_had_pairs = cursor.through > count_between(cursor.lost, 0, cursor.through)
+    return not has_had_pairs and (not verdict or verdict.may_be_refused or _is_given_up(record))
+
+
+def _is_given_up(record: Record) -> bool:
+    return (record.verdict.reason if record.verdict else record.failure) in GIVEN_UP
 
 
 def _surely_lost(record: Record, before: int) -> int:

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from entlink.link.history.book import Book
 from entlink.link.usage.meter import joined
+from entlink.model.time import NEVER
 from entlink.wire.records import Record
-from entlink.wire.usage import EVER, Sheet, UsageIndex, UsageSummary
+from entlink.wire.usage import EVER, HOUR_S, Gap, Sheet, UsageIndex, UsageSummary
 
 _BYTES_A_MESSAGE = 32 << 10
 
@@ -23,7 +24,9 @@ class UsageExchange:
         digests = meter.digests()
         unreadable = {day: label for day, label in meter.labels.items() if day not in digests}
         self.summary = UsageSummary(
-            digests, meter.gaps, book.counted_through, book.wall_s, unreadable
+            *(digests, meter.gaps, book.counted_through, book.wall_s, unreadable),
+            restarts=meter.restarts,
+            whole_before_s=_whole_before_s(book),
         )
         self._theirs = UsageSummary()
         span = book.lacks.uncopied
@@ -34,7 +37,7 @@ class UsageExchange:
 
     def begin(self, theirs: UsageSummary) -> None:
         self._theirs, mine = theirs, self.summary.digests
-        self.unsent_days += (day for day in mine if mine[day] != theirs.digests.get(day))
+        self.unsent_days += sorted(day for day in mine if mine[day] != theirs.digests.get(day))
 
     def next_sheets(self) -> list[Sheet]:
         """As many as fit in one message."""
@@ -58,15 +61,35 @@ class UsageExchange:
             return replace(record, hour=None)
         return record
 
-    def new_gaps(self, *, are_disks_old: bool) -> UsageIndex | None:
+    def new_gaps(self, *, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:
         """What to save once the peer's sheets are here. Both ends go by the lead's wall clock."""
         meter, theirs = self._meter, self._theirs
         now_s = (self.summary if self._book.leads else theirs).wall_s
-        gaps = joined(meter.gaps, theirs.gaps)
+        gaps, restarts = joined(meter.gaps, theirs.gaps), joined(meter.restarts, theirs.restarts)
         if not gaps:
             gaps = ((EVER, now_s),)
         elif are_disks_old and (self.summary.stamp or theirs.stamp):  # The link has served.
-            last_s = max([meter.last_hour_s(now_s), *(end for _, end in gaps if end <= now_s)])
-            gaps = joined(gaps, ((last_s, now_s),))
+            gaps = joined(gaps, (self._unwitnessed(gaps[0][1], now_s),))
+        elif have_both_restarted:
+            restarts = joined(restarts, (self._unwitnessed(gaps[0][1], now_s),))
         missing = {day: each for day, each in theirs.unreadable.items() if day not in meter.labels}
-        return UsageIndex(missing, gaps) if missing or gaps != meter.gaps else None
+        is_news = missing or (gaps, restarts) != (meter.gaps, meter.restarts)
+        return UsageIndex(missing, gaps, restarts) if is_news else None
+
+    def _unwitnessed(self, began_s: int, now_s: int) -> Gap:
+        """The time whose orders two old disks would lack, wholly or in part.
+
+        If the lead's clock is behind all that the disks show, it runs up to their first record.
+        """
+        times = (each.whole_before_s for each in (self.summary, self._theirs))
+        start_s = max((time for time in times if EVER < time <= now_s), default=began_s)
+        return min(start_s, now_s), max(start_s, now_s)
+
+
+def _whole_before_s(book: Book) -> int:
+    """An open order goes on adding to the hour of its admission."""
+    if not book.meter.gaps or book.lacks.opened_after != NEVER:  # A catch-up has broken off.
+        return EVER
+    hours = (order.record.hour for order in book.open.values())
+    starts_s = (hour * HOUR_S for hour in hours if hour is not None)
+    return min([book.meter.last_known_s(book.wall_s), *starts_s])

@@ -55,6 +55,7 @@ class Meter(metaclass=Slotted):
         self.recent: dict[RowKey, RowValue] = {}
         self.labels: dict[int, SheetLabel] = {}  # by day
         self.gaps: tuple[Gap, ...] = ()
+        self.restarts: tuple[Gap, ...] = ()
         self.is_untidy = False
         """Whether the meter has had a new row or sheet since the last `tidy`."""
         self._unreadable: set[int] = set()  # These days' sheets wait for the next catch-up.
@@ -128,15 +129,16 @@ class Meter(metaclass=Slotted):
             case UsageRows(rows):
                 for row in rows:
                     self.put(*row)
-            case UsageIndex(labels, gaps):
+            case UsageIndex(labels, gaps, restarts):
                 self.labels |= labels
                 self.gaps = joined(self.gaps, gaps)
+                self.restarts = joined(self.restarts, restarts)
             case Sheet():
                 self._take(entry)
 
     def snapshot(self) -> Iterator[UsageRows | UsageIndex]:
         if self.labels or self.gaps:
-            yield UsageIndex(self.labels, self.gaps)
+            yield UsageIndex(self.labels, self.gaps, self.restarts)
         if self.recent:
             yield UsageRows(list(self.recent.items()))
 
@@ -147,10 +149,11 @@ class Meter(metaclass=Slotted):
         """None while no sheet can have been dropped."""
         return min(self.labels, key=self._age) if len(self.labels) >= KEPT_DAYS else None
 
-    def last_hour_s(self, now_s: int) -> int:
-        """The start of the last hour with any use. A wrong clock's later hours are left out."""
+    def last_known_s(self, now_s: int) -> int:
+        """The latest time that this disk shows. A wrong clock's later times are left out."""
         hours = [key[0] for key in self.recent] + [each.last_hour for each in self.labels.values()]
-        return max((hour * HOUR_S for hour in hours if hour * HOUR_S <= now_s), default=EVER)
+        times = [hour * HOUR_S for hour in hours] + [end for _, end in self.gaps + self.restarts]
+        return max((time for time in times if time <= now_s), default=EVER)
 
     def sheet(self, day: int) -> Sheet | None:
         """None if the day has none, or it cannot be read. A catch-up then brings the peer's."""

@@ -25,6 +25,7 @@ def page_of(end: End, first_day: int, last_day: int, *, is_hourly: bool) -> Usag
         gaps=meter.gaps,
         days=every,
         oldest_day=meter.oldest_day,
+        restarts=meter.restarts,
     )
     days, size = set[int](), 0
     for day in (day for day in every if first_day <= day <= last_day):

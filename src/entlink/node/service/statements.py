@@ -81,7 +81,7 @@ def progress(
 
 def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> RecordedVerdict:
     """The holder's verdict if it can be true, and otherwise a failure with a reason that is."""
-    record = order.record
+    record, may_be_refused = order.record, not (order.acknowledged or stated.opened)
     if stated.outcome == "fulfilled":
         if _can_be_fulfilled(order) or end.old_disks.may_hide_fulfilment(order):
             return RecordedVerdict("fulfilled")
@@ -89,9 +89,10 @@ def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> Rec
             # The holder may lie, or old disks may have lost a client that had the receiver's pairs.
             return stages.unconfirmed(record)
     elif stated.reason and _can_have_failed(order, stated.reason, stated.now, now):
-        return RecordedVerdict("failed", stated.reason)
+        return RecordedVerdict("failed", stated.reason, may_be_refused=may_be_refused)
     missed = Reason.HANDOVER_MISSED if order.is_spoilt else None
-    return RecordedVerdict("failed", record.failure or missed or Reason.CANCELLED)
+    reason = record.failure or missed or Reason.CANCELLED
+    return RecordedVerdict("failed", reason, may_be_refused=may_be_refused)
 
 
 def knows_more(link: str, who: str, request: client.Resume, order: LinkOrder) -> bool:

@@ -48,18 +48,27 @@ def accounts_of(usage: LinkUsage) -> dict[Account, Figures]:
 
 
 def usage_is_exact(case: Case, cluster: Cluster) -> Iterator[Failure]:
-    lossy = [link for link in cluster.links if both_disks_lost(case.strikes, link)]
+    """Figures that are called complete since the link's first start must be so after any fault."""
+    lossy = []
     accounts: dict[Account, Figures] = {}
     for link in cluster.links:
         ends = [usage_at(cluster, node, link) for node in ends_of(link)]
-        lead, follower = ((_of_orders(each), each.since_s, each.gaps) for each in ends)
+        lead, follower = ((_of_orders(e), e.since_s, e.gaps, e.restarts) for e in ends)
         if lead != follower:
             yield Failure("usage_differs", f"{link} has {lead} and {follower}")
-        if ends[0].state != "complete" and link not in lossy:
+        if both_disks_lost(case.strikes, link):
+            if ends[0].state != "complete" or _may_have_begun_anew(case, link):
+                lossy.append(link)
+        elif ends[0].state not in ("complete", "presumed"):
             yield Failure("usage_incomplete", f"{link} is {ends[0].state}")
         accounts |= accounts_of(ends[0])
     for detail in disagreements(cluster.history, accounts, lossy):
         yield Failure("wrong_usage", detail)
+
+
+def _may_have_begun_anew(case: Case, link: str) -> bool:
+    """Whether both ends may have had empty disks, and not just old ones."""
+    return both_disks_lost([s for s in case.strikes if s.fault.action != "rollback"], link)
 
 
 def _of_orders(usage: LinkUsage) -> dict[Use, Amount]:
