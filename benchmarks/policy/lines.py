@@ -49,13 +49,13 @@ def draw_flow(rng, link, rate):
     return terms, min(rng.choice((part, part, 1.5)) * rate / pairs, 30)
 
 
-def play(seed, unruly=False):
-    """The violations, and each application's orders."""
+def play(seed, unruly=False, life=0):
+    """The violations, and each application's orders. Each `life` of a mix has other luck."""
     rng = Random(seed)
     qubits, rate = rng.choice((4, 8, 20)), rng.choice((20, 200, 200, 800))
     emitters = rng.choice((qubits, qubits, 1))
     link = hardware(qubits, emitters, rng.choice((50, 300, 3000)), rate / emitters / 1e5)
-    cluster, orders = Cluster([link], APPS, seed=seed), {app: [] for app in APPS}
+    cluster, orders = Cluster([link], APPS, seed=seed + life), {app: [] for app in APPS}
 
     def place(app, node, peer, terms):
         if (process := cluster.app(node, app)).running:
@@ -77,8 +77,8 @@ def play(seed, unruly=False):
     return violations, link, orders
 
 
-def violations_of(seed, unruly=False):
-    return play(seed, unruly)[0]
+def violations_of(seed, unruly=False, life=0):
+    return play(seed, unruly, life)[0]
 
 
 def main():

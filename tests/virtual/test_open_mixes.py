@@ -7,24 +7,29 @@ from benchmarks.policy import mixes
 from benchmarks.policy.lines import violations_of
 
 SEEDS = {
-    50876: "a slow reader's own tight orders are refused beside holds on four qubits",
     50953: "a standing order misses periods the first time that another application reads late",
-    261900: "6 of a slow reader's 623 orders fail, and nearly all the rest count as disturbed",
     261996: "a slow reader's own tight orders fail more often than stated",
-    9100125: "a slow reader's tight orders fail, and a modest one with long holds is refused",
-    9100177: "a slow reader's own tight orders are refused, though within its share",
+    9100125: "a slow reader's own tight orders fail more often than stated, beside long holds",
 }
 
 
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(seed, marks=pytest.mark.xfail(reason=why, raises=AssertionError, strict=False))
+        pytest.param(seed, marks=pytest.mark.xfail(reason=why, raises=AssertionError, strict=True))
         for seed, why in SEEDS.items()
     ],
 )
 def test_a_mix_with_unruly_applications_keeps_its_promises(seed):
-    assert violations_of(seed, unruly=True) == []
+    """Each fails in half of its lives or more. The mix 261900 does so in 1 of 16."""
+    for life in range(16):
+        assert violations_of(seed, unruly=True, life=life) == []
+
+
+@pytest.mark.xfail(reason="3 of 16 lives fail, so a pass shows no fix", raises=AssertionError)
+def test_a_slow_reader_s_tight_orders_get_their_share_beside_holds_on_four_qubits():
+    """The mix 9100177 fails likewise in 1 of 16 lives."""
+    assert violations_of(50876, unruly=True) == []
 
 
 @pytest.mark.parametrize("seed", [261427, 261924])
