@@ -22,6 +22,14 @@ from entlink.lab.scenario.builtin import build
 from entlink.runtime.config.network import STATION_PREFIX
 
 SHOWN = "Stored", "Refused", "Failed", "Answer", "Hand-over", "Service", "Generator", "Simulator"
+CPU_STATES = {
+    "idle": (4, 5),
+    "user": (1, 2),
+    "kernel": (3,),
+    "interrupts": (6, 7),
+    "withheld": (8,),
+}
+"""These are columns of /proc/stat."""
 
 
 def processes_under(pid):
@@ -41,16 +49,28 @@ def read_processes(pids):
 
 
 def read_cpus():
-    """The seconds for which each of this process's CPUs was idle, and withheld by its host."""
+    """The seconds that each of this process's CPUs has spent in each of `CPU_STATES`."""
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     names, tick = {f"cpu{cpu}" for cpu in os.sched_getaffinity(0)}, os.sysconf("SC_CLK_TCK")
-    return [((int(r[4]) + int(r[5])) / tick, int(r[8]) / tick) for r in rows if r[0] in names]
+    return [
+        [sum(int(row[column]) for column in columns) / tick for columns in CPU_STATES.values()]
+        for row in rows
+        if row[0] in names
+    ]
+
+
+def read_disks():
+    """The writes and the flushes of all disks so far."""
+    rows = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
+    return [sum(int(row[column]) for row in rows) for column in (7, 18)]
 
 
 def watch(pid, nodes, for_s):
     names = {each: Path(f"/proc/{each}/comm").read_text().strip() for each in processes_under(pid)}
     began_s, cpus, before = time.monotonic(), read_cpus(), read_processes(names)
+    disks = read_disks()
     time.sleep(for_s)
+    writes, flushes = ((b - a) / for_s for a, b in zip(disks, read_disks(), strict=True))
     span_s, later_cpus, after = time.monotonic() - began_s, read_cpus(), read_processes(names)
     kinds = defaultdict(list)
     for each, reading in after.items():
@@ -64,10 +84,14 @@ def watch(pid, nodes, for_s):
             f"{max(kinds[kind])[0] / 1e9:.2f}; {runs:.0f} runs/s of {ran_ns / runs / 1e3:.0f} us, "
             f"waiting {waited_ns / runs / 1e3:.0f} us"
         )
-    spent = [(b[0] - a[0], b[1] - a[1]) for a, b in zip(cpus, later_cpus, strict=True)]
-    idle, withheld = (sum(each) / span_s for each in zip(*spent, strict=True))
-    tenths = "".join(str(min(int(10 * each / span_s), 9)) for each, _ in spent)
-    print(f"{idle:.1f} cores idle, in tenths {tenths}; {withheld:.1f} withheld")
+    shares = [
+        [(b - a) / span_s for a, b in zip(*both, strict=True)]
+        for both in zip(cpus, later_cpus, strict=True)
+    ]
+    totals = zip(CPU_STATES, map(sum, zip(*shares, strict=True)), strict=True)
+    tenths = "".join(str(min(int(10 * idle), 9)) for idle, *_ in shares)
+    print("cores:", *(f"{cores:.1f} {state}," for state, cores in totals), "idle tenths", tenths)
+    print(f"disks: {writes:.0f} writes and {flushes:.0f} flushes a second")
 
 
 def show_each_second(scenario, out):
