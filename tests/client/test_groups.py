@@ -117,7 +117,6 @@ def test_an_interrupt_between_two_verdicts_counts_the_whole_round_and_frees_it(
     assert_the_hub_holds_nothing(cluster)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a set that was being taken stays held")
 def test_an_interrupt_while_a_set_is_taken_frees_it(cluster, clients, monkeypatch):
     def hand_over(original, *args):
         original(*args)

@@ -12,11 +12,14 @@ import pytest
 
 from entlink import Client, Credential, Cursor, Terms, now_ns
 from entlink.client import connection
+from entlink.model.orders import Quote
+from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 from tests.support.cluster import eventually
 from tests.support.scripted_node import KEEP, MEASURE, OWN, Script, lost, measured, stored
 
+LINK = Calibration(8, 8, 5, 100_000, 5e-4, 0.98, 500)
 decode = msgspec.json.Decoder(wire.Request).decode
 encode_lines = msgspec.json.Encoder().encode_lines
 
@@ -42,14 +45,19 @@ class Node:
         match request:
             case wire.Hello():
                 return [wire.Welcome("a", wire.VERSION)]
+            case wire.GetLinks(ref=ref):
+                return [wire.Links(ref, [wire.Neighbour("b", LINK, "idle")])]
+            case wire.GetQuote(ref=ref):
+                return [wire.Quoted(ref, Quote(0.99))]
             case wire.Order():
-                pairs = stored(OWN, 0, 2, now_ns(), within_ns=60 * SECOND)
-                return [wire.Acknowledged(OWN, 0.99, opened=1), pairs, wire.Complete(OWN, 2)]
+                name = f"a/alice/{request.id}"
+                pairs = stored(name, 0, 2, now_ns(), within_ns=60 * SECOND)
+                return [wire.Acknowledged(name, 0.99, opened=1), pairs, wire.Complete(name, 2)]
             case wire.Resume(take_over=True, claim=claim):
                 order = {"peer": "b", "terms": MEASURE, "remaining_ms": 60_000, "opened": 1}
                 return [wire.Status(OWN, "running", holding=True, claim=claim, **order)]
             case wire.Verdict():
-                return [wire.Recorded(OWN)]
+                return [wire.Recorded(request.order)]
             case wire.Sync(ref=ref):
                 return [wire.Ok(ref)]
         return []
@@ -71,16 +79,14 @@ def node(monkeypatch):
 
 @contextmanager
 def interrupt_at(line_count, unless=bool):
-    """Yields a list, which gets an item if the library has run so many lines under its lock."""
+    """Yields a list, which gets an item if the library has run so many lines."""
     lines, struck = itertools.count(), []
 
     def trace(frame, event, _):
         name = frame.f_code.co_filename
         if "entlink/client/" not in name:
             return None
-        # Unlike a signal, a tracer can strike between a `with` block and the release of its lock.
-        takes_lock = name.endswith("blocking.py") and frame.f_code.co_name in ("_run", "_act")
-        if event == "line" and not takes_lock and next(lines) == line_count and not unless():
+        if event == "line" and next(lines) == line_count and not unless():
             struck.append(f"{name}:{frame.f_lineno}")
             raise KeyboardInterrupt
         return trace
@@ -212,22 +218,38 @@ def test_a_client_can_close_wherever_a_detach_is_interrupted():
     assert line_count > 20
 
 
-@pytest.mark.xfail(sys.version_info[:2] == (3, 14), reason="see docs/known-issues.md", strict=False)
-def test_python_releases_a_lock_wherever_a_signal_strikes_its_with_block():
-    """The blocking client relies on this."""
+def test_every_set_that_was_taken_is_released_wherever_a_group_is_interrupted(node):
+    terms = {"pairs": 2, "min_fidelity": 0.3, "deadline_ms": 60_000, "hold_ms": 30_000}
+    for line_count in itertools.count():
+        with Client(node.credential) as client:
+            node.heard.clear()
+            client.session.show_life()
+            with interrupt_at(line_count) as struck:
+                client.create_group([("b", "bob")], confidence=0.5, **terms)
+            if not struck:
+                break
+            for _ in range(2):  # A new connection repeats questions before releases.
+                client.links()
+            assert not client.session._orders.open, struck
+            is_taken = any(ack.through and not ack.lost for ack in node.said(wire.Ack, wire.Resume))
+            assert node.said(wire.Release) or not is_taken, struck
+    assert line_count > 500
+
+
+def test_no_signal_leaves_the_clients_lock_held():
+    """On Python 3.14, some of these would leak the lock of a bare `with` block."""
     program = """if True:
-        import signal, threading
+        import signal, entlink
         signal.signal(signal.SIGALRM, signal.default_int_handler)
-        lock = threading.RLock()
+        client = entlink.Client()
         def spin():
             while True:
-                with lock:
-                    pass
-        for _ in range(200):
+                client.close()
+        for _ in range(500):
             try:
                 signal.setitimer(signal.ITIMER_REAL, 1e-4)
                 spin()
             except KeyboardInterrupt:
-                assert not lock._is_owned()
+                assert not client._lock._is_owned()
     """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)

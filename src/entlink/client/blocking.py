@@ -11,8 +11,8 @@ import functools
 import os
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import Future
 from contextlib import suppress
+from queue import SimpleQueue
 from typing import Concatenate, ParamSpec, Self
 from weakref import WeakSet
 
@@ -27,7 +27,7 @@ from entlink.client.order import ClientOrder
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
 from entlink.client.session import logger
 from entlink.client.stream import Cursor
-from entlink.client.threads import ClientThread, assign_thread
+from entlink.client.threads import ClientThread, Latch, assign_thread, run_locked
 from entlink.client.timer import sleep_s
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.time import MS, NEVER
@@ -37,6 +37,8 @@ P = ParamSpec("P")
 CLOSE_WITHIN_S = 2 * LINGER_S
 _INTERRUPTS = KeyboardInterrupt, SystemExit
 """A signal's handler can raise these between any two instructions of the main thread."""
+_Connected = SimpleQueue[Exception | None]
+"""Its first item says why `connect` has failed, if it has."""
 
 
 class BlockingOrder(BaseOrder[B]):
@@ -50,8 +52,7 @@ class BlockingOrder(BaseOrder[B]):
     @property
     def cursor(self) -> Cursor:
         """The place after the last block. Save it with that block, to `resume` from there."""
-        with self._client._lock:
-            return self._reader.cursor
+        return run_locked(self._client._lock, lambda: self._reader.cursor)
 
     def __iter__(self) -> Iterator[B]:
         return self
@@ -132,7 +133,9 @@ class Client(BaseClient):
         self._lock = threading.RLock()
         self._thread: ClientThread | None = None
         self._closing = asyncio.Event()
-        self._has_ended = threading.Event()
+        self._has_ended = Latch()
+        self._undoings: list[Callable[[], object]] = []
+        """Those of the call that has the lock."""
         self._detaches: bool | None = None
         """Set by the first call to `close`."""
         self._is_telling = False
@@ -146,13 +149,14 @@ class Client(BaseClient):
         """Reach the node for the first time. From then on the client reconnects by itself."""
         if self._thread:
             raise InvalidRequest("a client connects only once")
-        connected: Future[None] = Future()
+        connected: _Connected = SimpleQueue()
         self._thread = thread = assign_thread()
         self._lock = thread.lock
         _connected.add(self)
         self._in_loop(lambda: self._start(thread, connected))
         try:
-            connected.result()
+            if error := connected.get():
+                raise error
         except BaseException:
             self.close()
             raise
@@ -172,8 +176,7 @@ class Client(BaseClient):
             has_lock = self._lock._is_owned()  # type: ignore[attr-defined]
             if not has_lock and not self._thread.is_current and self._await_end(self._thread):
                 atexit.unregister(self._close_at_exit)
-        with self._lock:
-            return self._unrecorded()
+        return run_locked(self._lock, self._unrecorded)
 
     def __enter__(self) -> Self:
         return self.connect()
@@ -184,7 +187,7 @@ class Client(BaseClient):
     def _close_at_exit(self) -> None:
         self.close(detach=True)
 
-    def _start(self, thread: ClientThread, connected: Future[None]) -> None:
+    def _start(self, thread: ClientThread, connected: _Connected) -> None:
         def end(task: asyncio.Task[None]) -> None:
             _serving.discard(task)
             thread.leave()
@@ -199,18 +202,17 @@ class Client(BaseClient):
             thread.join_if_empty()
         return has_ended
 
-    async def _serve(self, connected: Future[None]) -> None:
+    async def _serve(self, connected: _Connected) -> None:
         try:
             self._use(Connection(self._source, self._dispatch, self._lock))
             await self._ready_unless_closed()
         except Exception as error:
-            connected.set_exception(error)
+            connected.put(error)
         else:
-            connected.set_result(None)
+            connected.put(None)
             await self._closing.wait()
         finally:  # however the thread ends, no call may go on waiting for it
-            if not connected.done():
-                connected.set_exception(ClientClosed("the client's thread has ended"))
+            connected.put(ClientClosed("the client's thread has ended"))
             if self._session:
                 await self._close_connection()
 
@@ -250,17 +252,19 @@ class Client(BaseClient):
         if self._session:
             self._session.closed, self._session.closed_at = True, 0  # no cancel is on its way
         self._lock, self._thread, self._session = threading.RLock(), None, None
-        self._closing, self._has_ended = asyncio.Event(), threading.Event()
+        self._closing, self._has_ended = asyncio.Event(), Latch()
         self._is_telling = False
 
     def _act(self, action: Callable[[], object]) -> None:
-        with self._lock:
+        def act() -> None:
             try:
                 action()
                 self._flush()
             except _INTERRUPTS:
                 self._recover()
                 raise
+
+        run_locked(self._lock, act)
 
     def _flush(self) -> None:
         """Leave to the client's thread only `on_event`, timers and what cannot be written now."""
@@ -277,39 +281,53 @@ class Client(BaseClient):
         subject: object = None
         waiter = threading.Lock()
         wake = waiter.release
+        results: list[T] = []
+        undoings: list[Callable[[], object]] = []
 
         def give_up() -> None:
             self._stop_waiting(subject, wake)
             steps.close()
+            for undo in undoings:
+                undo()
+
+        def step() -> int:
+            nonlocal subject
+            try:
+                if subject in self._waiters:
+                    self._stop_waiting(subject, wake)
+                if self._is_telling and now_ns() >= _due_at(subject):
+                    self.session.advance(now_ns())  # `on_event` may wait for this caller.
+                self._undoings = undoings
+                try:
+                    subject, until = next(steps)
+                except StopIteration as stop:
+                    results.append(stop.value)
+                    self._flush()
+                    return 0
+                if self._on_event:
+                    until = min(until, max(_due_at(subject), now_ns() + MS))
+                if self._thread and self._thread.is_current:
+                    raise InvalidRequest("`on_event` must not make a call that waits")
+                waiter.acquire(blocking=False)
+                self._waiters.setdefault(subject, []).append(wake)
+                self._flush()
+                return until
+            except _INTERRUPTS:
+                self._recover()
+                raise
 
         try:
             while True:
-                with self._lock:
-                    try:
-                        if subject in self._waiters:
-                            self._stop_waiting(subject, wake)
-                        if self._is_telling and now_ns() >= _due_at(subject):
-                            self.session.advance(now_ns())  # `on_event` may wait for this caller.
-                        try:
-                            subject, until = next(steps)
-                        except StopIteration as stop:
-                            result: T = stop.value
-                            self._flush()
-                            return result
-                        if self._on_event:
-                            until = min(until, max(_due_at(subject), now_ns() + MS))
-                        if self._thread and self._thread.is_current:
-                            raise InvalidRequest("`on_event` must not make a call that waits")
-                        waiter.acquire(blocking=False)
-                        self._waiters.setdefault(subject, []).append(wake)
-                        self._flush()
-                    except _INTERRUPTS:
-                        self._recover()
-                        raise
+                until = run_locked(self._lock, step)
+                if results:
+                    return results[0]
                 waiter.acquire(timeout=max(sleep_s(until - now_ns()), 0) if until < NEVER else -1)
         except BaseException:
             self._act(give_up)
             raise
+
+    def _unless_returned(self, undo: Callable[[], object]) -> None:
+        self._undoings.append(undo)
 
     def _recover(self) -> None:
         """An interrupt has struck under the lock, so any step or write may be half done."""
@@ -326,7 +344,7 @@ class Client(BaseClient):
             self._in_loop(self._connection.flush)
 
     def _in_loop(self, callback: Callable[[], object]) -> None:
-        if self._thread and not self._has_ended.is_set():
+        if self._thread and not self._has_ended.is_set:
             with suppress(RuntimeError):  # the client has just closed, and its loop with it
                 self._thread.loop.call_soon_threadsafe(callback)
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from entlink.client.backlog import ReconnectBacklog
 from entlink.client.failures import HeardFailures
+from entlink.client.leavings import Leavings
 from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
@@ -46,6 +47,7 @@ class OrderBook:
         self.finished: OrderedDict[str, LiveOrder] = OrderedDict()
         self.voidable: OrderedDict[str, LiveOrder] = OrderedDict()
         self.failures = HeardFailures()
+        self.leavings = Leavings(out)
         self.past = Recent[str, Past](MAX_PAST)
         """Those that `finished` and `voidable` have no room for."""
         self.follow_ns = MIN_FOLLOW_NS
@@ -101,6 +103,8 @@ class OrderBook:
 
     def add(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
         order = self._new(name, peer, is_requester, kind)
+        if self.leavings:
+            self.leavings.pop(name, None)
         if name in self.known:
             for earlier in (self.unrecorded, self.finished, self.voidable):
                 earlier.pop(name, None)

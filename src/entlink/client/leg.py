@@ -1,5 +1,7 @@
 """One leg of a group, at either end: a set whose outcome says whether its round counted."""
 
+from msgspec.structs import replace
+
 from entlink.client import events
 from entlink.client.blocks import Block, StoredBlock
 from entlink.client.live_order import LiveOrder
@@ -23,16 +25,22 @@ class Leg(LiveOrder, eq=False):
         """Cancel the leg at that time, which lets the node do more urgent work first."""
         self._is_dismissed, self.fail_at = True, min(self.fail_at, at)
 
+    def release(self, now: int) -> None:
+        if self.block:
+            self._out.release(self.block.ids, now)
+
     def end(self, state: OutcomeState, reason: Reason | None, now: int) -> None:
         """A set that did not count is released at once, as the next round needs its qubits."""
-        if self.block and state != "fulfilled" and not (self.is_over or self.detached):
-            self._out.release(self.block.ids, now)
+        if state != "fulfilled" and not (self.is_over or self.detached):
+            self.release(now)
         super().end(state, reason, now)
 
     def _hand_over(self, now: int) -> Block:
-        block = super()._hand_over(now)
+        """The set is noted before the stream gives it up, so that no interrupt can mislay it."""
+        block = replace(self.stream, waiting=self.stream.waiting[:1]).deliver(now)
         assert isinstance(block, StoredBlock)
         self.block = block
+        super()._hand_over(now)
         self._release_by = 0  # The verdict cannot wait, because the receiver awaits it.
         return block
 

@@ -24,7 +24,6 @@ from entlink.client.errors import (
     other_release,
 )
 from entlink.client.holdback import Holdback
-from entlink.client.leavings import Leavings
 from entlink.client.live_order import LiveOrder, live
 from entlink.client.order import ClientOrder
 from entlink.client.outbox import Outbox
@@ -89,7 +88,6 @@ class Session:
         self._checker = OrderChecker()
         self._orders = OrderBook(self._out, self.owner, clock)
         self.review = self._orders.review
-        self._leavings = Leavings(self._out)
         self._reports = Reports(self._out, self._orders, self.owner, client_id)
         self._has_given_up = False
         self._questions = Questions(self._out)
@@ -112,7 +110,7 @@ class Session:
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
         self._reports.repeat(now)
-        self._leavings.repeat(now)
+        orders.leavings.repeat(now)
         orders.repeat_all(self._disconnected_at, now)
         self._questions.repeat(now)
         out.release(out.unsent_releases, now)
@@ -307,7 +305,7 @@ class Session:
 
     def accept(self, senders: Sequence[str], now: int, **limits: Any) -> int:
         """Receive orders from now on, within the limits of `wire.Accept`. Returns a `ref`."""
-        self._leavings.welcome_back(now)
+        self._orders.leavings.welcome_back(now)
         lifeline = self._out.lifeline
         return self.ask(wire.Accept, now, senders=tuple(senders), lifeline=lifeline, **limits)
 
@@ -423,8 +421,6 @@ class Session:
         if order:  # The nodes have forgotten it, and its name is now another order's.
             order.end("unconfirmed", Reason.FORGOTTEN, now)
             self._orders.review(order)
-        if self._leavings:
-            self._leavings.pop(name, None)
         order = self._orders.add(name, incoming.peer, False, kind_of(incoming.terms))
         order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
@@ -465,8 +461,6 @@ class Session:
     def _open(self, name: str, peer: str, is_requester: bool, kind: type[LiveOrder]) -> LiveOrder:
         if len(self._orders.open) >= MAX_OPEN_ORDERS:
             raise InvalidRequest(f"this client already has {MAX_OPEN_ORDERS} open orders")
-        if self._leavings:
-            self._leavings.pop(name, None)
         return self._orders.add(name, peer, is_requester, kind)
 
     def _let_go(self, order: LiveOrder, now: int, *, is_unseen: bool = False) -> None:
@@ -474,7 +468,7 @@ class Session:
         is_unseen |= order.resuming
         if self.knows(order) and not order.detached:
             self._reports.keep(order, now, with_ack=not is_unseen)
-            self._leavings.add(order, is_unseen and not order.is_requester, now)
+            self._orders.leavings.add(order, is_unseen and not order.is_requester, now)
         order.detach(now)
         self._orders.remove(order)
 

@@ -7,11 +7,50 @@ minute contending for the interpreter.
 import asyncio
 import os
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from queue import Empty, SimpleQueue
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 MAX_THREADS = 32
 """So many clients have one each. Further ones share them."""
+
+
+def run_locked(lock: Any, work: Callable[[], T]) -> T:
+    """An application's thread takes an `RLock` only here.
+
+    Ctrl-C can strike between a `with` block and its lock, as it does on Python 3.14.
+    """
+    was_held = lock._is_owned()
+    try:
+        with lock:
+            return work()
+    except BaseException:
+        if not was_held and lock._is_owned():
+            lock._release_save()
+        raise
+
+
+class Latch:
+    """It is set once. Unlike `threading.Event`, it has no lock that Ctrl-C could leave held."""
+
+    def __init__(self) -> None:
+        self.is_set = False
+        self._waiters: list[SimpleQueue[None]] = []
+
+    def set(self) -> None:
+        self.is_set = True
+        for waiter in self._waiters.copy():
+            waiter.put(None)
+
+    def wait(self, timeout_s: float) -> bool:
+        self._waiters.append(waiter := SimpleQueue[None]())
+        with suppress(Empty):
+            waiter.get(not self.is_set, timeout_s)
+        self._waiters.remove(waiter)
+        return self.is_set
 
 
 class ClientThread:
@@ -69,6 +108,15 @@ class _Pool:
         self.lock = threading.RLock()
         self.threads: list[ClientThread] = []
 
+    def assign(self) -> ClientThread:
+        others = [thread for thread in self.threads if not thread.is_current]
+        if len(self.threads) < MAX_THREADS:
+            self.threads.append(chosen := ClientThread())
+        else:
+            chosen = min(others, key=lambda thread: thread.clients)
+        chosen.clients += 1
+        return chosen
+
 
 _pool = _Pool()
 if hasattr(os, "register_at_fork"):
@@ -77,11 +125,4 @@ if hasattr(os, "register_at_fork"):
 
 def assign_thread() -> ClientThread:
     """For a new client, which must `leave` it. Never the caller's own, as the caller will wait."""
-    with _pool.lock:
-        others = [thread for thread in _pool.threads if not thread.is_current]
-        if len(_pool.threads) < MAX_THREADS:
-            _pool.threads.append(chosen := ClientThread())
-        else:
-            chosen = min(others, key=lambda thread: thread.clients)
-        chosen.clients += 1
-        return chosen
+    return run_locked(_pool.lock, _pool.assign)

@@ -94,6 +94,9 @@ class BaseClient(ABC):
     def _act(self, action: Callable[[], object]) -> None:
         """Use the session, then send what that produced."""
 
+    def _unless_returned(self, undo: Callable[[], object]) -> None:  # noqa: B027
+        """Have this done if the running call raises, which Ctrl-C can cause after its last step."""
+
     def _wake(self, subject: object) -> None:
         for wake in self._waiters.pop(subject, ()):
             wake()

@@ -42,7 +42,9 @@ def create_group(
     id = f"{session.client_id}-g{next(_numbers)}"
     session.show_life()
     host = session, now_ns, client._answers, client._leftover_legs
-    with closing(Gathering(*host, id, receivers, terms).run()) as steps:
+    gathering = Gathering(*host, id, receivers, terms)
+    client._unless_returned(gathering.discard)
+    with closing(gathering.run()) as steps:
         while True:
             try:
                 subjects, until = next(steps)
@@ -66,8 +68,10 @@ def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> S
             while leg.has_blocks and session.take(leg, now_ns()) is not None:
                 pass
             if leg.outcome:
+                if counts := leg.outcome.fulfilled and leg.block:
+                    client._unless_returned(partial(leg.release, now_ns()))
                 client._incoming.remove(leg)
-                if leg.outcome.fulfilled and leg.block:
+                if counts:
                     return Group.of([leg], None)
         session.ensure_open()
         if not client._accepting and all(leg.outcome for leg in legs):

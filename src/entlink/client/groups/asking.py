@@ -50,5 +50,5 @@ class Asker:
 
     def close(self) -> None:
         for ref in self._refs:
-            del self._answers[ref]
+            self._answers.pop(ref, None)
             self._session.forget(ref)

@@ -16,6 +16,7 @@ from entlink.client.groups import rounds
 from entlink.client.groups.asking import Answers, Asker, GroupSteps
 from entlink.client.groups.offers import OfferSearch
 from entlink.client.leg import Leg
+from entlink.client.order import ClientOrder
 from entlink.client.session import Session
 from entlink.model.orders import Cause, Quote, Reason, Terms, group_of
 from entlink.model.physics import Calibration
@@ -97,13 +98,19 @@ class Gathering:
             yield from self._book()
             return (yield from self._gather())
         except BaseException:
-            self._count_the_winner(self._clock())  # An interrupt must not split the receivers.
-            for block in filter(None, (leg.block for leg in self._winner)):
-                self._session.release(block.ids, self._clock())
-            self._abandon(self.legs)
+            self.discard()
             raise
         finally:
             self._asker.close()
+
+    def discard(self) -> None:
+        """The application will get no group. This can follow any half-done step, and itself."""
+        self._count_the_winner(self._clock())  # An interrupt must not split the receivers.
+        for leg in self._winner:
+            leg.release(self._clock())
+        self._abandon(self.legs)
+        unanswered = self._session.unanswered_orders()  # One may not have been listed yet.
+        self._abandon([order for order in unanswered if group_of(order.name) == self.name])
 
     def _learn_links(self) -> GroupSteps[None]:
         ref = self._asker.ask(wire.GetLinks)
@@ -198,7 +205,7 @@ class Gathering:
             leg.dismiss(min(now + _DISMISS_AFTER_NS, self._submitted + leg.terms.start_ns))
             self._session.review(leg)
 
-    def _abandon(self, legs: Sequence[Leg]) -> None:
+    def _abandon(self, legs: Sequence[ClientOrder]) -> None:
         for leg in legs:
             if not leg.is_over:
                 self._session.abandon(leg, self._clock())
