@@ -148,7 +148,15 @@ def phase_spreads_ms(cluster, orders):
 
 @pytest.mark.parametrize(
     ("seed", "period_ms", "restarted"),
-    [(1, 100, None), (2, 1000, None), (3, 200, None), (4, 100, "s"), (5, 100, "h")],
+    [
+        (1, 100, None),
+        (2, 1000, None),
+        (3, 200, None),
+        (4, 100, "s"),
+        (5, 100, "h"),
+        (6, 5000, None),
+        (7, 20_000, None),
+    ],
 )
 def test_standing_orders_share_a_phase_although_their_links_clocks_drift(
     seed, period_ms, restarted

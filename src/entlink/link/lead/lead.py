@@ -333,12 +333,12 @@ class Lead(metaclass=Slotted):
             self.advance(order, now)
 
     def _on_rephase(self, rephase: peer.Rephase, now: int) -> None:
-        """The order's next grant has the new phase."""
         end, order = self._end, self._end.book.open.get(rephase.name)
         if not (order and self._epochs.is_equipped()) or order.record.ended:
             return
         if order.record.clock == rephase.clock == end.clock.name:
             self._move_deadline(order, rephase.deadline, now)
+            self._standing.rephased(order, now)
 
     def _on_take_over(self, take_over: peer.TakeOver, now: int) -> None:
         order = self._end.book.open.get(take_over.name)

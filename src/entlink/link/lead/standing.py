@@ -14,6 +14,7 @@ from entlink.wire.records import Grant, Record
 _PATIENCE_NS = 2 * SECOND
 """A standing order's first period may start this late."""
 _LAST_WAIT_NS = SECOND // 2
+_REGRANT_AHEAD_NS = SECOND
 _RETIME_EVERY = 4
 """Delays are read again after so many periods, as other orders' chances depend on the holds."""
 
@@ -94,6 +95,15 @@ class StandingOrders:
         else:
             order.rests_in = order.period
             end.fence(order, now)
+
+    def rephased(self, order: LinkOrder, now: int) -> None:
+        """Only a new grant has the new phase. One that is made near a turn could cost a period."""
+        end, grant = self._end, order.record.grant
+        queued = end.grants.queue.get(grant.stamp) if grant else None
+        if queued and (cadence := queued.slot.cadence):
+            link_now = end.clock.at_least(now)
+            if cadence.turn(queued.period, link_now).wakes > link_now + _REGRANT_AHEAD_NS:
+                end.fence(order, now)
 
     def drop(self, order: LinkOrder) -> None:
         self._end.alarms.pop((self._advance, order), None)
