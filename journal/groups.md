@@ -65,6 +65,7 @@ Rounds that are left over are cancelled 10 ms late, so that the node first does 
 A start follows from the order's deadline on the link's clock. An idle end hears its station only every 10 s, and its bound on that clock can then be 4 ms out, so it asks the station before it passes on such an order.
 
 Links' clocks also drift. At up to 200 ppm, four standing orders were 15 ms apart after 40 s. The requester's node now moves each order's recorded deadline, and the periods with it. The new phase takes effect with the next grant, because
-fencing a grant could cost a period. The worst spread is then 1.4 ms for periods of up to 1.5 s, and 2.5 ms for periods of 5 s.
+fencing a grant could cost a period. The worst spread was then 1.4 ms for periods of up to 1.5 s, 2.8 ms for periods of 5 s, and 8.6 ms for 20 s, in eight seeds.
+So the lead now does fence a grant whose next turn is over a second away. Those spreads became 1.6, 1.3 and 1.1 ms, and 1.8 ms for periods of 2 s. With ten faults in each of 90 runs, 2,200 sets were served, against 2,198 before.
 
 At first the phase was held to the node's clock, which a restart loses. One restart then left links over 2 ms apart for good. It now follows the clock of the client that placed the order, and the worst of 20 restarts is 1.6 ms.

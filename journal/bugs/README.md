@@ -477,6 +477,7 @@ A node is short of CPU, or one client costs it too much.
 - [One application's bases stalled a station's other links](many-bases-stall-station.md)
 - [The qlink adapter was thrown out for welcoming many purposes](many-purposes-trip-too-fast.md)
 - [`failed` came a few milliseconds after the deadline, on a busy machine](outcome-waits-for-other-connections.md)
+- [The audit found late outcomes on a starved machine, for a third time](outcomes-queue-after-a-freeze.md)
 - [An overloaded hub failed what it admitted, and links that were up refused as `link_down`](overloaded-hub-fails-what-it-admits.md)
 - [An order that was refused as `overloaded` ended `unconfirmed`](overloaded-refusal-gets-no-verdict.md)
 - [Quotes grew a node without limit](quote-flood-memory.md)
@@ -656,6 +657,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A paused node misjudged a new connection's deadlines](stale-greeting.md)
 - [Opening pings outweighed an application's first hand-overs](pings-outweigh-hand-overs.md)
 - [Ctrl-C lost a blocking client's verdict](interrupt-loses-verdict.md)
+- [Ctrl-C left the blocking client's lock, or a group's sets, held](interrupt-leaves-lock-or-set.md)
 - [A holder forgot which request had made an order](put-away-forgets-request.md)
 - [`fulfilled` hid pairs that a measured order had replaced](fulfilled-hides-replaced-pairs.md)
 - [A dead receiver took its successor's outcome with it](dead-receiver-takes-outcome.md)

@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import os
+import queue
 import socket
 import subprocess
 import sys
@@ -159,12 +160,13 @@ def test_a_cursor_is_not_read_while_the_client_s_thread_is_moving_it(cluster, mo
 
 
 def test_a_client_whose_connecting_is_interrupted_does_not_live_on(node, monkeypatch):
-    def interrupt(_):
-        eventually(lambda: client._session)
-        raise KeyboardInterrupt
+    class Interrupted(queue.SimpleQueue):
+        def get(self):
+            eventually(lambda: client._session)
+            raise KeyboardInterrupt
 
     client = Client(node.credential(), timeout_s=10 * PATIENCE_S)
-    monkeypatch.setattr("entlink.client.blocking.Future.result", interrupt)
+    monkeypatch.setattr("entlink.client.blocking.SimpleQueue", Interrupted)
     with pytest.raises(KeyboardInterrupt):
         client.connect()
     eventually(lambda: client.session.closed)
