@@ -37,6 +37,11 @@ def is_admitted(credential):
         return False
 
 
+def test_a_new_number_of_workers_has_reached_the_host_before_a_restart_can_follow(site, capsys):
+    assert "4 of 4 hosts have version" in site.said(capsys, "workers", 2, "b", status=0)
+    assert load_network(site.layout(B)).nodes["b"].processes == 2
+
+
 def test_an_edit_by_hand_is_carried_over_a_take_over(site, capsys):
     draft = json.loads(site.first.network_file.read_text())
     site.lose(B)
