@@ -19,6 +19,7 @@ from entlink.upgrade.folder import convert_folder
 from tests.fixtures import write_ledger as fixture
 from tests.fixtures import write_standing_orders as standing
 from tests.fixtures import write_stored_orders as stored
+from tests.fixtures import write_usage as usage
 from tests.support.ledgers import flip_bits
 from tests.support.raw_client import RawClient
 
@@ -124,6 +125,32 @@ def test_a_kept_ledgers_standing_order_goes_on(name, kept, tmp_path):
 def test_the_script_still_writes_standing_orders(tmp_path):
     standing.write(tmp_path / "new")
     assert_a_standing_order_goes_on(tmp_path / "new", "ab", tmp_path)
+
+
+def assert_usage_and_reservations_are_kept(ledgers, kept, folder):
+    """The link stays drained too, although the nodes' configuration says nothing of that."""
+    expected = json.loads((ledgers / "expected.json").read_text())
+    for node in kept:
+        shutil.copytree(ledgers / node, folder / node)
+    cluster = fixture.cluster_on(folder, expected["written_s"])
+    assert len(expected["usage"]["rows"]) == usage.ORDERS
+    assert len(expected["reservations"]) == len(usage.OPEN_TERMS)
+    for node in "ab":
+        assert usage.usage_of(cluster, node) == expected["usage"]
+        assert usage.reservations_of(cluster, node) == expected["reservations"]
+        assert cluster.inspect(node).links[0].rests
+    fixture.shut_down(cluster)
+
+
+@pytest.mark.parametrize("kept", ["ab", "a", "b"])
+@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("usage-*")))
+def test_a_kept_ledgers_usage_and_reservations_are_all_there(name, kept, tmp_path):
+    assert_usage_and_reservations_are_kept(FIXTURES / name, kept, tmp_path)
+
+
+def test_the_script_still_writes_usage(tmp_path):
+    usage.write(tmp_path / "new")
+    assert_usage_and_reservations_are_kept(tmp_path / "new", "ab", tmp_path)
 
 
 def with_a_wal(source, target):
