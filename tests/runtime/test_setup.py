@@ -342,6 +342,13 @@ def test_an_export_does_not_replace_another_networks_first_folder(layout, tmp_pa
         export_host(source, "127.0.0.1", tmp_path / "out")
 
 
+def test_a_mistake_in_the_json_is_named_with_its_line(layout):
+    lines = layout.network_file.read_text().splitlines()
+    layout.network_file.write_text("\n".join([*lines[:3], "// a remark", *lines[3:]]))
+    with pytest.raises(NetworkError, match=r"network\.json, line 4: JSON is malformed"):
+        load_network(layout)
+
+
 def test_a_key_that_appears_twice_is_refused(layout):
     layout.network_file.write_text(layout.network_file.read_text().replace('"b:c"', '"a:b"'))
     with pytest.raises(NetworkError, match="'a:b' appears twice"):

@@ -1,6 +1,7 @@
 """Versioned JSON files, replaced atomically and durably."""
 
 import fcntl
+import json
 import os
 import stat
 import threading
@@ -53,9 +54,20 @@ def decode(data: bytes, path: object, kind: type[T]) -> T:
             _check_version(path, msgspec.json.decode(data, type=_AnyVersion).version)
             raise
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise NetworkError(f"{path}: {error}") from error
+        raise NetworkError(f"{path}{_line_of_mistake(data)}: {error}") from error
     _check_version(path, content.version)
     return content
+
+
+def _line_of_mistake(data: bytes) -> str:
+    """msgspec names only the byte at which a text stops being JSON, which no editor shows."""
+    try:
+        json.loads(data)
+    except json.JSONDecodeError as error:
+        return f", line {error.lineno}"
+    except (ValueError, RecursionError):
+        pass
+    return ""
 
 
 def _check_version(path: object, version: int) -> None:
