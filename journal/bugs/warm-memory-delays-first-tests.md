@@ -29,7 +29,13 @@ They were the same for one qubit and for eight.
 
 The samples and the evidence that vouches are as they were. The test is `test_an_order_that_asks_for_no_fidelity_slows_no_test`.
 
-The search can still find a `slow_recovery` after a restart of all parts, in two ways. Each has an expected failure in tests/virtual/test_vouching.py.
+## An untested tunable link served nothing
 
-- An untested tunable link serves no order at all, and at 200 pairs a second an unlucky first sample takes it past the second (`standing` 9161083).
-- The order comes in the 5 ms between the untested epoch and the next (`turmoil --split` 91500692). The lead cannot simply keep it waiting, as a new epoch may take it for unanswered.
+A tunable link keeps to settings whose pairs are entangled, and with the greatest loss it found none. So it refused even the orders that ask for no fidelity, which a fixed link serves
+(`standing` 9161083, `mixed --split` 200114059). It is now planned as a fixed link until it is tested. We added a restart of all parts to 416 of the search's cases, most of them tunable:
+9 failed with `slow_recovery` before, and none does now. The test is `test_an_untested_tunable_link_serves_only_orders_that_ask_for_no_fidelity`.
+
+## What is left
+
+An order is refused if it comes in the 5 ms between the untested epoch and the next (`turmoil --split` 91500692). The lead cannot simply keep it waiting, as a new epoch may take it for unanswered.
+That has an expected failure in tests/virtual/test_vouching.py.

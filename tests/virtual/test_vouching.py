@@ -301,6 +301,20 @@ def test_an_order_that_asks_for_no_fidelity_slows_no_test(qubits, decay_ms):
     assert 0 < waits_s[4] <= 10 and waits_s[-1] <= 26
 
 
+@pytest.mark.parametrize("mode", ["keep", "measure"])
+def test_an_untested_tunable_link_serves_only_orders_that_ask_for_no_fidelity(mode):
+    cluster = Cluster([tunable(qubits=2)], seed=1)
+    waiting = cluster.app("a").order("b", Terms("measure", 100, 0.99, 120_000))
+    cluster.run(1)
+    cluster.inject("power_cut_station", "a:b", 0.3)
+    cluster.inject("kill", "*", 0.3)
+    cluster.run(1)
+    assert answer(cluster, Terms(mode, 2, 0.25, 4000)) == "fulfilled"
+    assert answer(cluster, Terms(mode, 2, 0.26, 4000)) == Reason.LINK_NOISY
+    assert run_to_end(cluster, waiting) == ["fulfilled"]
+    audited(cluster)
+
+
 def test_a_key_order_waits_for_no_warm_memory_after_a_reboot():
     assert run_seed(9300313, "turmoil").failures == []
 

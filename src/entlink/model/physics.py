@@ -169,11 +169,15 @@ class Calibration(Struct, frozen=True, omit_defaults=True):
         return int(min(145 * SECOND * slowness, NEVER / 8))
 
     def lowered(self, fidelity_loss: float) -> "Calibration":
-        """With new pairs that much worse, at every setting."""
+        """With new pairs that much worse, at every setting.
+
+        If nothing is claimed of them, no setting is better than another, so the link is fixed.
+        """
         if not fidelity_loss:
             return self
-        if (best := self.best_fidelity) is None:
-            return replace(self, fidelity=max(self.fidelity - fidelity_loss, 0.25))
+        if (best := self.best_fidelity) is None or fidelity_loss >= MAX_LOSS:
+            fidelity = max(self.fidelity - fidelity_loss, 0.25)
+            return replace(self, fidelity=fidelity, best_fidelity=None)
         return replace(
             self, fidelity=self.fidelity - fidelity_loss, best_fidelity=best - fidelity_loss
         )
