@@ -17,8 +17,9 @@ NATIVE := src/entlink/_native.abi3.so
 demo: $(NATIVE) $(VENV)/.installed
 	$(BIN)/entlink demo
 
+# Many images forbid bytecode files, and each process that a test starts would then compile entlink.
 test: check
-	$(BIN)/pytest -q -n $(JOBS) --maxprocesses 8 --dist worksteal
+	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -n $(JOBS) --dist worksteal
 
 # The bugs that have no fix yet, on real processes. Each script gets three cores.
 open-bugs: $(NATIVE) $(VENV)/.installed-dev

@@ -1,5 +1,6 @@
 """Fixtures, most of them for tests on real processes."""
 
+import gc
 import itertools
 import logging
 import socket
@@ -9,7 +10,24 @@ import pytest
 
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
+from tests.support import scheduling
 from tests.support.cluster import APPS, CHAIN, Cluster
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    return scheduling.processes()
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    if worker := getattr(config, "workerinput", None):
+        items[:] = scheduling.long_ones_first(items, worker["workercount"])
+
+
+def pytest_collection_finish():
+    """Garbage collection would take 0.2 s over the collected tests, and so stall their clients."""
+    gc.freeze()
 
 
 @pytest.fixture(autouse=True)
@@ -26,6 +44,7 @@ def planning_faults():
 @pytest.fixture
 def make_cluster(tmp_path):
     """Starts networks, given `create_network`'s arguments. A part that crashes fails the test."""
+    gc.collect()  # Otherwise an earlier test's garbage could stall a hand-over.
     numbers = itertools.count()
     supervisors = []
 
