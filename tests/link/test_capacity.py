@@ -127,3 +127,15 @@ def test_a_process_whose_host_withholds_time_keeps_its_orders_in_proportion(give
     capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
     for begun in flood(capacity, 2 * MS, 1, 10_000, lateness, given)[6:]:
         assert 0.65 < begun * 2 * MS / SECOND / given < 1.05
+
+
+@pytest.mark.parametrize("idle_ms", [300, 900])
+def test_the_idle_time_before_a_flood_does_not_make_its_orders_seem_cheap(idle_ms):
+    capacity = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
+    capacity.spend(0, SECOND - idle_ms * MS)
+    for _ in range(12):  # A calm process reviews itself only once it has done some work.
+        capacity.ask(SECOND, 1, SECOND - MS)
+        capacity.begin()
+    capacity.spend(24 * MS, SECOND)
+    hundred_orders_ns = capacity.wait_ns(100, SECOND) - capacity.wait_ns(0, SECOND)
+    assert hundred_orders_ns > 180 * MS

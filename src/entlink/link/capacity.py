@@ -235,6 +235,7 @@ class Capacity:
         due_ns = (1 if is_booked_up else _USUAL_LOAD) * fill / max(cells[_RATE], 1 / _FORGETTING_NS)
         if fill <= 1 and self._is_wanted(now):
             due_ns = min(due_ns, cost_ns, cost_ns * fill / _SLACK_FILL)
+            span_ns = min(span_ns, _WINDOW_NS / 2)  # Any more passed before the orders came.
         elif fill <= 1:
             # With time to spare, much of the CPU may be no order's, so the measure is only a bound.
             due_ns = min(due_ns, self._aims.first_guess_ns / self._cores)
