@@ -6,6 +6,7 @@ from random import Random
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from entlink.client.stream import PairStream
 from entlink.lab.virtual.cluster import Cluster
@@ -16,6 +17,7 @@ from entlink.model.names import pair_id, pair_prefix
 from entlink.model.orders import Lost, Terms
 from entlink.model.time import MS, SECOND
 from entlink.wire import client_messages as wire
+from tests.support.defects import wrap
 from tests.support.restarts import PEER, WEEK_MS, LongOrder, shrink_bounds
 from tests.support.virtual import audited, key, link
 
@@ -141,6 +143,28 @@ def test_a_look_up_accounts_for_every_pair_of_a_settled_order(node, monkeypatch)
     status = cluster.operator(node).ask(wire.LookUp, order=order.name)
     listed = runs.count_between(runs.union(status.lost, status.void), status.settled, 10**9)
     assert status.settled_lost and status.committed - status.settled_lost - listed == 300
+
+
+@pytest.mark.parametrize("losers", ["a", "b", "ab"])
+def test_pairs_that_clients_lose_here_and_there_overflow_no_list(losers, monkeypatch):
+    """A tenth of the pairs are lost, and later half, although nothing restarts."""
+
+    def riddle(add, stream, pairs):
+        if not (isinstance(pairs, wire.MeasuredPairs) and stream.owner[0] in losers):
+            return add(stream, pairs)
+        for index, at in enumerate(range(pairs.position, pairs.position + len(pairs.seqs))):
+            columns = ("seqs", "bells", "bases", "outcomes")
+            one = replace(pairs, position=at, **{c: [getattr(pairs, c)[index]] for c in columns})
+            is_lost = at % (4 if at > 1500 else 20) in (0, 2 if stream.at_requester else 3)
+            lost = wire.LostPairs(one.order, at, one.prefix, one.seqs, one.bells)
+            add(stream, lost if is_lost else one)
+        return "new"
+
+    wrap(monkeypatch, PairStream, "add", riddle)
+    order = LongOrder(Cluster([link()]), "a", key(2000, WEEK_MS), takers="b")
+    order.cluster.run_until(lambda: order.is_over or order.longest_list > runs.MAX_LISTED)
+    assert runs.SETTLE_AT <= order.longest_list <= runs.MAX_LISTED
+    assert len(order.finish()) == 2000
 
 
 def test_the_longest_list_fits_in_a_request():

@@ -25,6 +25,16 @@ def room_in(runs: Runs) -> int:
     return MAX_LISTED - len(runs)
 
 
+def spare_room(runs: Runs) -> int:
+    """How many more runs may be listed once a settlement is due. It is at least 1."""
+    return max(min(room_in(runs), MAX_LISTED - SETTLE_AT), 1)
+
+
+def least_so_far(runs: Runs, *, is_settled: bool) -> int:
+    """How many runs an order must have lost, if these are still listed."""
+    return max(len(runs), SETTLE_AT * is_settled)
+
+
 def is_crowded(count: int) -> bool:
     """Whether a list of so many runs needs the rest of its room while it is being settled."""
     return 2 * count > SETTLE_AT + MAX_LISTED

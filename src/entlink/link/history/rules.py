@@ -5,7 +5,7 @@ Everything here is a pure function of its arguments, and applying a fact twice c
 
 from msgspec.structs import replace
 
-from entlink.model.limits import MAX_RECORDED_LOST_RUNS
+from entlink.model.limits import MAX_RECORDED_LOST_RUNS, WINDOW
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis
 from entlink.model.runs import (
@@ -15,14 +15,17 @@ from entlink.model.runs import (
     hull,
     is_crowded,
     is_long,
+    least_so_far,
     reaching,
     room_in,
+    spare_room,
     uncovered,
     union,
 )
 from entlink.wire.records import (
     BOTH_SIDES,
     RECEIVER,
+    STAMP_BITS,
     Accepted,
     AckCursor,
     Acked,
@@ -206,8 +209,7 @@ def has_lost_too_much(record: Record) -> bool:
     longest = max(requester.lost, receiver.lost, key=len)
     if not longest or not record.ticket.terms.is_resumable:
         return bool(longest)
-    cannot_settle = any(cursor.told_at < cursor.through for cursor in record.cursors)
-    return len(longest) >= MAX_RECORDED_LOST_RUNS or (cannot_settle and is_long(longest))
+    return len(longest) >= MAX_RECORDED_LOST_RUNS or (is_long(longest) and not _can_settle(record))
 
 
 def may_lose_too_much(record: Record) -> bool:
@@ -220,6 +222,25 @@ def may_lose_too_much(record: Record) -> bool:
     if not is_crowded(listed + len(commits)):
         return False
     return is_crowded(listed + len({commit.nonce for commit in commits}))
+
+
+def window(record: Record) -> int:
+    """How many of a measured order's pairs may be committed ahead of its slower reader.
+
+    A restart costs at most one run. An order with far more has a client that loses pairs here and
+    there, and any pair on its way may add a run. Those must all fit while a list is being settled.
+    """
+    requester, receiver = record.cursors
+    if not (requester.lost or receiver.lost or record.settled.position):
+        return WINDOW
+    epochs = (record.revision >> STAMP_BITS) - (record.opened >> STAMP_BITS) + 1
+    longest = max(requester.lost, receiver.lost, key=len)
+    is_scattered = least_so_far(longest, is_settled=record.settled.position > 0) > 2 * epochs + 8
+    return spare_room(longest) if is_scattered and _can_settle(record) else WINDOW
+
+
+def _can_settle(record: Record) -> bool:
+    return all(cursor.told_at >= cursor.through for cursor in record.cursors)
 
 
 def can_list_a_loss(record: Record) -> bool:

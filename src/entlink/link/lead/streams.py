@@ -6,7 +6,6 @@ from entlink.hardware.device import Stream
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.order import LinkOrder
-from entlink.model.limits import WINDOW
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.job import Job
 from entlink.wire.peer_messages import StreamTable
@@ -46,7 +45,7 @@ class MeasuredStreams:
         running = self._running.setdefault(record.opened, _Running(order, job))
         missing, room = (
             rules.missing(record),
-            WINDOW - record.committed + rules.acknowledged(record),
+            rules.window(record) - record.committed + rules.acknowledged(record),
         )
         if record.commits and rules.may_lose_too_much(record):
             room = 0  # One batch at a time still lets both applications save their voids.

@@ -1,0 +1,15 @@
+# Scattered losses overflowed the list of lost runs
+
+**Found by.** the independent check's drill `runs-riddled`, whose relay tells clients that single pairs are lost
+
+**How it showed.** Lists passed 150 runs, which breaks that check's rule 1.13.
+
+**Cause.** The link [slows an order down](full-list-costs-good-pairs.md) before its list is full, but it assumed that only a restart costs a run. One batch of 2,048 pairs can add a thousand.
+
+**Fix.** An order that has far more runs than epochs gets a window of 22 pairs, which is the room between a settlement and the limit. The window shrinks with that room.
+
+**Cost.** Such an order is slower, and its client must acknowledge every line.
+
+**Test.** `test_pairs_that_clients_lose_here_and_there_overflow_no_list` in tests/virtual/test_lost_runs.py.
+
+**What is left.** Pairs that were committed before the first scattered loss are beyond any window. Only the client could bound their runs, by giving up good pairs, as it once did.
