@@ -316,6 +316,8 @@ What nodes record and report about how an order ended.
 - [`fulfilled` was told, and then forgotten](verdict-forgotten.md)
 - [Verdicts for a dead link held up one for a live link](verdicts-blocked.md)
 - [Pairs were voided, and then handed over](voided-pairs-are-handed-over.md)
+- [A receiver's first client was taken for a successor](late-first-reader-causes-doubt.md)
+- [Scattered losses overflowed the list of lost runs](scattered-losses-overflow-list.md)
 
 ## Grants and held qubits
 
@@ -347,6 +349,7 @@ Handing stored pairs over, and the qubits that applications hold.
 - [A killed station cost a half that was then delivered](station-kill-resets-delivered-half.md)
 - [A timed measurement lost to the end of its hold](timed-measurement-loses-to-reclaim.md)
 - [One kill of a station lost every later stored pair](unanswered-keep-loses-every-pair.md)
+- [A grant named the station's last run](grant-names-stations-last-run.md)
 
 ## The client library and its commands
 

@@ -285,6 +285,17 @@ def test_a_pair_that_was_never_made_is_in_doubt_only_if_nobody_could_know(run, f
     assert run.found() == (set() if excused else {"pair_never_made"})
 
 
+@pytest.mark.parametrize(("back_s", "excused"), [(3.99, True), (1.9, False)])
+def test_an_order_can_go_to_a_station_whose_restart_is_not_yet_known(run, back_s, excused):
+    name = run.submit(4 * SECOND, SENSING)
+    run.end(4 * SECOND + 150 * MS, name, "failed", "handover_missed")
+    for node in "ab":
+        run.history.append(r.Lost(5 * SECOND, node, "x", name, PREFIX, [1], b"\0", in_doubt=True))
+    run.fault("kill_station", "a:b", 1.1, back_s)
+    run.fault("kill", "a", 4.1, 4.12)
+    assert run.found() == (set() if excused else {"pair_never_made"})
+
+
 def test_a_silent_station_puts_no_pair_in_doubt_while_its_order_has_time(run):
     name = run.submit(SECOND, structs.replace(SENSING, deadline_ms=20_000))
     run.end(3 * SECOND, name, "failed", "handover_missed")

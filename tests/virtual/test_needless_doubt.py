@@ -1,16 +1,17 @@
-"""An order that is admitted before its receiver has reconnected starts with no known reader."""
+"""Pairs are not called in doubt where a node or the station can tell what became of them."""
 
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from tests.support.virtual import link
+from entlink.station.station import Station
+from tests.support.disks import acknowledged
+from tests.support.virtual import link, run_to_end
 
 
-@pytest.mark.parametrize(
-    "after_s", [2, pytest.param(0.27, marks=pytest.mark.xfail(reason="see docs/known-issues.md"))]
-)
+@pytest.mark.parametrize("after_s", [2, 0.27])
 def test_a_void_is_sure_if_the_receiver_only_ever_had_one_client(after_s):
+    """The sooner order is admitted before its receiver has reconnected, and so has no reader."""
     orders = []
     for seed in range(8):
         cluster = Cluster([link()], seed=seed)
@@ -24,3 +25,16 @@ def test_a_void_is_sure_if_the_receiver_only_ever_had_one_client(after_s):
         cluster.run(4)
     assert any(order.void for order in orders)
     assert not any(order.voids.in_doubt(order.void) for order in orders)
+
+
+def test_a_new_station_rules_out_a_grant_that_was_made_before_its_first_report(monkeypatch):
+    cluster = Cluster([link()])
+    with monkeypatch.context() as patch:
+        patch.setattr(Station, "_send_health", lambda *_: None)
+        patch.setattr(Station, "_arm", lambda *_: None)
+        cluster.inject("kill_station", "a:b", for_s=0.01)
+        cluster.run(0.5)
+        order = acknowledged(cluster, "a", "b", Terms("keep", 4, 0.9, 5000))
+        cluster.inject("kill", "b", for_s=0.1)
+        cluster.run(0.05)
+    assert run_to_end(cluster, order) == ["fulfilled"]

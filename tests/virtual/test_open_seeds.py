@@ -7,7 +7,7 @@ from entlink.lab.virtual.search.sweep import case_of, run_seed
 from entlink.lab.virtual.search.trial import run_case
 
 SEEDS = {
-    ("mixed", 122033268): "a grant names the station's earlier run, so its count is in doubt",
+    ("turmoil", 140000011): "two histories have each counted an order, and usage leaves it out",
 }
 
 
@@ -39,7 +39,7 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
         *[("turmoil", 12014129), ("turmoil", 71030364), ("moves", 72050784), ("mixed", 83300144)],
         *[("closing", 18015847), ("forgetful", 83000248), ("mixed", 77000382)],
         *[("turmoil", 71031028), ("turmoil", 83300569), ("archives", 74005096)],
-        *[("turmoil", 12022686), ("moves", 121044132)],
+        *[("turmoil", 12022686), ("moves", 121044132), ("mixed", 122033268)],
         *[("archives", 74004378), ("mixed", 7400286), ("mixed", 7200272)],
         *[("forgetful", 17006839), ("turmoil", 83300954), ("turmoil", 122002097)],
     ],

@@ -97,8 +97,6 @@ class Station:
                 config.ends, config.addresses, config.secrets, config.parties, strict=True
             )
         )
-        for channel in self.channels:
-            channel.name_own_calibration(config.calibration.name)
         self.serve_at = 0
         """When to call `serve`, unless the optics first have a trigger, a batch or a change."""
         self._link = config.link
@@ -114,6 +112,9 @@ class Station:
         self._failed = FailedOrders()
         self._measured, self._stored = StreamCounts(), StreamCounts()
         self._run = int.from_bytes(random_bytes(8)) or 1
+        for channel in self.channels:
+            channel.name_own_calibration(config.calibration.name)
+            channel.name_own_run(self._run)
         self._nudge_at = NEVER
         self._acknowledged_by = NEVER  # the ends should have acknowledged every herald by then
         self._hold_ends_at = NEVER  # of the last herald, until both ends have acknowledged it

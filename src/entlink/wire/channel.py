@@ -128,6 +128,8 @@ class Channel(SealedStream, metaclass=Slotted):
         """What the other end called its clock when the session began."""
         self.calibration_name = 0
         """And its calibration, if it is hardware."""
+        self.run_name = 0
+        """What the other end calls this life of its process, if it is a station."""
         self.mismatch: type[Mismatch] | None = None
         """What keeps the other end from a session, if it is heard and has not been replaced."""
         self.on_upset: Callable[[], object] = tuple
@@ -188,6 +190,10 @@ class Channel(SealedStream, metaclass=Slotted):
     def name_own_calibration(self, name: int) -> None:
         """For a station or a device. A node uses it only while their calibrations are the same."""
         self._handshake.calibration_name = name
+
+    def name_own_run(self, name: int) -> None:
+        """A station calls this, so that a grant can name the run that is to serve it."""
+        self._handshake.run_name = name
 
     def note_other_version(self, datagram: bytes) -> None:
         """The datagram is of another wire version. It counts only if the other end signed it."""
@@ -262,6 +268,7 @@ class Channel(SealedStream, metaclass=Slotted):
         self.session = self._sessions_begun = self._sessions_begun + 1
         greeting = agreement.greeting
         self.clock_name, self.calibration_name = greeting.clock_name, greeting.calibration_name
+        self.run_name = greeting.run_name
         if self.clock:
             self.clock.clear(greeting.clock_name)
         self._sealers = Sealers(self._handshake, agreement)

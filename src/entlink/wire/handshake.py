@@ -56,7 +56,7 @@ _SESSION_ID_BYTES = 2 * _CHALLENGE_BYTES + _PROOF_BYTES
 _NO_CHALLENGE = bytes(_CHALLENGE_BYTES)
 _NO_SESSION = b""
 _MAX_UNANSWERED_KNOCKS = 8
-_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQQIII")
+_GREETING = struct.Struct(f"!{_CHALLENGE_BYTES}s{_CHALLENGE_BYTES}s{_SESSION_ID_BYTES}sqqqQQQIII")
 
 _FROM_DIALER = b"dialer"
 _FROM_LISTENER = b"listener"
@@ -71,6 +71,7 @@ class Greeting(NamedTuple):
     echo_receipt: int
     clock_name: int
     calibration_name: int
+    run_name: int
     sender_incarnation: int
     receiver_incarnation: int
     receiver_name: int
@@ -97,7 +98,7 @@ class Handshake:
         self.secrets = secrets
         self.confirmed: bytes | None = None
         """For a dialer: the secret under which the listener last confirmed the session."""
-        self.clock_name = self.calibration_name = 0
+        self.clock_name = self.calibration_name = self.run_name = 0
         self.parties: Parties = UNMOVED
         self._name = name.encode()
         self._header = HEADER.pack(channel_prefix(name), GREETING_NUMBER)
@@ -176,7 +177,7 @@ class Handshake:
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 
     def _greeting(self, secret: bytes, answers: bytes, now: int, echo: tuple[int, int]) -> bytes:
-        names = self.clock_name, self.calibration_name
+        names = self.clock_name, self.calibration_name, self.run_name
         session_id = self._session_id_for(secret, self._session)
         own, other = self.parties
         parties = own.number, other.number, crc32(other.part.encode())

@@ -43,7 +43,7 @@ class Grant(Struct, frozen=True, array_like=True):
     """The first one's number in its epoch."""
     bells: bytes
     run: int = 0
-    """The station's that the lead had last heard of. No earlier run can have bound any."""
+    """The station's run with which the lead had a session. No earlier one can have bound any."""
 
     @property
     def end(self) -> int:
@@ -116,6 +116,8 @@ class Seat(Struct, frozen=True, array_like=True, omit_defaults=True, order=True)
     """A text by which a node may be able to tell whether that client still runs."""
     earlier: tuple[str, ...] = ()
     """The last few clients that had the seat before."""
+    is_first: bool = False
+    """The client came after the order was admitted, but no other can have had a pair before it."""
 
     def passed_to(self, client: str, lifeline: str, generation: int) -> "Seat":
         earlier = (*self.earlier, self.client)[-MAX_REPLACED_HOLDERS:]

@@ -148,7 +148,7 @@ class Epochs:
         epoch, seq = self.current, self._seq
         assert epoch is not None
         self._seq += count
-        run = self.findings.health.run
+        run = self._end.hardware.station.run_name
         bells = self._random.randbytes(count).translate(_LABELS)
         return Grant(self.stamp(), position, epoch.number, epoch.nonce, seq, bells, run)
 

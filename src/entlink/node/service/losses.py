@@ -10,7 +10,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.orders import Lost
 from entlink.model.runs import NO_SPAN, Runs, Span, hull, overlapping, union
 from entlink.node.service import statements
-from entlink.wire.records import REQUESTER, Notes, Record
+from entlink.wire.records import RECEIVER, REQUESTER, Notes, Record, Seat
 
 
 def void(link: str, order: LinkOrder) -> Runs:
@@ -35,6 +35,22 @@ def is_fulfilled_as_recorded(record: Record) -> bool:
     if record.verdict is None or record.verdict.state != "fulfilled":
         return False
     return record.ticket.terms.mode == "keep" or (record.ended and record.failure is None)
+
+
+def next_seat(end: End, order: LinkOrder, client: str, lifeline: str) -> Seat:
+    """The seat of a client that comes to an order after its admission.
+
+    A lost disk may have another first seat, whose client got no pair. Each has its epoch as its
+    generation, so the later one prevails if that disk returns.
+    """
+    record = order.record
+    last = record.notes.seats[order.side]
+    may_have_had_pairs = (
+        record.committed or record.both_ends_restarted or order.name in end.fences.inherited
+    )
+    if order.side == RECEIVER and not (last.client or may_have_had_pairs):
+        return Seat(end.book.epoch, client, lifeline, is_first=True)
+    return last.passed_to(client, lifeline, last.generation + 1)
 
 
 def may_be_anothers(order: LinkOrder, client: str, start: int, end: int) -> bool:
@@ -86,7 +102,7 @@ def _perhaps_sent(order: LinkOrder, start: int, end: int) -> Span:
 
 def _is_only_client(order: LinkOrder, client: str) -> bool:
     seat = order.seat
-    return seat.client == client and not (seat.generation or seat.earlier)
+    return seat.client == client and (seat.is_first or not (seat.generation or seat.earlier))
 
 
 def _is_whole(record: Record) -> bool:

@@ -240,8 +240,7 @@ class Readers(metaclass=Slotted):
 
     def _note_seat(self, order: LinkOrder, connection: ClientConnection) -> None:
         if order.name in self._end.book.open:
-            last = order.record.notes.seats[order.side]
-            seat = last.passed_to(connection.client, connection.lifeline, last.generation + 1)
+            seat = losses.next_seat(self._end, order, connection.client, connection.lifeline)
             seats = (Seat(), seat) if order.side == RECEIVER else (seat, Seat())
             self._end.replica.note(order, Notes(seats))
 

@@ -358,14 +358,16 @@ class Disruptions:
         """Whether, by that stamp, faults may have hidden how many stored pairs the order got.
 
         Each end knows what it handed over, unless it restarts. The station knows too,
-        but cannot be waited for once the order is over.
+        but cannot be waited for once the order is over. Until the ends have heard of its restart,
+        they give their grants to its last run, for which the new one cannot speak.
         """
         start, end = self.clocks.earliest(story.submitted), self.clocks.latest(until)
         restarts = sum(
             self._struck((node, "*"), STOPS_NODE, start, end) for node in story.link.split(":")
         )
         silences = self._on_link(story.link, faults.silences_station)
-        is_hidden = self._on_link(story.link, faults.forgets_count).touch(start, end) or (
+        new_runs = self._on_link(story.link, faults.forgets_count)
+        is_hidden = new_runs.touch(start - RECOVERY_NS, end) or (
             silences.touch(max(start, self._over_at(story) - RECOVERY_NS), max(start, end))
         )
         return restarts + is_hidden >= 2
