@@ -26,9 +26,9 @@ from threading import Thread
 from entlink import AsyncClient, Client, EntlinkError, HeldElsewhere, X, Z
 from entlink.runtime import linux
 
-OFFICE = "10.77.0.9"
+OFFICE = "10.9.0.9"
 """The operator, etcd and the applications are here."""
-HOSTS = A, B, C, SPARE = [f"10.77.0.{number}" for number in range(1, 5)]
+HOSTS = A, B, C, SPARE = [f"10.9.0.{number}" for number in range(1, 5)]
 MEMBERS = [f"https://{OFFICE}:{port}" for port in (2379, 2479, 2579)]
 ENTLINK = sys.executable, "-m", "entlink"
 KEY = {"pairs": 3000, "min_fidelity": 0.9, "deadline_ms": 300_000}

@@ -129,9 +129,8 @@ class LocalHosts:
         return _added(self._of_all(Supervisor.memory_mb_by_part))
 
     def deaths(self) -> list[Death]:
-        """A part that stops because it has been replaced has not crashed."""
         living = (death for deaths in self._of_all(Supervisor.deaths) for death in deaths)
-        return [death for death in (*self._deaths, *living) if death.status]
+        return [*self._deaths, *living]
 
     def _faults_of(self, host: str) -> list[Fault]:
         """A host that is cut off reaches no other and not etcd. Applications still reach it."""

@@ -187,7 +187,9 @@ class ReplayStage:
         usage.leftovers = inspect_nodes(self.supervisor.layout, self._nodes)
         usage.ended_ns = now_ns()
         usage.generators = self._pool.stop()
-        usage.crashes = [str(death) for death in self.supervisor.deaths()]
+        # With take-over, a part that has been replaced stops by itself.
+        may_stop, deaths = load_network(self.supervisor.layout).takeover, self.supervisor.deaths()
+        usage.crashes = [str(death) for death in deaths if death.status or not may_stop]
         for injector in self._injectors:
             if isinstance(injector, HostInjector):
                 usage.host_outages, usage.mistaken_moves = (
