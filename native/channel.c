@@ -248,6 +248,12 @@ static PyObject *usual_rtt_ns(Channel *self, void *Py_UNUSED(closure)) {
     return PyLong_FromLongLong(session_usual_rtt_ns(&self->session));
 }
 
+static PyObject *round_trips(Channel *self, void *Py_UNUSED(closure)) {
+    const Session *s = &self->session;
+    Py_ssize_t count = s->samples < ROUND_TRIPS ? (Py_ssize_t)s->samples : ROUND_TRIPS;
+    return PyBytes_FromStringAndSize((const char *)s->round_trips, count * (Py_ssize_t)sizeof(Ns));
+}
+
 static PyObject *backlog(Channel *self, void *Py_UNUSED(closure)) {
     return PyLong_FromSize_t(self->session.outbound.buffer.size);
 }
@@ -340,6 +346,7 @@ static PyMemberDef members[] = {
 static PyGetSetDef properties[] = {
     PROPERTY("patience_ns", patience_ns),
     PROPERTY("usual_rtt_ns", usual_rtt_ns),
+    PROPERTY("round_trips", round_trips),
     PROPERTY("backlog", backlog),
     {0},
 };

@@ -184,6 +184,9 @@ class SealedStream:
     @property
     def usual_rtt_ns(self) -> int:
         """What to plan with, where `rtt_ns` is nearer the quickest."""
+    @property
+    def round_trips(self) -> bytes:
+        """The last few round trips in no particular order, as an `array` of type `q` has them."""
 
     @property
     def patience_ns(self) -> int:

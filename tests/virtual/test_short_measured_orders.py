@@ -7,21 +7,49 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.model.time import MS
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 FAST = link(success_prob=2e-3)
-TOO_LOW = "after an order has waited for a sync, the next few are stated 0.2 too low"
+TOO_LOW = "the spread of its syncs is taken to be wider than it is"
 
 
-def play(cluster, deadline_ms, count):
+def play(cluster, deadline_ms, count, pause_s=0.3):
     """Returns the part that was fulfilled, and the mean of the stated chances."""
     random, orders = Random(1), []
     for _ in range(count):
-        cluster.run(random.uniform(0, 0.3))
+        cluster.run(random.uniform(0, pause_s))
         orders.append(cluster.app("b").order("a", replace(key(10, deadline_ms), confidence=0)))
         run_to_end(cluster, orders[-1])
     stated = [order.chance or order.declined.chance for order in orders]
     return sum(str(order.outcome) == "fulfilled" for order in orders) / count, sum(stated) / count
+
+
+def usual_ms(cluster):
+    took_ms = []
+    for _ in range(20):
+        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
+        took_ms.append((order.outcome.at_ns - order.submitted_ns) / 1e6)
+        cluster.run(0.05)
+    return median(took_ms)
+
+
+@pytest.mark.parametrize("factor", [0.9, 1, 1.1, 1.25])
+@pytest.mark.parametrize("tail", [0, 0.2, 0.5])
+def test_its_chance_is_not_too_high_if_every_hop_is_slow(tail, factor):
+    cluster = Cluster([FAST], timing=Timing(datagram=Span(9 * MS, 9 * MS, tail)))
+    fulfilled, stated = play(cluster, factor * usual_ms(cluster), 80, pause_s=0.1)
+    assert stated < fulfilled + 0.05
+
+
+@pytest.mark.parametrize("factor", [0.9, 1, 1.1])
+def test_its_chance_is_not_too_high_if_the_seal_waits_for_the_sync_of_the_outcomes(factor):
+    """Most syncs of so idle a disk only time it, and wait for no other."""
+    cluster = Cluster([FAST], timing=USUAL)
+    cluster.inject("disk_slow", "a", for_s=100, value=25)
+    fulfilled, stated = play(cluster, factor * usual_ms(cluster), 40, pause_s=1)
+    assert stated < fulfilled + 0.05
 
 
 @pytest.mark.parametrize(
@@ -29,7 +57,7 @@ def play(cluster, deadline_ms, count):
     [
         ("disk_slow", "ab", 30, 1.3),
         ("disk_slow", "a", 30, 1.5),
-        ("delay", ["a:b"], 10, 1.3),
+        ("delay", ["a:b"], 10, 1.2),
         pytest.param("disk_slow", "a", 30, 1.3, marks=pytest.mark.xfail(reason=TOO_LOW)),
     ],
 )
@@ -37,12 +65,7 @@ def test_with_time_for_one_more_step_it_has_a_good_chance(action, targets, ms, f
     cluster = Cluster([FAST])
     for target in targets:
         cluster.inject(action, target, for_s=100, value=ms)
-    took_ms = []
-    for _ in range(20):
-        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
-        took_ms.append((order.outcome.at_ns - order.submitted_ns) / 1e6)
-        cluster.run(0.05)
-    fulfilled, stated = play(cluster, factor * median(took_ms), 40)
+    fulfilled, stated = play(cluster, factor * usual_ms(cluster), 40)
     assert fulfilled + 0.1 > stated > 0.7
 
 
@@ -73,7 +96,7 @@ def test_it_has_no_chance_if_its_messages_alone_outlast_its_deadline(ms):
     assert fulfilled == 0 and stated < 0.05
 
 
-@pytest.mark.xfail(reason="the spread of its syncs and messages is taken to be wider than it is")
+@pytest.mark.xfail(reason="a plan allows about a fifth more time than the order needs")
 @pytest.mark.parametrize(
     ("action", "targets", "ms"), [("disk_slow", "ab", 30), ("delay", ["a:b"], 10)]
 )
@@ -89,4 +112,4 @@ def test_a_short_measured_order_with_a_tenth_of_its_time_to_spare_gets_in(action
         assert run_to_end(cluster, order) == ["fulfilled"]
     else:  # Some meet a sync that only times the disk.
         fulfilled, stated = play(cluster, 1.1 * took_ms, 40)
-        assert stated > fulfilled - 0.1
+        assert stated > fulfilled - 0.1 > 0.5

@@ -166,7 +166,9 @@ class Follower:
     def _on_committed(self, committed: records.Committed, now: int) -> None:
         if order := self._end.replica.receive(committed):
             self._end.readout.committed(order, committed.commit)
-        if self._end.host.log.saves.delay != self._timing.saves:
+        saves = self._end.host.log.saves
+        saves.expect_steps()
+        if saves.delay != self._timing.saves:
             self._report_timing((), Pace.LATER, now)
 
     def _on_closed(self, closed: records.GrantClosed, now: int) -> None:

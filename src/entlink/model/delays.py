@@ -1,5 +1,6 @@
 """Measured delays. They are rounded to a few steps, so that what rests on them can be cached."""
 
+import math
 from array import array
 from bisect import bisect_left
 from collections.abc import Sequence
@@ -18,7 +19,11 @@ _SMALL_NS = 3 * MS
 """Delays below this are worked out again only now and then, unless a sample is clearly slower."""
 _SAMPLES, _LONG_RUN = 32, 96
 _FAR = 4
-_SAVES_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
+_FINE_STEP_NS, _SAVES_WOBBLE_NS = MS // 4, MS
+_IDLE_WAITING = 1 / 3
+"""Even on an idle disk, one of a measured order's three syncs can wait for that of its outcomes."""
+_STEPS_A_BATCH = 4
+"""A measured order's last batch brings syncs for itself, its outcomes, the seal and the verdict."""
 
 
 class Delay(NamedTuple):
@@ -80,6 +85,8 @@ class Delays(NamedTuple):
     """All of a measured order's waits for the disks."""
     is_sealed_at_holder: bool = False
     """A measured order is safe at the follower first, so a holder there hears a hop sooner."""
+    jitter_ns: int = 0
+    """For a measured order, the standard deviation of a round trip between the ends."""
 
     @property
     def hand_over_ns(self) -> int:
@@ -90,6 +97,33 @@ class Delays(NamedTuple):
 def coarse(ns: float) -> int:
     """The nearest step."""
     return _STEPS[bisect_left(_BETWEEN_STEPS, ns)]
+
+
+def fine(ns: float) -> int:
+    """A measured order waits for each delay several times, so its delays are rounded up finely."""
+    return math.ceil(ns / _FINE_STEP_NS) * _FINE_STEP_NS
+
+
+def _mean_and_spread(samples: Sequence[int]) -> tuple[float, float]:
+    mean = sum(samples) / len(samples)
+    return mean, math.dist(samples, [mean] * len(samples)) / math.sqrt(len(samples))
+
+
+class RoundTrips:
+    """A channel keeps too few round trips for a steady mean, so this pools its last few lists."""
+
+    __slots__ = ("_recent",)
+
+    def __init__(self) -> None:
+        self._recent = array("q")
+
+    def mean_and_spread(self, latest: bytes, usual_ns: int) -> tuple[int, int]:
+        """A trip that is far from the usual one belongs to a pause, or to a spell that is over."""
+        self._recent.frombytes(latest)
+        del self._recent[:-_SAMPLES]
+        trips = [ns for ns in self._recent if usual_ns <= _FAR * ns <= _FAR**2 * usual_ns]
+        mean_ns, spread_ns = _mean_and_spread(trips or [usual_ns])
+        return fine(max(mean_ns, usual_ns)), fine(spread_ns)
 
 
 class Samples:
@@ -158,37 +192,56 @@ class Saves:
     """From when a record is urgent until it is on disk: its sync, and the rest of the one before.
 
     A measured order waits for four, so this is finer than `Samples`, and follows a spell at once.
-    Each of its steps begins just after a sync. It thus waits longer than an average record if the
-    disk seldom pauses, and less long if it mostly does, so the usual time is just over the median.
+    The usual time is the mean. A median would miss a long wait that only one of the four has.
     """
 
-    __slots__ = ("_recent", "delay")
+    __slots__ = ("_ended_at", "_quick_ns", "_recent", "_steps", "_waiting", "delay")
 
     def __init__(self) -> None:
         self.delay = Delay()
         self._recent: list[int] = []
+        self._ended_at = -NEVER
+        self._waiting = _IDLE_WAITING  # the mean wait of urgent records, as a part of a sync
+        self._steps = 0
+        self._quick_ns = 0  # A quick disk's saves are no news if they take at most this long.
 
-    def add(self, ns: int) -> bool:
-        """Returns whether `delay` has changed."""
-        recent, (old_usual, old_slow) = self._recent, self.delay
-        if ns <= old_slow <= 2 * _SAVES_WOBBLE_NS:
-            recent.clear()
+    def expect_steps(self) -> None:
+        """A measured order has a new batch, so the next syncs show how long its steps wait."""
+        self._steps = _STEPS_A_BATCH
+
+    def add(self, took_ns: int, waited_ns: int, was_urgent: bool, now: int) -> bool:
+        """Count a sync that has just ended. Returns whether `delay` has changed."""
+        if took_ns + waited_ns <= self._quick_ns:
+            self._recent.clear()
             return False
+        recent, (old_usual, old_slow) = self._recent, self.delay
+        since_ns, self._ended_at = now - self._ended_at, now
+        waiting = min(self._waiting, _IDLE_WAITING)  # Only an urgent record shows a wait.
+        if was_urgent:
+            waiting = waited_ns / max(took_ns, 1)
+            if self._steps:
+                self._steps -= 1
+            else:  # Evenly spaced records never wait for each other, but a step would wait.
+                waiting = max(waiting, took_ns / max(since_ns, 1))
+            self._waiting += (min(waiting, 1) - self._waiting) / (_SAMPLES // 2)
+        ns = int(took_ns * (1 + waiting))
         recent.append(ns)
         is_usual = old_usual <= 2 * ns <= 3 * old_slow <= 6 * _SMALL_NS
         if is_usual and len(recent) % 4 and len(recent) > _SAMPLES // 2:
             return False
         is_new_spell = min(recent[-2:]) > 3 * old_usual or 3 * max(recent[-2:]) < old_usual
-        del recent[: -2 if is_new_spell else -_SAMPLES // 2]
+        del recent[: -2 if is_new_spell else -_SAMPLES]
         if old_usual and len(recent) < 2:
             return False
         ordered = sorted(recent)
-        slow = ordered[-1] = ordered[-min(len(ordered), 2)]  # One pause counts for nothing.
-        usual = ordered[len(ordered) * 5 // 8]
+        worst = ordered[-1] = ordered[-min(len(ordered), 2)]  # One pause counts for nothing.
+        usual, spread = _mean_and_spread(ordered)
+        slow = usual + 1.5 * spread
         if old_usual and (
             abs(usual - old_usual) <= max(old_usual // 16, _SAVES_WOBBLE_NS // 2)
             and abs(slow - old_slow) <= max(old_slow // 4, _SAVES_WOBBLE_NS)
         ):
             return False
-        self.delay = Delay(*[-(-each // _SAVES_STEP_NS) * _SAVES_STEP_NS for each in (usual, slow)])
+        self.delay = Delay(fine(usual), fine(slow))
+        self._quick_ns = fine(worst) * (worst <= 2 * _SAVES_WOBBLE_NS)
         return True

@@ -12,12 +12,13 @@ from functools import lru_cache
 from msgspec.structs import replace
 
 from entlink.hardware.device import MIN_CUTOFF_NS
-from entlink.model.delays import ONE_WAY, Delays, coarse
+from entlink.model.delays import Delays, coarse
 from entlink.model.orders import Terms
 from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.policy.duration import FOREVER, Cumulants, plus, risk, stages
+from entlink.policy.measured_waits import measured_waits
 from entlink.policy.service import (
     Emitters,
     Holds,
@@ -145,12 +146,12 @@ class Plan:
         return max(work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
 
     def risk_without_luck(self, time: Cumulants, limit: float) -> float:
-        """A measured order's risk if its syncs and messages vary only a quarter as much.
+        """A measured order's risk if its syncs and messages take just their usual time.
 
-        They are often far slower than usual, but never far quicker, so the true risk is no lower.
+        They are often far slower than usual, but hardly ever quicker, so the true risk is no lower.
         """
         doubt = self.unevenness
-        return risk(time[0], time[1] - doubt * 15 / 16, time[2] - 2 * doubt**1.5, limit)
+        return risk(time[0], time[1] - doubt, time[2] - 2 * doubt**1.5, limit)
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """The risk on an idle link. Lone pairs have all come by the time that a set would."""
@@ -315,38 +316,32 @@ def _fastest(
     return fastest(link, at_once, least, margin_ns, margin_ns + power_of_two(delays.grace_ns), rate)
 
 
+def _measured_plan(link: Calibration, source: Emitters, pairs: int, delays: Delays) -> Plan:
+    waits = measured_waits(delays)
+    return Plan(
+        source,
+        pairs,
+        None,
+        opening_ns=waits.opening_ns,
+        closing_ns=waits.closing_ns + link.herald_delay_ns,
+        regrant_ns=delays.peer_ns,
+        unevenness=waits.variance,
+        others_syncs_ns=waits.others_syncs_ns,
+    )
+
+
 def _plan(
     link: Calibration, rate: float, terms: Terms, delays: Delays, worth: int, rise: float = 0.0
 ) -> Plan:
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND, rise)
+    if terms.mode == "measure":
+        return _measured_plan(link, source, terms.pairs, delays)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
     # The order's sync may have to wait for the one before.
     opening_ns = (
         sum(delays.sync) + delays.queueing_ns + delays.peer_ns // 2 + delays.herald.usual_ns
     )
     closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
-    if terms.mode == "measure":
-        # A quarter of the waits for the disks come first. The order may meet a sync that only
-        # times a slow disk, or lose a message. Behind other orders, it meets their syncs.
-        saving, sync = delays.saving, delays.sync
-        closing_ns += 3 * saving.usual_ns // 4 + max(sync.usual_ns // 6, saving.spread_ns // 3)
-        closing_ns += delays.peer_ns // 2 * (not delays.is_sealed_at_holder)
-        closing_ns += delays.peer_ns // 2  # The order's four round trips may be rounded down.
-        # Three hops to the devices and the station go untimed, so they count as hops to the peer.
-        closing_ns += 3 * max(int(ONE_WAY * delays.peer_ns) - delays.herald.slow_ns, 0)
-        spread_ns = max(saving.spread_ns, 2 * sync.spread_ns)
-        spreads = spread_ns, saving.usual_ns / 16, sync.usual_ns / 3, delays.peer_ns * 0.6
-        return Plan(
-            source,
-            terms.pairs,
-            None,
-            opening_ns=opening_ns - sum(sync) + saving.usual_ns // 4,
-            closing_ns=closing_ns,
-            regrant_ns=delays.peer_ns,
-            unevenness=sum([ns**2 for ns in spreads]),
-            others_syncs_ns=max(9 * sync.usual_ns // 2 + 2 * sync.slow_ns - saving.usual_ns, 0),
-        )
-
     is_set = terms.together or terms.pairs == 1
     # The lead arms once it hears of the follower's sync. A set is gathering by then.
     arming_ns = opening_ns + delays.peer_ns // 2

@@ -70,6 +70,7 @@ class SharedLog(metaclass=Slotted):
         self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first sync only times the disk.
         self._began_at: int | None = None
+        self._was_due_at = 0  # This is 0 if the last sync was urgent.
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
         self._unarchived = 0
@@ -165,7 +166,7 @@ class SharedLog(metaclass=Slotted):
             self.ledger.append(_encode(("", _NOTHING)))
         self._taken, self.links, self._wants_sync = self.links, {}, False
         self._followers_taken = len(self._followers)
-        self._began_at, self._sync_at = now, NEVER
+        self._began_at, self._was_due_at, self._sync_at = now, self._sync_at, NEVER
         self.is_mostly_idle = now >= self._idle_from and self._times.delay.usual_ns <= _BRIEF_NS
         self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
         return self.ledger.begin_sync()
@@ -191,7 +192,10 @@ class SharedLog(metaclass=Slotted):
         self._idle_from = min(self._idle_from, now + SECOND)
         before = self._times.delay
         has_changed = self._times.add(took_ns, now)
-        is_news = self.saves.add(self._waited_ns + took_ns) and self._saves_are_news()
+        is_news = (
+            self.saves.add(took_ns, self._waited_ns, not self._was_due_at, now)
+            and self._saves_are_news()
+        )
         if has_changed or took_ns > _SLOW_SYNC_NS or self._is_suspect:
             is_news |= self._review_disk(took_ns, before.slow_ns, now)
         return (self.ledger.has_unreadable_entries and self._read_again(now)) or is_news

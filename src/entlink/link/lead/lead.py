@@ -432,5 +432,6 @@ class Lead(metaclass=Slotted):
             commit = records.Commit(*place, seqs, bells, [batch.first_at], fidelity=fidelity)
             self._decide(records.Committed(order.name, commit))
             self._end.readout.committed(order, commit)
+            self._end.host.log.saves.expect_steps()
         if order:
             self.advance(order, now)

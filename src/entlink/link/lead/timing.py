@@ -4,7 +4,7 @@ import math
 
 from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
-from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, coarse, slower
+from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, RoundTrips, coarse, slower
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.model.orders import Cause
 from entlink.model.time import MS, NEVER, SECOND
@@ -30,6 +30,7 @@ class Timings:
         self._heard_at = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
         self._grace_ns = self._retime_at = 0
+        self._to_peer, self._to_station = RoundTrips(), RoundTrips()
         end.ration.on_calm = lambda now: self._retime_channels(None, now)
 
     def restart(self) -> None:
@@ -80,7 +81,7 @@ class Timings:
         grace_ns = max(end.hardware.grace_ns, follower.grace_ns)
         if not self._grace_ns / 8 < grace_ns <= self._grace_ns:  # A change costs the warm memory.
             self._grace_ns = 5 * grace_ns // 4
-        return Delays(
+        delays = Delays(
             herald,
             slower(own.taking, far.taking),
             slower(own.overstay, far.overstay),
@@ -90,8 +91,8 @@ class Timings:
             self._grace_ns,
             bool(is_stalling or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
-            *(self._sealing(ticket) if ticket.terms.mode == "measure" else ()),
         )
+        return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
@@ -123,14 +124,24 @@ class Timings:
             return keeping
         return Delay(min(keeping.usual_ns, most_ns), most_ns)
 
-    def _sealing(self, ticket: Ticket) -> tuple[Delay, bool]:
+    def _when_measured(self, delays: Delays, ticket: Ticket) -> Delays:
         """The admission and the last commit are synced at both ends at once, the seal in turn."""
         ends = self._end.host.log.saves.delay, self._follower.saves
         steps = *ends, *[slower(*ends)] * 2
         usual_ns = sum([step.usual_ns for step in steps])
         more_ns = math.hypot(*[step.slow_ns - step.usual_ns for step in steps])
-        is_followers = origin_of(ticket.name) != self._end.host.node
-        return Delay(usual_ns, usual_ns + int(more_ns)), is_followers
+        peer, station = self._end.peer, self._end.hardware.station
+        peer_ns, jitter_ns = self._to_peer.mean_and_spread(peer.round_trips, peer.usual_rtt_ns)
+        station_ns, _ = self._to_station.mean_and_spread(station.round_trips, station.usual_rtt_ns)
+        if peer_ns > SLOW_ROUND_TRIP_NS:  # Measured orders ask the station nothing that times it.
+            station.probe()
+        return delays._replace(
+            herald=slower(delays.herald, Delay(*[int(ONE_WAY * station_ns)] * 2)),
+            peer_ns=peer_ns,
+            saving=Delay(usual_ns, usual_ns + int(more_ns)),
+            is_sealed_at_holder=origin_of(ticket.name) != self._end.host.node,
+            jitter_ns=jitter_ns,
+        )
 
     def _apps(self, ticket: Ticket) -> tuple[str, str]:
         """The order's applications at this end and at the follower. A quote names no receiver."""
