@@ -15,7 +15,7 @@ adds the four waits, and takes their spread, the syncs that only time a disk, an
 **Cost.** Two fields more in `Delays`, and one in `Timing`. A lead knows nothing of the disk of a follower of 0.2.0 for these orders.
 
 **Not fixed.** Within about a third of the usual time, the chance is still up to 0.35 too low on an idle slow disk. On one that is never idle, a chance below 0.5 is up to 0.15 too high.
-A closing that could not beat its mean avoided some of that, but stated 0 where 0.85 was true.
+A closing that could not beat its mean avoided some of that, but stated 0 where 0.85 was true. [A later plan](../measured-waits.md) removed the excess.
 
 **Test.** tests/virtual/test_short_measured_orders.py. With only a tenth of the time to spare, two cases are still expected to fail. With
 slow messages, 0.62 is stated and all are fulfilled.

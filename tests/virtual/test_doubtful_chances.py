@@ -37,7 +37,9 @@ def test_measured_orders_behind_a_slow_one_fail_together_but_no_more_often_than_
     slow, quick = (Terms("measure", 1, least, 50, confidence=0.5) for least in (0.985, 0.9))
     runs = [burst(Cluster([link], seed=seed), [slow] + [quick] * 8) for seed in range(150)]
     assert any(not any(fulfilled for _, fulfilled in run) for run in runs)
-    for at_one_place in zip(*runs, strict=True):
+    assert min(map(len, runs)) >= 8
+    for place in range(max(map(len, runs))):
+        at_one_place = [run[place] for run in runs if place < len(run)]
         stated, fulfilled = map(fmean, zip(*at_one_place, strict=True))
         assert stated < fulfilled + 0.07  # That is 2.5 standard deviations at the first place.
 
