@@ -78,13 +78,16 @@ Operation = (
 )  # fmt: skip
 
 
+_ON_SEVERAL = Cnot, Cz, ReadState
+
+
 def qubits_of(operation: Operation) -> tuple[str, ...]:
-    if isinstance(operation, Cnot | Cz | ReadState):
+    if isinstance(operation, _ON_SEVERAL):
         return operation.qubits
     return (operation.qubit,)
 
 
 def frees(operation: Operation) -> bool:
-    if isinstance(operation, MeasureQubit):
+    if type(operation) is MeasureQubit:
         return not operation.keep
-    return isinstance(operation, ReleaseQubit)
+    return type(operation) is ReleaseQubit

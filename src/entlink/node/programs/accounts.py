@@ -1,6 +1,7 @@
 """What a node knows of one application's qubits in the processor, and of its programs."""
 
 from dataclasses import dataclass, field
+from itertools import chain
 
 from entlink.link.hardware.repeats import ForgottenRefs, RememberedRequest, Repeats
 from entlink.wire.program_messages import MoveQubit, NewQubit, Operation, qubits_of
@@ -26,6 +27,8 @@ class ProgramRun:
     ref: int
     operations: list[Operation]
     asked: RememberedRequest
+    operands: list[tuple[str, ...]] = field(init=False)
+    """These are the qubits of each operation."""
     names: dict[str, None] = field(init=False)
     """These are all the qubits that it names, in order."""
     allocates: bool = field(init=False)
@@ -46,7 +49,8 @@ class ProgramRun:
     """It has an entry for each half that has been moved."""
 
     def __post_init__(self) -> None:
-        self.names = dict.fromkeys(name for each in self.operations for name in qubits_of(each))
+        self.operands = list(map(qubits_of, self.operations))
+        self.names = dict.fromkeys(chain.from_iterable(self.operands))
         kinds = {*map(type, self.operations)}
         self.allocates = NewQubit in kinds
         self.brings_in = self.allocates or MoveQubit in kinds

@@ -3,18 +3,22 @@
 from collections.abc import Collection, Sequence
 
 from entlink.model.processor import MAX_SHOWN_QUBITS, MAX_SHOWN_STATES, Limit
+from entlink.node.programs.accounts import ProgramRun
 from entlink.wire import client_messages as client
 from entlink.wire.program_messages import (
+    ApplyGate,
     Cnot,
     Cz,
     MoveQubit,
     NewQubit,
     Operation,
     ReadState,
+    RotateQubit,
     frees,
     qubits_of,
 )
 
+_GATES = frozenset({ApplyGate, RotateQubit, Cnot, Cz})
 _LIMITS: dict[Limit, str] = {
     "operations": "a program has at most {} operations",
     "qubits": "the processor has {} qubits, and too few of them are free",
@@ -28,24 +32,25 @@ def over_limit(limit: Limit, allowed: int | None, ref: int) -> client.Error:
     return client.Error("over_limit", _LIMITS[limit].format(allowed), ref, limit)
 
 
-def objection(operations: Sequence[Operation], ref: int) -> client.Error | None:
+def objection(program: ProgramRun) -> client.Error | None:
     """Returns what is wrong with a program, whatever the processor holds."""
-    shown = [len(each.qubits) for each in operations if isinstance(each, ReadState)]
+    operations, ref = program.operations, program.ref
+    shown = [len(each.qubits) for each in operations if type(each) is ReadState]
     if len(shown) > MAX_SHOWN_STATES or max(shown, default=0) > MAX_SHOWN_QUBITS:
         return over_limit("state", MAX_SHOWN_QUBITS, ref)
     named, freed = set[str](), set[str]()
-    for number, operation in enumerate(operations):
-        qubits, why = qubits_of(operation), ""
-        if len({*qubits}) < len(qubits):
+    for number, qubits in enumerate(program.operands):
+        kind, why = type(operation := operations[number]), ""
+        if len(qubits) > 1 and len({*qubits}) < len(qubits):
             why = "names one qubit twice"
-        elif not freed.isdisjoint(qubits):
+        elif freed and not freed.isdisjoint(qubits):
             why = "names a qubit that the program has measured or released"
-        elif isinstance(operation, MoveQubit | NewQubit) and operation.qubit in named:
+        elif (kind is MoveQubit or kind is NewQubit) and qubits[0] in named:
             why = "brings in a qubit that the program has already named"
         if why:
             return client.Error("invalid", f"operation {number} {why}", ref)
         named.update(qubits)
-        if frees(operation):
+        if kind not in _GATES and frees(operation):
             freed.update(qubits)
     return None
 
@@ -60,6 +65,7 @@ def depends_on_sizes(operations: Sequence[Operation]) -> bool:
 
 def room_for(operations: Sequence[Operation], held: Collection[str], moved: Collection[str]) -> int:
     """Returns the most qubits that a program needs at once, beyond those that are `held`."""
+    operations = [each for each in operations if type(each) not in _GATES]
     made = {each.qubit for each in operations if isinstance(each, NewQubit)}
     needed = most = len(moved)
     for operation in operations:

@@ -11,7 +11,7 @@ from functools import partial
 
 from msgspec import msgpack
 
-from entlink.hardware.processor import Executed, Free, Ready, Result, Step, Take
+from entlink.hardware.processor import Executed, Free, Ready, Result, Step
 from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
 from entlink.link.hardware.repeats import RememberedRequest
 from entlink.model.config import ProcessorEnd
@@ -24,9 +24,9 @@ from entlink.node.links import NodeLinks
 from entlink.node.programs import checks
 from entlink.node.programs.accounts import Account, ProcessorQubit, ProgramRun
 from entlink.node.programs.halves import Halves
-from entlink.node.programs.steps import step_for
+from entlink.node.programs.steps import steps_of
 from entlink.wire import client_messages as client
-from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees, qubits_of
+from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees
 
 MAX_WAITING = 128
 MAX_STARTED = 16
@@ -188,17 +188,17 @@ class Programs:
         self, program: ProgramRun, moves: _Moves, config: ProcessorEnd, ready: Ready
     ) -> client.Error | None:
         ref, held = program.ref, self._accounts[program.app].qubits
-        if error := checks.objection(program.operations, ref):
+        if error := checks.objection(program):
             return error
         for operation in program.operations:
-            if isinstance(operation, NewQubit) and operation.qubit in held:
+            if type(operation) is NewQubit and operation.qubit in held:
                 return client.Error("invalid", f"there already is a qubit {operation.qubit!r}", ref)
-            if isinstance(operation, MoveQubit) and operation.half_turn:
+            if type(operation) is MoveQubit and operation.half_turn:
                 there = held.get(operation.qubit)
                 if there and there.half_turn != operation.half_turn:
                     why = f"{operation.qubit} has already been moved, without that turn"
                     return client.Error("invalid", why, ref)
-            if isinstance(operation, ReadState):
+            if type(operation) is ReadState:
                 if not config.settings.show_states:
                     why = "states are hidden: see `entlink processor set --show-states`"
                     return client.Error("denied", why, ref)
@@ -247,7 +247,7 @@ class Programs:
             program.is_being_checked = True
             coming = {move.qubit: b"" for halves in moves.values() for move in halves}
             checked = partial(self._checked, program, program.names.keys() - coming)
-            steps = _steps_of(program, coming)
+            steps = steps_of(program, coming)
             self._processor.execute(program.app, steps, checked, now, only_checks=True)
         else:
             self._move(program, moves, ready.run, now)
@@ -287,7 +287,7 @@ class Programs:
 
     def _execute(self, program: ProgramRun, now: int) -> None:
         program.moving_on.clear()
-        steps = _steps_of(program, program.parcels)
+        steps = steps_of(program, program.parcels)
         self._processor.execute(program.app, steps, partial(self._executed, program), now)
 
     def _executed(self, program: ProgramRun, executed: Executed | None, now: int) -> None:
@@ -301,16 +301,15 @@ class Programs:
             self._withdraw(program, _over_state_limit(executed.passed, ready, program.ref), now)
         else:
             answers: list[Result] = []
-            for operation in program.operations:
-                names = qubits_of(operation)
-                if isinstance(operation, MoveQubit):
+            for operation, names in zip(program.operations, program.operands, strict=True):
+                if type(operation) is MoveQubit:
                     answers.append(0 if operation.qubit in account.qubits else None)
                     continue
                 answers.append(result := next(results))
                 if result is None or frees(operation):
                     for name in names:
                         account.qubits.pop(name, None)
-                elif isinstance(operation, NewQubit):
+                elif type(operation) is NewQubit:
                     account.qubits[operation.qubit] = program.qubits[operation.qubit]
             self._finish(program, answers, now)
         for each in self._accounts.values():
@@ -339,12 +338,6 @@ class Programs:
         qubits = self._accounts[app].qubits
         if steps := list[Step](Free((qubits.pop(name).slot,)) for name in names):
             self._processor.execute(app, steps, lambda _executed, _now: None, now)
-
-
-def _steps_of(program: ProgramRun, parcels: dict[str, bytes]) -> list[Step]:
-    slots = program.slots
-    takes = [Take((slots[pair],), parcel, pair) for pair, parcel in parcels.items()]
-    return [*takes, *(step for each in program.operations if (step := step_for(each, slots)))]
 
 
 def _over_state_limit(limit: Limit, ready: Ready, ref: int) -> client.Error:

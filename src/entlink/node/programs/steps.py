@@ -1,11 +1,13 @@
 """Turns a program's operations into the devices' actions and the processor's steps."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any
 
-from entlink.hardware.processor import Control, Free, New, Read, Show, Step, Turn
+from entlink.hardware.processor import Control, Free, New, Read, Show, Step, Take, Turn
 from entlink.link.hardware.operations import Moving
 from entlink.model.physics import Basis, X, Y, Z
+from entlink.node.programs.accounts import ProgramRun
 from entlink.wire import program_messages as wire
 from entlink.wire.client_messages import Rotation
 
@@ -19,6 +21,16 @@ _GATES: dict[wire.GateName, tuple[Basis, float]] = {
     "t": (Z, math.pi / 4),
 }
 """Each is a turn, but for a phase that nothing can show."""
+_STEPS: dict[type[wire.Operation], Callable[[Any, tuple[int, ...]], Step]] = {
+    wire.NewQubit: lambda _, slots: New(slots),
+    wire.ApplyGate: lambda gate, slots: Turn(slots, *_GATES[gate.gate]),
+    wire.RotateQubit: lambda turn, slots: Turn(slots, _AXES[turn.axis], turn.angle),
+    wire.Cnot: lambda _, slots: Control(slots, flips=True),
+    wire.Cz: lambda _, slots: Control(slots, flips=False),
+    wire.MeasureQubit: lambda read, slots: Read(slots, read.basis, read.keep),
+    wire.ReleaseQubit: lambda _, slots: Free(slots),
+    wire.ReadState: lambda show, slots: Show(slots, show.whole),
+}
 
 
 def actions_for(
@@ -32,23 +44,13 @@ def actions_for(
     return actions
 
 
-def step_for(operation: wire.Operation, slot_of: Mapping[str, int]) -> Step | None:
-    """A move has no step in its place, since all moves come first."""
-    slots = tuple(slot_of[name] for name in wire.qubits_of(operation))
-    match operation:
-        case wire.MoveQubit():
-            return None
-        case wire.NewQubit():
-            return New(slots)
-        case wire.ApplyGate():
-            return Turn(slots, *_GATES[operation.gate])
-        case wire.RotateQubit():
-            return Turn(slots, _AXES[operation.axis], operation.angle)
-        case wire.Cnot() | wire.Cz():
-            return Control(slots, flips=isinstance(operation, wire.Cnot))
-        case wire.MeasureQubit():
-            return Read(slots, operation.basis, operation.keep)
-        case wire.ReleaseQubit():
-            return Free(slots)
-        case wire.ReadState():
-            return Show(slots, operation.whole)
+def steps_of(program: ProgramRun, parcels: Mapping[str, bytes]) -> list[Step]:
+    """A move has no step in its place, since all the `parcels` are taken first."""
+    slot_of, operands = program.slots, program.operands
+    slots = {names: tuple(map(slot_of.__getitem__, names)) for names in {*operands}}
+    takes: list[Step] = [Take((slot_of[pair],), parcel, pair) for pair, parcel in parcels.items()]
+    return takes + [
+        step_for(operation, slots[names])
+        for operation, names in zip(program.operations, operands, strict=True)
+        if (step_for := _STEPS.get(type(operation)))
+    ]
