@@ -156,7 +156,7 @@ test. It now has full weight for that one pair.
 ## What protection costs
 
 `overload` has two like applications on a link. With unlike ones the link gives less, because a flood may not
-fill the queue: 0.85 of capacity at 1.5× when one asks for ten times what the other does, against 0.93. The contract
+fill the queue: 0.85 of capacity at 1.5× when one asks for ten times what the other does, against 0.93. The fifth promise
 rules out letting the modest order push an admitted one aside. So I varied the chance that the probe must keep
 (link model, 2 ms hand-overs, 300 s):
 

@@ -300,7 +300,7 @@ All 58 drills passed, and `doctor` caught all 51 forgeries. The controls had see
   The two runs of c7e6cf8 had none, nor had the two beside them.
 - **3.12.** Two measured orders were `unconfirmed` 0.4 s before their deadlines. In the one that was traced, both nodes had restarted and
   the holder had been dead for 14 s. It lacked 11 pairs at 10 a second, a chance of 0.3%. So the lead probably failed it early, which for a
-  doubted order is reported as `unconfirmed`. The contract allows that, and the check is older than the rule. It is unchanged.
+  doubted order is reported as `unconfirmed`. The promises allow that, and the check is older than the rule. It is unchanged.
 
 ## Just before, at 3ce167d
 

@@ -46,7 +46,7 @@ repeated for days could hit a later order with the same ID.
 
 `tests/virtual/test_old_disks.py` has scripts for them.
 
-Reading the other limits against the contract found one more. The lead counted its follower's outage
+Reading the other limits against the five promises found one more. The lead counted its follower's outage
 towards the retention time, so a receiver that had paused for 3 s never reported pairs that the
 requester had. That time no longer counts.
 

@@ -67,7 +67,7 @@ The metro kept less than 0.3.0 did, as twice as many orders failed in its first 
 | The pressure is a logarithm | One flood needs a gap of 3 ms, and `exchange`'s 1,500 flows need 4 s. |
 | It rises by at most one in 20 ms, unless a large machine is swamped | `pulse`'s hundred orders in a millisecond must not shut out the next second's. |
 | A flow earns credit only between its orders, and starts with a random part of one | A bucket that starts full lets 1,500 flows through at once. |
-| A flow is an application on one link | That is the share that the contract promises, and a peer's gap concerns only its own link. |
+| A flow is an application on one link | That is the share that entlink promises, and a peer's gap concerns only its own link. |
 | Timers still measure the wait | Every input waits as long as they do, and a distant station does not look like a lack of CPU. |
 
 ## What failed

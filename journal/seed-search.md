@@ -214,7 +214,7 @@ default at first, because a hub's links no longer waited for each other's syncs.
 
 A *patient* measured order must outlast every fault, since it has 30 s to spare and a case's other orders need 14 s at
 most. Bursts broke that premise. In seed 12110511, 39 copies of one booked the link for all of 32 s, faults took 2 s,
-and the last order ran out of time on a link that never idled. The contract promises survival only "if their deadline
+and the last order ran out of time on a link that never idled. Measured orders are promised survival only "if their deadline
 allows". The check now passes over a `deadline` failure if the link's applications got 27 s worth of measured pairs,
 which no case without a burst can reach.
 

@@ -551,6 +551,8 @@ Setting up, editing, reloading, draining and moving.
 - [Two `init` at once mixed their secrets](two-inits-mix-secrets.md)
 - [`drain --undo` from another folder lasted only until a restart](undo-elsewhere-keeps-drain.md)
 - [`systemctl reload` of one part would succeed though the part kept its old secrets](units-reload-by-signal.md)
+- [A restart could miss a new number of workers](restart-misses-new-workers.md)
+- [A copy of `data/` was not enough to go back to 0.3.0](copy-of-data-cannot-go-back.md)
 
 ## Processes and the machine
 
@@ -640,7 +642,7 @@ The driver interface and its conformance checks.
 
 Reading scenario files, replaying them, planning, and checking the records.
 
-- [The audit excused what the contract does not](audit-excused-unfair-shares.md)
+- [The audit excused what the promises do not](audit-excused-unfair-shares.md)
 - [A report had five times the physical capacity fulfilled](capacity-above-one.md)
 - [A test of damaged files sometimes damaged nothing](damage-test-raced-the-archive.md)
 - [An unquoted `2,000` was read as 2](number-spills-into-notes.md)

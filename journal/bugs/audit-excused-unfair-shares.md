@@ -1,6 +1,6 @@
-# The audit excused what the contract does not
+# The audit excused what the promises do not
 
-**Found by.** Comparing the audit with the contract.
+**Found by.** Comparing the audit with the five promises.
 
 | It passed | Now |
 |---|---|

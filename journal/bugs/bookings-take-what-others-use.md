@@ -1,6 +1,6 @@
 # Bookings took the time that a running application was using
 
-**Found by.** A test of the contract's quarter, to the letter.
+**Found by.** A test of the promised quarter, to the letter.
 
 **How it showed.** Four flows booked all that they could for an hour, which is 99.6% of the link. An application that had been ordering
 a ninth of it then got 8% of its orders. So did one that came afterwards.

@@ -1,6 +1,6 @@
 # A cancelled order with no holder ran to its deadline
 
-**Found by.** A review of the documents' exceptions against the contract.
+**Found by.** A review of the documents' exceptions against the five promises.
 
 **How it showed.** Both nodes had restarted together. Look-ups said `running`, and at last `unconfirmed`.
 

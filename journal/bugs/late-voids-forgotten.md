@@ -1,6 +1,6 @@
 # A client heard late voids only for its last 256 failures
 
-**Found by.** A review of the documents' exceptions against the contract.
+**Found by.** A review of the documents' exceptions against the five promises.
 
 **How it showed.** A `void` for an earlier one was dropped.
 

@@ -1,6 +1,6 @@
 # A holder that woke past its deadline gave another reason than the nodes
 
-**Found by.** A review of the documents' exceptions against the contract.
+**Found by.** A review of the documents' exceptions against the five promises.
 
 **How it showed.** It said `deadline` of an order that the others had heard was `cancelled`, or that another client had taken
 over and fulfilled.

@@ -1,6 +1,6 @@
 # A holder that was only paused was taken for lost
 
-**Found by.** A review of the documents' exceptions against the contract.
+**Found by.** A review of the documents' exceptions against the five promises.
 
 **How it showed.** After 60 s, look-ups said `unconfirmed`, and the receiver ended so for good.
 

@@ -1,6 +1,6 @@
 # A silent station put pairs in doubt that it still knew of
 
-**Found by.** Reading the audit's excuses against the contract.
+**Found by.** Reading the audit's excuses against the five promises.
 
 **How it showed.** A node restarted while its station was paused for 3 s. An order with 20 s left failed, with its pairs
 in doubt.

@@ -1,6 +1,6 @@
 # The retention time left pairs at one end only
 
-**Found by.** A review of the documents' exceptions against the contract.
+**Found by.** A review of the documents' exceptions against the five promises.
 
 **How it showed.** Measured pairs that an application never saved were erased, and the other end was not told. A client that
 was only paused lost its pairs in the same way.
