@@ -6,11 +6,19 @@ python -m benchmarks.growth [HOURS [SEED]]
 import logging
 import sys
 
+from entlink.link.history.untold import MAX_UNTOLD
+from entlink.model.failed_orders import MAX_FAILED_ORDERS
 from tests.support.growth import CAPPED, SURVIVORS, Churn, grown
 
 ROUNDS = 6
 SLACK = 40
 """Objects. Counters and recent samples come and go by about that many."""
+SLOW_TO_FILL = {
+    "FailedOrders.reasons": 2 * MAX_FAILED_ORDERS,
+    "UntoldOrders._away": MAX_UNTOLD,
+    "Shapes._known": 1000,
+}
+"""Capped tables that take hours to fill, and how many objects each may gain."""
 
 
 def main(hours: float = 3, seed: int = 1) -> bool:
@@ -25,10 +33,11 @@ def main(hours: float = 3, seed: int = 1) -> bool:
         cells = (f"{_cell(*censuses[-1][name]):>20}" for name in SURVIVORS)
         print(f"{churn.cluster.now_s / 3600:5.1f} {churn.orders:7}", *cells, flush=True)
     growth = grown(censuses[0], censuses[-1], SLACK)
+    growth = {key: count for key, count in growth.items() if count > SLOW_TO_FILL.get(key[1], 0)}
     for (process, holder), count in sorted(growth.items()):
         print(f"GROWS: {process} has {count} more objects in {holder}")
     if not growth:
-        print(f"Nothing grew, in any of {len(censuses[-1])} processes.")
+        print(f"Nothing grew without a bound, in any of {len(censuses[-1])} processes.")
     return not growth
 
 

@@ -104,6 +104,7 @@ static void install(void) {
     char *space = mmap(NULL, HEAP_BYTES + HUGE_BYTES, PROT_READ | PROT_WRITE, flags, -1, 0);
     if (space == MAP_FAILED) return;
     heap.start = space + -(uintptr_t)space % HUGE_BYTES;
+    madvise(space, HEAP_BYTES + HUGE_BYTES, MADV_RANDOM); /* That keeps it from pages.c's file. */
     heap.used = UNIT;
     for (int domain = MEMORY_DOMAIN; domain <= OBJECT_DOMAIN; domain++) {
         Allocator ours = {&heap.pythons[domain], heap_malloc, heap_calloc, heap_realloc, heap_free};
@@ -119,9 +120,9 @@ static PyObject *use_compact_heap(PyObject *Py_UNUSED(module), PyObject *is_on) 
     return PyBool_FromLong(was_on);
 }
 
-/* The newest blocks are the busiest, so a page that is mostly full is worth its memory. */
+/* The newest blocks are the busiest, so a page that is nearly full is worth its memory. */
 static PyObject *use_huge_pages(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    size_t pages = (heap.used + HUGE_BYTES / 4) / HUGE_BYTES;
+    size_t pages = (heap.used + HUGE_BYTES / 8) / HUGE_BYTES;
     if (pages) madvise(heap.start, pages * HUGE_BYTES, MADV_COLLAPSE);
     return PyLong_FromSize_t(heap.used);
 }

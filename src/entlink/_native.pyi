@@ -23,6 +23,12 @@ def use_compact_heap(is_on: bool, /) -> bool:
 def use_huge_pages() -> int:
     """Move the compact heap to huge pages, if the kernel has any. Returns its size in bytes."""
 
+def move_to_file(start: int, size: int, file: int, offset: int, /) -> bool:
+    """Replace this memory with a private mapping of a copy. Returns whether that was done."""
+
+def drop_equal_copies(start: int, originals: memoryview, pagemap: int, /) -> int:
+    """Drop the private pages of such a mapping that equal the file's. Returns their bytes."""
+
 class Successes:
     """When one simulated link's attempts succeed, and its stored pairs that nobody has claimed.
 

@@ -4,8 +4,6 @@ import subprocess
 import sys
 from textwrap import dedent
 
-import pytest
-
 
 def run(program):
     header = "from entlink._native import use_compact_heap, use_huge_pages\n"
@@ -41,15 +39,53 @@ def test_freed_blocks_are_used_again():
     """)
 
 
-@pytest.mark.xfail(sys.version_info >= (3, 14), reason="loading takes 7.3 MB there")
 def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_three_huge_pages():
     run("""
         from entlink.runtime.compact import load_compactly
 
         load_compactly()
+        names_bytes = use_huge_pages()
         import decimal
-        assert use_huge_pages() == 0
+        assert use_huge_pages() == names_bytes < 1 << 19
         import entlink.runtime.parts.node_host
-        assert 1 << 20 < use_huge_pages() < 6 << 20
+        assert 1 << 20 < use_huge_pages() < 5 << 20
         assert not use_compact_heap(False)
+    """)
+
+
+def test_code_in_the_heap_keeps_its_lines_names_and_texts():
+    run("""
+        from entlink.runtime.compact import load_compactly
+
+        def described(code):
+            inner = [described(c) if hasattr(c, "co_code") else c for c in code.co_consts]
+            return code.co_qualname, code.co_code, [*code.co_positions()], inner
+
+        def inside(code, name):
+            return next(c for c in code.co_consts if getattr(c, "co_name", "") == name)
+
+        load_compactly()
+        from entlink.node import node
+        compiled = inside(node.__spec__.loader.get_code(node.__name__), "Node")
+        for name in "advance", "_may_pause", "stop":
+            assert described(vars(node.Node)[name].__code__) == described(inside(compiled, name))
+        assert node.Node.stop.__doc__.startswith("Call before")
+    """)
+
+
+def test_the_scout_finds_the_code_of_a_start_and_leaves_nothing_behind(tmp_path):
+    run(f"""
+        import os, tempfile
+        from entlink.runtime import compact
+        from entlink.runtime.config.network_file import save_network
+        from entlink.runtime.supervision import scout
+        from entlink.runtime.workers.start import start_node
+
+        tempfile.tempdir = {str(tmp_path)!r}
+        used, unused = start_node.__code__, save_network.__code__
+        compact.gather(scout.code_of_a_start(lambda: None, patience_s=100))
+        assert start_node.__code__ == used and start_node.__code__ is not used
+        assert save_network.__code__ is unused and not os.listdir(tempfile.tempdir)
+        tempfile.tempdir += "/absent"
+        assert not scout.code_of_a_start(lambda: None)
     """)

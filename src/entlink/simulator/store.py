@@ -92,7 +92,9 @@ class NatureStore:
                 raise StoreError(f"{path} is not a nature file of this version; move it away")
             _grow(fd, _size(config))
             os.pwrite(fd, _HEADER, 0)
-            return cls(mmap.mmap(fd, 0), on_disk=True)
+            memory = mmap.mmap(fd, 0)
+            memory.madvise(mmap.MADV_RANDOM)  # Most of a slot is never used, and need not be read.
+            return cls(memory, on_disk=True)
         finally:
             os.close(fd)  # the map has its own duplicate, which keeps the lock
 

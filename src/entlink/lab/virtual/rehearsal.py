@@ -25,6 +25,13 @@ _ORDERS = (
 )
 
 
+def greet() -> None:
+    """Two nodes meet, catch up and open an epoch."""
+    logging.disable()
+    Cluster([_LINK], timing=_TIMING).close()
+    logging.disable(logging.NOTSET)
+
+
 def rehearse() -> Cluster:
     logging.disable()
     try:

@@ -2,15 +2,18 @@
 
 import logging
 import os
+import signal
 from collections.abc import Callable
 from queue import SimpleQueue
-from threading import Thread
-from typing import Generic, TypeVar
+from threading import Thread, get_native_id
+from typing import Any, Generic, TypeVar
 
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.linux import now_ns
+from entlink.system.libc import libc
 
 Result = TypeVar("Result")
+_ALL_SIGNALS = b"\xff" * 128
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +37,8 @@ class SideThread(Generic[Result]):
         """Returns whether there is one. At a limit on tasks, the caller must do its jobs itself."""
         if not self._has_thread:
             try:
-                Thread(target=self._work, name=self._name, daemon=True).start()
+                thread = Thread(target=self._work, name=self._name, daemon=True)
+                thread.start()
             except RuntimeError as error:
                 if not self._has_complained:
                     log.warning(
@@ -43,6 +47,7 @@ class SideThread(Generic[Result]):
                 self._has_complained = True
             else:
                 self._has_thread = True
+                _by_task[thread.native_id] = self
         return self._has_thread
 
     def submit(self, job: Callable[[], Result]) -> None:
@@ -58,6 +63,21 @@ class SideThread(Generic[Result]):
         self._done(self._result, now_ns())
 
     def _work(self) -> None:
+        libc.sigprocmask(signal.SIG_BLOCK, _ALL_SIGNALS, None)  # Only a job may wake it.
         while True:
             self._result = self._jobs.get()()
             os.eventfd_write(self._finished, 1)
+
+
+_by_task: dict[int | None, SideThread[Any]] = {}
+
+
+def is_only_thread_awake() -> bool:
+    """Whether every other thread of this process sleeps until this one gives it a job."""
+    for task in {*map(int, os.listdir("/proc/self/task"))} - {get_native_id()}:
+        if task not in _by_task or _by_task[task].is_busy:
+            return False
+        with open(f"/proc/self/task/{task}/stat", "rb", buffering=0) as stat:
+            if b") S " not in stat.read():  # The read frees the GIL, so no thread waits for that.
+                return False
+    return True

@@ -8,17 +8,19 @@ from functools import cache
 from typing import Any
 
 from entlink._native import use_huge_pages
+from entlink.runtime.parts import pages
 from entlink.system.libc import libc
 
 TUNABLES = "glibc.malloc.tcache_count=0"
 """glibc's cache of freed chunks fills for hours, and pins pages that could go back."""
 
+_CACHING = "entlink.policy.", "entlink.model."
 _SMALL_BLOCK_SIZES = range(16, 513, 16)
-_HOLE_BYTES = 32 << 10
-"""Importing leaves up to about this much free, in scattered blocks of each size."""
-_MALLOC_HOLE_BYTES = 512 << 10
-"""And about this much between `malloc`'s chunks."""
-_SMALLEST_CHUNK_BYTES = 32
+_CHUNK_BYTES = 32
+"""The size of `malloc`'s smallest chunk."""
+_MOST_HOLE_BYTES = 2 << 20
+_WHOLE_BYTES = 15 << 10
+"""So much free memory in one piece is no hole. It is nearly a whole pool of Python's allocator."""
 
 _clear_method_cache = getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache
 
@@ -36,21 +38,29 @@ def prepare_to_share() -> None:
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
     for size in _SMALL_BLOCK_SIZES:
-        for _ in range(_HOLE_BYTES // size):
-            ctypes.pythonapi.PyObject_Malloc(size)
-    for _ in range(_MALLOC_HOLE_BYTES // _SMALLEST_CHUNK_BYTES):
-        libc.malloc(1)
+        _fill_holes(ctypes.pythonapi["PyObject_Malloc"], size, size)
+    _fill_holes(libc["malloc"], 1, _CHUNK_BYTES)
+    pages.share()
+
+
+def _fill_holes(allocate: Any, size: int, stride: int) -> None:
+    """Otherwise each of a child's new blocks would lie on another shared page."""
+    allocate.restype, run_start, last = ctypes.c_size_t, 0, 0
+    for _ in range(_MOST_HOLE_BYTES // stride):
+        if (address := allocate(size)) != last + stride:
+            run_start = address
+        if (last := address) - run_start >= _WHOLE_BYTES:
+            return
 
 
 @cache
 def _policy_caches() -> list[Any]:
-    """None in a process that has not loaded the policy, such as a lone station."""
-    modules = [m for name, m in sys.modules.items() if name.startswith("entlink.policy.")]
+    modules = [m for name, m in sys.modules.items() if name.startswith(_CACHING)]
     return [*{f for module in modules for f in vars(module).values() if hasattr(f, "cache_clear")}]
 
 
 def forget_plans() -> None:
-    """Their keys follow the measured delays, so some of those caches would fill for hours."""
+    """Their keys follow the delays and the epochs, so some of those caches would fill for hours."""
     for function in _policy_caches():
         function.cache_clear()
 
@@ -63,3 +73,9 @@ def give_back() -> None:
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
     use_huge_pages()  # The heap may have grown, or the kernel may have had none at the start.
+
+
+def share_again() -> None:
+    """A node's start copies many of its parent's pages that its turns never write to."""
+    _clear_method_cache()  # A name's page differs from the parent's while the name is there.
+    pages.share_again()

@@ -116,6 +116,7 @@ class _Part:
         self._reload_error: str | None = None
         self._timeline = Timeline((), 0)
         self._host: CoreHost | None = None
+        self._is_starting_node = not is_hardware(name)
 
     def run(self, process: str, make_host: Callable[[Loop], CoreHost]) -> None:
         try:
@@ -160,6 +161,7 @@ class _Part:
         return start_node(loop, layout, name, self._options, is_supervised=bool(self._supervisor))
 
     def _serve(self, process: str, make_host: Callable[[Loop], CoreHost]) -> None:
+        use_compact_heap(True)
         loop = Loop()
         loop.watch_signals(control.SIGNALS, self._signals.update)
         log_file = self._layout.log(process) if self._options.log_to_file else None
@@ -169,7 +171,6 @@ class _Part:
         if exists(self._layout.hold(self._name, "stopped")):
             return  # `stop` came after its starter had looked, and found no process to end.
         desk = Desk(loop, self._layout, process, partial(self._signals.add, _ASKED))
-        use_compact_heap(True)
         self._host = host = make_host(loop)
         self._read_schedule(host)
         gc.freeze()
@@ -188,6 +189,7 @@ class _Part:
                 wake_at = turn()
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
                     heap.give_back()
+                    heap.share_again()
                     collect_at = linux.now_ns() + GC_EVERY_NS
                 wait(wake_at)
         host.stop()
@@ -207,9 +209,15 @@ class _Part:
             self._reload_error = self._reload(host)
         if control.READ_SCHEDULE in signals:
             self._read_schedule(host)
+        if signals & {control.RELOAD, control.READ_SCHEDULE} and not is_hardware(self._name):
+            heap.share_again()
         if control.REPORT in signals:
             error, self._reload_error = self._reload_error or host.new_trouble(), None
-            self._report(PartStatus(host.unready_links()[:MAX_REPORTED_LINKS], error))
+            unready = host.unready_links()
+            if self._is_starting_node and not unready:
+                self._is_starting_node = False
+                heap.share_again()
+            self._report(PartStatus(unready[:MAX_REPORTED_LINKS], error))
 
     def _answer(self, host: CoreHost, question: Question, caller: Caller) -> None:
         if question.what == "stop":

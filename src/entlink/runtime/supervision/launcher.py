@@ -11,13 +11,14 @@ import signal
 from multiprocessing.connection import Connection
 
 from entlink.model.time import NEVER
-from entlink.runtime import linux
+from entlink.runtime import compact, linux
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import STOP_GRACE_S, WardenOptions
 from entlink.runtime.parts.desk import Desk, DeskAnswer
+from entlink.runtime.supervision import scout
 from entlink.runtime.supervision.fleet import Fleet
 from entlink.runtime.supervision.wardship import Wardship, layout_for
 
@@ -64,7 +65,9 @@ class Launcher:
     def serve(self) -> None:
         warden = self._warden
         if len(warden.held_parts if warden else self._fleet.parts) >= REHEARSES_FOR_PARTS:
-            importlib.import_module(REHEARSAL).rehearse()
+            rehearsal = importlib.import_module(REHEARSAL)
+            compact.gather(scout.code_of_a_start(rehearsal.greet))
+            rehearsal.rehearse()
         heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))

@@ -1,0 +1,57 @@
+# Sharing a node's pages again
+
+## The problem
+
+The metro took 5.5 GB, and its target is 4. [An earlier look](compact-heap.md#a-second-look-at-memory) had found no single change that gets there. Several together do.
+
+We compared each private page of a running node with its parent's, and named the object behind each word that differed. A node had 12.0 MB of its own, of which 5.7 were its compact heap.
+
+| The node's other pages | MB |
+|---|---|
+| They equalled the parent's. A reference count had risen and fallen again. | 2.5 |
+| They differed in up to 16 words. A third of that was the counters in code that had run only at the start, and a quarter was names that the method cache held. | 2.9 |
+| They had real contents of their own. | 0.7 |
+
+## What each change gains
+
+The figures are a node's mean private memory after about 10 s of `tidewater --scale 0.1`, on CPython 3.11, in one run each. Each row adds to the one before. Repeated runs differed by about 50 kB.
+
+| Change | kB | Gain |
+|---|---|---|
+| Before | 11,980 | |
+| The parent keeps its memory in a file, and a node drops its equal copies as soon as it has started. | 10,670 | 1,310 |
+| It drops them later, when its links serve. | 9,980 | 690 |
+| Line tables, qualified names and prose stay outside the compact heap. | 9,380 | 600 |
+| Functions' annotations are dropped, the method cache is emptied first, and the loop and the log are made in the heap. | 9,220 | 160 |
+| The names that turns use are made in the heap beforehand. | 9,180 | within the noise |
+| A scout finds the code that a start runs, and the parent gathers it in the heap. | 8,500 | 680 |
+| The parent fills all of its allocators' holes, and not a fixed amount. A further huge page must be seven eighths full. | 8,320 | 180, and more on the whole metro, whose file leaves more holes |
+
+Stations no longer read the unused parts of their simulators' files, which saves 65 MB on the metro. On Python 3.14 each function's annotations are a function too, and a node's code fell from 7.3 MB to 4.9.
+
+## Why it is safe
+
+We had rejected the file before, as it changes mappings under the allocators. These are the hazards that we found.
+
+| Hazard | What prevents it |
+|---|---|
+| Something writes to a page between its comparison and its drop. | Both happen in one C function, with signals blocked. Any other thread must be a side thread that sleeps without a job. |
+| An allocator has since put other memory at the address. | The page is compared again after the drop, and restored if it differs. |
+| An allocator expects zeros in a page that it has given back, as jemalloc does. | Nothing is shared unless the allocators are glibc's and Python's own. |
+| `realloc` lengthens a mapping beyond the file's end. | The file ends in a large hole. |
+| A random generator's page must be wiped at a fork. | A mapping with any unusual flag is left alone. |
+| A driver's hardware writes to memory by itself. | Only nodes drop pages. |
+
+## What it costs
+
+- Dropping takes about 1.5 ms. A node does it when it first serves, after a reload, and with each minute's collection.
+- The scout adds about 0.2 s to the start of a machine with 16 parts or more. If it fails, the nodes only take more memory.
+- A node that `entlink node` starts has no parent, and gains only the smaller heap.
+
+## What we did not build
+
+| Option | Why not |
+|---|---|
+| Leave the functions that the rehearsal never runs outside the heap. | A function takes 0.45 kB inside, and a page of 4 kB outside if it runs after all. That loses as soon as one in nine does. |
+| Zero the warm-up counters of the start's code, so that running it writes nothing. | It writes to one version's private structures. |
+| Start each node's work in a process that is thrown away. | A reload would copy the same pages. |
