@@ -178,7 +178,7 @@ class _Part:
         gc.set_threshold(GC_THRESHOLD)
         log.info("started", extra={"pid": os.getpid()})
 
-        phase_ns = random.Random().randrange(GC_EVERY_NS)
+        phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)
         collect_at = NEVER if is_hardware(self._name) else linux.now_ns() + phase_ns
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
@@ -190,7 +190,7 @@ class _Part:
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
                     heap.give_back()
                     heap.share_again()
-                    collect_at = linux.now_ns() + GC_EVERY_NS
+                    collect_at = max(collect_at, linux.now_ns()) + GC_EVERY_NS
                 wait(wake_at)
         host.stop()
         self._limit_exit()
