@@ -3,7 +3,8 @@
 import os
 import shutil
 import signal
-from contextlib import closing, nullcontext
+import socket
+from contextlib import ExitStack, closing, nullcontext
 from pathlib import Path
 from random import Random
 
@@ -257,3 +258,16 @@ def test_another_nodes_disk_is_not_divided(tmp_path):
     with pytest.raises(ForeignDisk):
         ledgers.divide(tmp_path, Division.even(LINKS, 2), "b")
     assert ledgers.homes_in(tmp_path) == [tmp_path] and contents(tmp_path) == expected
+
+
+def test_a_client_that_dials_before_the_workers_run_gets_a_connection_that_delays_nothing():
+    with socket.socket() as spare:
+        spare.bind(("127.0.0.1", 0))
+        address = spare.getsockname()
+    with ExitStack() as stack:
+        _, tcp = map(stack.enter_context, ports.open_sockets(address, Division())[0])
+        stack.enter_context(socket.create_connection(address))
+        tcp.settimeout(PATIENCE_S)
+        accepted = stack.enter_context(tcp.accept()[0])
+        assert accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
+        assert accepted.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)

@@ -323,9 +323,11 @@ class Requests:
         if not self._clients.accept(connection, request):
             return
         self._answer_after_offers(connection, request.ref, now)
-        for link in self._links:
-            if link.end.book.open and link.end.replica.caught_up:
-                self._links.stirred[link] = None
+        app, links = connection.app, self._links
+        awaiting = [k for k in links for order in k.end.book.open.values() if order.app == app]
+        for link in dict.fromkeys(awaiting):
+            if link.end.replica.caught_up:
+                links.stirred[link] = None
                 link.receiving.offer_orphans(connection, not request.again, now)
 
     def _answer_after_offers(self, connection: ClientConnection, ref: int, now: int) -> None:

@@ -67,10 +67,8 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         }
     else:
         links = _parse(source, whole.links, links_at(part, whole.links), LinkEntry)
-    near = [
-        part,
-        *(end for name in (*links, *links_at(part, whole.removals)) for end in ends_of(name)),
-    ]
+    ends = [end for name in (*links, *links_at(part, whole.removals)) for end in ends_of(name)]
+    near = dict.fromkeys([part, *ends])
     network = _checked(source, whole, (name for name in near if name in whole.nodes), links)
     if network.takeover:
         _leave_out_later(network, load_keyring(layout, part).exported_at)

@@ -64,6 +64,14 @@ def max_clients() -> int:
     return 3 * _capacity() // 4
 
 
+def start_listening(listening: socket.socket) -> None:
+    """A connection inherits only the options that were set before it came."""
+    listening.setblocking(False)
+    listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    _probe_silent_clients(listening)
+    listening.listen(MAX_CONNECTIONS)
+
+
 def _capacity() -> int:
     open_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     return min(MAX_CONNECTIONS, max(open_files - RESERVED_FILES, open_files // 2))
@@ -140,10 +148,7 @@ class ClientListener(metaclass=Slotted):
         self._service = service
         self.tls = tls
         self._socket = socket_at(place, socket.SOCK_STREAM)
-        self._socket.setblocking(False)
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        _probe_silent_clients(self._socket)
-        self._socket.listen(MAX_CONNECTIONS)
+        start_listening(self._socket)
         loop.watch(self._socket.fileno(), self._accept)
 
         self._capacity = _capacity()

@@ -12,6 +12,7 @@ from entlink.model.config import Address
 from entlink.node.workers.division import Division
 from entlink.runtime.config.addresses import LOOPBACK
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.io.listener import start_listening
 from entlink.runtime.io.udp import socket_at
 from entlink.wire.header import CHANNEL_ID
 
@@ -35,6 +36,8 @@ def open_sockets(address: Address, division: Division) -> list[Sockets]:
         for _ in division.workers
     ]
     _steer(sockets[0].udp, division)
+    for each in sockets:  # Clients can then return while the workers start, and to all alike.
+        start_listening(each.tcp)
     return sockets
 
 
