@@ -11,7 +11,8 @@ from entlink.model.time import MS, NEVER
 from entlink.node.connection import ClientConnection
 from entlink.node.workers.messages import Bulletin, ClientNews, Noted, Ponged, Tell
 
-_SENT_EVERY_NS = 8 * MS
+_PAUSE_PER_READER_NS = 2 * MS
+"""Every worker reads every other's bulletins, so they must be rarer among more workers."""
 
 
 class Bulletins:
@@ -22,6 +23,8 @@ class Bulletins:
         self.wake_at = NEVER
         self.serial = 1
         """The next bulletin has this number."""
+        self.read_through = dict.fromkeys(others, 0)
+        """The serial of each other worker's latest bulletin."""
         self._homed, self._tell = homed, tell
         self._news: list[ClientNews] = []
         self._sent_at = -NEVER
@@ -31,17 +34,24 @@ class Bulletins:
     def add(self, news: ClientNews, once_noted: Callable[[int], None] | None = None) -> None:
         """`once_noted` is called with the time, when every other worker has acted on the news."""
         self._news.append(news)
-        self.wake_at = self._sent_at + _SENT_EVERY_NS
+        self.wake_at = self._sent_at + _PAUSE_PER_READER_NS * len(self._noted)
         if once_noted:
             self._waiting.append((self.serial, once_noted))
 
     def send(self, now: int) -> None:
         """Call at `wake_at`."""
         is_awaited = bool(self._waiting) and self._waiting[-1][0] == self.serial
-        for other in self._noted:
-            self._tell(other, Bulletin(self.serial, self._news, is_awaited))
+        for other, serial in self.read_through.items():
+            self._tell(other, Bulletin(self.serial, self._news, is_awaited, serial))
         self.serial += 1
         self._news, self._sent_at, self.wake_at = [], now, NEVER
+
+    def answer(self, home: int, bulletin: Bulletin, now: int) -> None:
+        """Call once this worker has acted on another's bulletin."""
+        self.read_through[home] = bulletin.serial
+        if bulletin.is_awaited and not self._news:
+            self._tell(home, Noted(bulletin.serial))
+        self.noted(home, Noted(bulletin.noted), now)
 
     def noted(self, worker: int, answer: Noted, now: int) -> None:
         self._noted[worker] = answer.serial

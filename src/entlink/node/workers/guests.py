@@ -16,6 +16,7 @@ from entlink.node.api.requests import Requests
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.workers import messages
+from entlink.node.workers.bulletins import Bulletins
 from entlink.node.workers.messages import Accepting, Arrived, Bulletin, Lane, Left, Ponged, Tell
 from entlink.node.workers.switchboard import STALLED
 from entlink.wire.client_messages import Ok
@@ -43,21 +44,20 @@ class Guests:
         clients: Clients,
         worker: int,
         seat: Callable[[int, int], None],
+        bulletins: Bulletins,
         tell: Tell,
     ) -> None:
         """`seat` joins the connection of a number to its slot on the board."""
-        self._requests, self._clients = requests, clients
+        self._requests, self._clients, self._bulletins = requests, clients, bulletins
         self._worker, self._seat, self._tell = worker, seat, tell
         self._by_origin: dict[Origin, _Guest] = {}
         self._by_number: dict[int, _Guest] = {}
         self._numbers = count(-1, -1)
-        self._read_through: dict[int, int] = {}  # each home's latest bulletin
         self._early: set[Origin] = set()  # Their lanes came before their bulletins.
         self._leaving: dict[_Guest, int] = {}  # by when the lanes with their last words must come
         self._unsent_bytes = 0
 
     def read(self, home: int, bulletin: Bulletin, now: int) -> None:
-        self._read_through[home] = bulletin.serial
         for news in bulletin.news:
             origin = home, news.number
             if type(news) is Arrived:
@@ -73,13 +73,12 @@ class Guests:
                     self._leaving[guest] = now + HELLO_WITHIN_NS
                     if self._worker not in news.lanes:
                         self._hang_up(guest, now)
-        if bulletin.is_awaited:
-            self._tell(home, messages.Noted(bulletin.serial))
+        self._bulletins.answer(home, bulletin, now)
 
     def join(self, lane: Lane, stream: int, now: int) -> tuple[bytes, bool]:
         """Give a guest its lane. Returns what to write there, and whether to close it then."""
         origin = lane.home, lane.arrived.number
-        if lane.bulletin > self._read_through.get(lane.home, 0):
+        if lane.bulletin > self._bulletins.read_through[lane.home]:
             self._early.add(origin)
             self._greet(origin, lane.arrived, now)
         if (guest := self._by_origin.get(origin)) is None:

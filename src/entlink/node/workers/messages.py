@@ -63,10 +63,14 @@ class Bulletin(_Message):
     serial: int
     news: list[ClientNews]
     is_awaited: bool
-    """Whether the home waits for `Noted`."""
+    """Whether the home waits to hear that this is noted."""
+    noted: int
+    """The home has acted on the reader's own bulletins up to this serial."""
 
 
 class Noted(_Message):
+    """This answers a bulletin, unless one is about to go back."""
+
     serial: int
 
 

@@ -86,7 +86,9 @@ class Worker(Node):
         self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
         processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
         self._clients.lags.shared = self._bulletins = Bulletins(share.others, self._homed, tell)
-        self._guests = Guests(self._requests, self._clients, worker, self._seat, tell)
+        self._guests = Guests(
+            self._requests, self._clients, worker, self._seat, self._bulletins, tell
+        )
         self._requests.ordering = names
         self._programs.halves = halves
         self._note_links(config)
