@@ -157,6 +157,23 @@ class Worker(Node):
         while self._reserving:
             self._reserving.pop().publish()
         self._has_new_input = False
+        self._route(output, now)
+        if now >= self._renew_at and not output.writes:
+            self._renew_at = now + HOUSEKEEPING_NS
+            self._marks.renew((self._host.link_of_order, self._host.link_of_request))
+            self._guests.keep_house(now)
+        if now >= self._bulletins.wake_at:
+            self._bulletins.send(now)
+        output.wake_at = min(output.wake_at, self._bulletins.wake_at)
+        if (self._has_new_input or self._clients.outbox or self._links.stirred) and not output.more:
+            output.wake_at = now
+        return output
+
+    def use_express(self, send: Callable[[Output, int], None]) -> None:
+        super().use_express(lambda output, now: send(self._route(output, now), now))
+
+    def _route(self, output: Output, now: int) -> Output:
+        """Leave in the output only what the host is to write and close."""
         writes, output.writes = output.writes, []
         for number, data in writes:
             if number < 0:
@@ -168,15 +185,6 @@ class Worker(Node):
             output.closes = [number for number in output.closes if number >= 0]
             for number in output.closes:
                 self._forget(number)
-        if now >= self._renew_at and not writes:
-            self._renew_at = now + HOUSEKEEPING_NS
-            self._marks.renew((self._host.link_of_order, self._host.link_of_request))
-            self._guests.keep_house(now)
-        if now >= self._bulletins.wake_at:
-            self._bulletins.send(now)
-        output.wake_at = min(output.wake_at, self._bulletins.wake_at)
-        if (self._has_new_input or self._clients.outbox or self._links.stirred) and not output.more:
-            output.wake_at = now
         return output
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:

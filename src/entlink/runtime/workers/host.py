@@ -56,6 +56,7 @@ class WorkerHost(NodeHost):
 
     def _open_node(self, config: NodeConfig) -> Node:
         self._worker = Worker(config, self._ledger, os.urandom, now_ns(), self._post.share)
+        self._worker.use_express(self._send)
         return self._worker
 
     def _listen(self) -> tuple[UdpPort, ClientListener]:
