@@ -314,3 +314,13 @@ def test_the_search_notices_an_outcome_that_is_forgotten_too_soon():
     for retention_s, kinds in (4, []), (6, ["order_forgotten"]):
         found = checks.outcomes_last(replace(case, strikes=(), retention_s=retention_s), cluster)
         assert [failure.kind for failure in found] == kinds
+
+
+def test_a_node_with_many_clients_keeps_few_orders_for_each():
+    cluster = Cluster([link()], ("app", "idle"), seed=1)
+    for number in range(256):
+        RawClient(cluster, "b", "idle", f"c{number}").answer_pings()
+    for _ in range(50):
+        cluster.app("a").order("b", ONE_PAIR)
+        cluster.run(0.4)
+        assert len(kept(cluster, "b")) <= 12

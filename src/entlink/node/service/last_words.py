@@ -18,6 +18,8 @@ from entlink.wire.records import RECEIVER, Notes, Record
 
 ASK_AFTER_ORDERS, ASK_AFTER_ROUNDS = 64, 16
 """A client is asked to show that it has read its outcomes after so many orders or rounds."""
+_ORDERS_OF_ALL_CLIENTS, _FEWEST_ORDERS = 1024, 4
+"""A node with many clients asks sooner, as each checkpoint must write all those orders."""
 
 
 class OwedReports:
@@ -90,7 +92,9 @@ class OwedReports:
             self._asked[untold, who] = asked
             return
         records = untold.by_client.get(who, {})
-        is_due = self._rounds % ASK_AFTER_ROUNDS == 0 or untold.size(who) >= ASK_AFTER_ORDERS
+        share = max(_ORDERS_OF_ALL_CLIENTS // (len(self._clients.connections) or 1), _FEWEST_ORDERS)
+        has_many = untold.size(who) >= min(share, ASK_AFTER_ORDERS)
+        is_due = has_many or self._rounds % ASK_AFTER_ROUNDS == 0
         if not (records and is_due):
             return
         if connection is None:
