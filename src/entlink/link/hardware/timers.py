@@ -11,6 +11,7 @@ from entlink.model.time import MAX_DRIFT, MS, SECOND
 _LONGEST_TIMED_HOLD_NS = 20 * MS
 _AMPLE_LIFE_IN_HOLDS, _AMPLE_DEADLINE_IN_HOLDS = 4, 10
 _MOST_SUCCESSES_FORGONE = 0.25
+_FAST_PAIRS_PER_S, _BRIEF_HOLDS_IN_LIFE = 1000, 10
 _STEPS_OF_LIFE = 32
 _MOST_SHORTENING_NS = 2 * MS
 """A lone half keeps the rest of its cut-off, since the next order may have a narrower margin."""
@@ -22,22 +23,27 @@ def shortfall_ns_of(terms: Terms, grace_ns: int) -> int:
     return max(int(terms.hold_ns * _DRIFTED) - grace_ns, 0)
 
 
+@lru_cache(maxsize=256)
 def needs_set_timer(terms: Terms, life_ns: int, link: Calibration) -> bool:
     """Lone pairs are mostly bound while they are young, so they need one only if they are brief.
 
     A standing order's sets wait for their turns, in which stale halves would cost it periods. They
     also hold up a memory that refills within a few holds, or whose pairs last less than one. That
     pays only if its sets are old when they are complete, and the order has time to spare.
+
+    The same goes for a fast link whose pairs can spare the hold. Unlike orders have unlike timers,
+    and the link makes nothing until both devices have changed theirs.
     """
     if terms.periods or not 0 < (hold_ns := terms.hold_ns) <= _LONGEST_TIMED_HOLD_NS:
         return False
-    if hold_ns > life_ns or link.emitter_rate * hold_ns > _MOST_SUCCESSES_FORGONE * SECOND:
+    is_fast = link.emitters * link.emitter_rate > _FAST_PAIRS_PER_S
+    refills = link.emitter_rate * hold_ns > _MOST_SUCCESSES_FORGONE * SECOND
+    if hold_ns > life_ns or refills or (is_fast and life_ns > _BRIEF_HOLDS_IN_LIFE * hold_ns):
         is_old = terms.together and 2 * _filling_ns(link, terms.pairs) > life_ns
         return is_old and terms.deadline_ns >= _AMPLE_DEADLINE_IN_HOLDS * hold_ns
     return (terms.together and terms.pairs > 1) or life_ns <= _AMPLE_LIFE_IN_HOLDS * hold_ns
 
 
-@lru_cache(maxsize=256)
 def _filling_ns(link: Calibration, pairs: int) -> float:
     """The mean time in which an empty memory gets so many pairs, if none expires."""
     frees = range(link.qubits, max(link.qubits - pairs, 0), -1)
