@@ -403,3 +403,45 @@ def test_every_worker_ends_up_with_just_the_clients_that_stay(seed):
         assert sorted(known) == sorted(accepting.items())
         assert len(worker._guests._by_origin) + len(worker._homed) == len(connections)
         assert not (worker._guests._early or worker._guests._leaving)
+
+
+@HOMES
+def test_a_workers_express_takes_pairs_to_its_own_client_or_to_a_lane(cluster, home):
+    def send(output, _now):
+        for number, data in output.writes:
+            sent.append(data)
+            worker.write(number, data)
+
+    worker, sent = cluster.nodes[HUB].worker_of("z"), []
+    worker.node.use_express(send)
+    client = client_at(cluster, home)
+    client.write(order(client, "z", mode="keep", pairs=1))
+    cluster.run(1)
+    pairs = next(event for event in client.events if "seqs" in event)
+    assert pairs in map(json.loads, b"".join(sent).splitlines())
+
+
+@pytest.mark.parametrize(("clients", "is_local"), [(60, True), (60, False), (2, True)])
+def test_a_returning_crowd_makes_no_client_on_the_hubs_machine_seem_far(clients, is_local):
+    timing = Timing(workers=2, names_clocks=True)
+    cluster = Cluster([link("a", HUB)], ("app", "raw"), seed=1, timing=timing)
+    cluster.inject("kill", HUB, for_s=0.1)
+    cluster.run(0.3)
+    for number in range(clients):
+        cluster.nodes[HUB].home = 0
+        RawClient(cluster, HUB, "app", f"c{number}")
+    slow, token = RawClient(cluster, HUB), cluster.app(HUB, "raw").credential.token
+    clock = {"steady": True, "clock": timing.shared_clock if is_local else "elsewhere"}
+    slow.send("hello", version=wire.VERSION, app="raw", token=token, client="slow", **clock)
+
+    def seems_far_after_its_next_pong():
+        cluster.run_until(lambda: slow.of_type("ping"))
+        slow.events.clear()
+        cluster.run(0.01)
+        slow.send("pong")
+        cluster.run(0.02)
+        lags = (core._clients.lags.by_app.get("raw") for core in cluster.nodes[HUB].cores)
+        return {bool(lag and lag.is_far) for lag in lags}
+
+    assert seems_far_after_its_next_pong() == {not is_local or clients == 2}
+    assert [seems_far_after_its_next_pong() for _ in range(3)][-1] == {True}

@@ -52,6 +52,8 @@ class OtherWorkers(Protocol):
 
     def is_timed_elsewhere(self, connection: ClientConnection, now: int) -> bool: ...
 
+    def is_crowded(self, now: int) -> bool: ...
+
     def ponged(
         self, connection: ClientConnection, round_trip_ns: int, is_first: bool, now: int
     ) -> None: ...
@@ -119,7 +121,7 @@ class Lags:
             return
         round_trip_ns, believed_ns = connection.clock.answered_by(reading, now) - pinging.sent_at, 0
         if round_trip_ns <= _UNREAD_NS:
-            believed_ns = self._weigh(connection.app, pinging, round_trip_ns, now)
+            believed_ns = self._weigh(connection, pinging, round_trip_ns, now)
             is_best = round_trip_ns < pinging.best_ns or not pinging.pause_ns
             pinging.best_ns = round_trip_ns if is_best else pinging.best_ns
         if self.shared:
@@ -138,7 +140,7 @@ class Lags:
         if pinging and pinging.sent_at and not pinging.pause_ns:
             took_ns = connection.clock.answered_by(reading, now) - pinging.sent_at
             if 0 < took_ns <= _UNREAD_NS:
-                self._weigh(connection.app, pinging, took_ns, now)
+                self._weigh(connection, pinging, took_ns, now)
 
     def advance(self, now: int) -> None:
         """Call at `wake_at`."""
@@ -154,11 +156,14 @@ class Lags:
             if lag.taking.slow_ns > _SWOLLEN_NS:
                 self.retime(app, now)
 
-    def _weigh(self, app: str, pinging: _Pinging, took_ns: int, now: int) -> int:
+    def _weigh(self, client: ClientConnection, pinging: _Pinging, took_ns: int, now: int) -> int:
+        """A client with the node's clock is not far, so in a crowd its ping times the crowd."""
+        if client.clock.is_shared and self.shared and self.shared.is_crowded(now):
+            return 0
         round_trip_ns = min(took_ns, pinging.best_ns)
         # The node's own waits are no lag of the application.
         round_trip_ns = max(round_trip_ns - 4 * self._load.strain.waits.slow_ns, _LEAST_NS)
-        self.believe(app, round_trip_ns, not pinging.pause_ns, now)
+        self.believe(client.app, round_trip_ns, not pinging.pause_ns, now)
         return round_trip_ns
 
     def believe(self, app: str, round_trip_ns: int, is_first: bool, now: int) -> None:

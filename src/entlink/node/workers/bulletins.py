@@ -23,6 +23,8 @@ class Bulletins:
         self.wake_at = NEVER
         self.serial = 1
         """The next bulletin has this number."""
+        self.crowded_until = 0
+        """Until then, many clients are returning to the restarted hub."""
         self.read_through = dict.fromkeys(others, 0)
         """The serial of each other worker's latest bulletin."""
         self._homed, self._tell = homed, tell
@@ -62,9 +64,12 @@ class Bulletins:
     def is_timed_elsewhere(self, connection: ClientConnection, now: int) -> bool:
         return connection.number not in self._homed
 
+    def is_crowded(self, now: int) -> bool:
+        return now < self.crowded_until
+
     def ponged(
         self, connection: ClientConnection, round_trip_ns: int, is_first: bool, now: int
     ) -> None:
-        if connection.number in self._homed:
+        if connection.number in self._homed and (round_trip_ns or not connection.clock.is_shared):
             reading, is_shared = connection.clock.at_least(now), connection.clock.is_shared
             self.add(Ponged(connection.number, reading, now, round_trip_ns, is_first, is_shared))

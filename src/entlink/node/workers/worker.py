@@ -34,6 +34,7 @@ WORKERS = ".workers"
 
 _SETTLING_NS, _LONGEST_RECOVERY_NS = 200 * MS, 1500 * MS
 """How long a returning client keeps a hub busy, and how long after a start clients come back."""
+_CROWD = 32
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Message).decode
@@ -120,8 +121,11 @@ class Worker(Node):
     def client_connected(self, connection: int, made_at: int, now: int) -> None:
         super().client_connected(connection, made_at, now)
         self._homed[connection] = _Client(self, connection)
-        if _SETTLING_NS < now - self._started_at < _LONGEST_RECOVERY_NS:
-            self.load.note_recovery(now + _SETTLING_NS)
+        if (age_ns := now - self._started_at) < _LONGEST_RECOVERY_NS:
+            if age_ns > _SETTLING_NS:
+                self.load.note_recovery(now + _SETTLING_NS)
+            if len(self._clients.connections) >= _CROWD:
+                self._bulletins.crowded_until = now + _SETTLING_NS
 
     def worker_connected(self, stream: int) -> None:
         self._unread[stream] = b""
