@@ -28,9 +28,10 @@ class Aims(NamedTuple):
     """So many of an order's ends count here, and each has the cost."""
     harmless_share: float = 0
     """So much more than the least share causes little lateness, unless CPU time is withheld."""
+    most_share: float = 0.9
 
 
-PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4)
+PROCESS = Aims(1500 * US, 0.3, 0.9, 20 * MS, 2500 * US, 1, 0.4, 0.95)
 CROWDED_MACHINE = Aims(600 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
@@ -41,7 +42,7 @@ _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND
 _LEARNING_NS, _SLACK_FILL, _SLACK_NS = 2500 * MS, 0.7, 100 * MS
 _STALE_NS, _TIMING_NS, _FEWEST_TIMERS = 500 * MS, 100 * MS, 32
-_MOST_SHARE, _GENTLY, _SWAMPED, _MOST_ERROR = 0.9, 0.15, 1.5, 8
+_GENTLY, _SWAMPED, _MOST_ERROR = 0.15, 1.5, 8
 _BURST_ORDERS, _MOST_COST_NS = 6, 24 * MS
 """Forty orders a second cannot be what fills a core, and refusing them would not help."""
 _FEW_CORES = 8
@@ -220,8 +221,8 @@ class Capacity:
             allowed /= error ** (min(span_ns, _WINDOW_NS) / _LEARNING_NS)
         elif allowed < self._aims.first_share:
             allowed += (self._aims.first_share - allowed) * span_ns / (span_ns + _FORGETTING_NS)
-        cells[_ALLOWED] = allowed = min(max(allowed, least), _MOST_SHARE)
-        return min(max(allowed / error**_GENTLY, least), _MOST_SHARE)
+        cells[_ALLOWED] = allowed = min(max(allowed, least), self._aims.most_share)
+        return min(max(allowed / error**_GENTLY, least), self._aims.most_share)
 
     def _follow_cost(self, error: float, span_ns: float, now: int) -> None:
         """Move towards the cost at which orders would use just the allowed share.
