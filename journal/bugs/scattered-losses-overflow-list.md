@@ -8,8 +8,10 @@
 
 **Fix.** An order that has far more runs than epochs gets a window of 22 pairs, which is the room between a settlement and the limit. The window shrinks with that room.
 
-**Cost.** Such an order is slower, and its client must acknowledge every line.
+**Cost.** Such an order is slower.
+
+**Wrong guess.** A fixed window stalled a client that waits for more pairs before it acknowledges, as the protocol allows. The window now doubles for each second without progress.
 
 **Test.** `test_pairs_that_clients_lose_here_and_there_overflow_no_list` in tests/virtual/test_lost_runs.py.
 
-**What is left.** Pairs that were committed before the first scattered loss are beyond any window. Only the client could bound their runs, by giving up good pairs, as it once did.
+**What is left.** Pairs that were committed before the first scattered loss are beyond any window, and so are those of a reader that is silent for seconds. Only the client could bound their runs, by giving up good pairs, as it once did.

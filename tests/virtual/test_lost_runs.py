@@ -18,6 +18,7 @@ from entlink.model.orders import Lost, Terms
 from entlink.model.time import MS, SECOND
 from entlink.wire import client_messages as wire
 from tests.support.defects import wrap
+from tests.support.raw_client import RawClient, pair_ids, terms
 from tests.support.restarts import PEER, WEEK_MS, LongOrder, shrink_bounds
 from tests.support.virtual import audited, key, link
 
@@ -165,6 +166,17 @@ def test_pairs_that_clients_lose_here_and_there_overflow_no_list(losers, monkeyp
     order.cluster.run_until(lambda: order.is_over or order.longest_list > runs.MAX_LISTED)
     assert runs.SETTLE_AT <= order.longest_list <= runs.MAX_LISTED
     assert len(order.finish()) == 2000
+
+
+def test_a_client_with_scattered_losses_may_still_acknowledge_seldom():
+    cluster = Cluster([link()])
+    holder, asked = RawClient(cluster, "a", "app"), terms(pairs=300)
+    holder.send("order", id="o", peer="b", receiver="app", terms=asked, submitted=cluster.loop.now)
+    cluster.run_until(lambda: len(pair_ids(holder)) == 300)
+    lost = [msgspec.to_builtins(Lost(at, 1, "", "")) for at in range(0, 200, 2)]
+    holder.send("ack", order="a/app/o", through=200, lost=lost, void_saved=0)
+    cluster.run(10)
+    assert len(pair_ids(holder)) == 400
 
 
 def test_the_longest_list_fits_in_a_request():

@@ -6,6 +6,7 @@ from entlink.hardware.device import Stream
 from entlink.link.end import End
 from entlink.link.history import rules
 from entlink.link.order import LinkOrder
+from entlink.model.limits import WINDOW
 from entlink.model.time import NEVER, SECOND
 from entlink.policy.job import Job
 from entlink.wire.peer_messages import StreamTable
@@ -14,6 +15,7 @@ from entlink.wire.records import STAMP_BITS
 FIRST_BATCH_NS = SECOND // 2
 """An epoch's end loses the open batches, so an order that outlives one gets a short batch next."""
 _TRIPS_A_TABLE, _BURST = 16, 4
+_WIDEN_AFTER_NS = SECOND
 
 
 @dataclass(slots=True)
@@ -27,6 +29,8 @@ class _Running:
     row: tuple[int, Stream] | None = None
     """The order's rank and its stream, as the devices have them."""
     has_run: bool = False
+    last_progress: tuple[int, int] = (-1, 0)
+    """With a narrow window: how far both readers have acknowledged, and since when."""
 
 
 class MeasuredStreams:
@@ -45,7 +49,7 @@ class MeasuredStreams:
         running = self._running.setdefault(record.opened, _Running(order, job))
         missing, room = (
             rules.missing(record),
-            rules.window(record) - record.committed + rules.acknowledged(record),
+            self._window(running, now) - record.committed + rules.acknowledged(record),
         )
         if record.commits and rules.may_lose_too_much(record):
             room = 0  # One batch at a time still lets both applications save their voids.
@@ -64,6 +68,23 @@ class MeasuredStreams:
             running.row = row
             self._publish_soon(now, is_urgent=not running.has_run)
             running.has_run |= until > 0
+
+    def _window(self, running: _Running, now: int) -> int:
+        """A narrow window doubles while a reader is silent, as that may be waiting for more."""
+        order = running.order
+        if (window := rules.window(order.record)) == WINDOW:
+            return window
+        if (through := rules.acknowledged(order.record)) != running.last_progress[0]:
+            running.last_progress = through, now
+        doublings = min((now - running.last_progress[1]) // _WIDEN_AFTER_NS, WINDOW.bit_length())
+        if window << doublings >= WINDOW:
+            return WINDOW
+        self._end.alarms.setdefault((self._widen, order.record.opened), now + _WIDEN_AFTER_NS)
+        return window << doublings
+
+    def _widen(self, stream: int, now: int) -> None:
+        if running := self._running.get(stream):
+            self._end.role.advance(running.order, now)
 
     def heard(self, stream: int, count: int) -> LinkOrder | None:
         if running := self._running.get(stream):
