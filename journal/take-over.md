@@ -30,6 +30,22 @@ A returned disk may count again only if its successor never served the link, and
 before the warden asked etcd. It would then have stayed down if etcd failed just there. But a link that waits can begin to serve only through a new version, and that makes the compare-and-swap fail.
 So the node runs on until the version arrives. The price is that it returns only while it reaches all its neighbours, as a link without a session could start at any moment.
 
+## Neighbours that have not caught up
+
+At first only a process that had caught up could vouch for a link. So a host that died during an upgrade was never taken over, and a new link waited if one end was taken over before it had served.
+
+| Option | Verdict |
+|---|---|
+| A survivor that has restarted vouches from its disk. | The model's `NO_COLD_SURVIVOR` loses a safe fact if that disk is old, although the other host may only be paused. |
+| A file in the node's folder records a clean stop. | A backup of a stopped node has that file too, and copying old logs over the folder leaves it in place. |
+| The supervisor keeps a random mark for each process in memory, and a clean stop appends it to the log. | Chosen. It costs one write at a stop, and no sync. In an upgrade the marks pass through a file, which counts only with the old supervisor's own mark, and that passes through the environment. |
+| The warden names new founders for a link whose survivor has no record of it. | An emptied disk has no record either. |
+| A process vouches for a link that is newer than the version with which it started. | Chosen. It trusts that version just as far as the start itself does. |
+
+A power cut of all hosts destroys every mark, and looks exactly like a restore of every disk, so it still needs the operator. A hub that changes its number of workers at a start drops its marks too.
+
+A new node at first lost its claim, because its supervisor started it again and again until its secrets came. The supervisor now looks for them before it forks.
+
 ## Following a node
 
 The plan was for a client to ping after a silent second. The metro's 3,000 idle clients would then wake their nodes 3,000 times a second, beside 500 orders. A ping also

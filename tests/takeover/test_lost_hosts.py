@@ -186,12 +186,15 @@ def test_a_return_does_not_await_the_orders_of_a_link_that_waits(make_site):
         eventually(lambda: returns.has_nothing_to_lose(operator.inspect()))
 
 
-def test_neighbours_that_were_lost_together_return_to_their_disks(make_site):
+def test_neighbours_that_were_lost_together_return_to_their_disks(make_site, capsys):
     site = make_site(TRIANGLE)
     earlier = finished_order(site, "a", "b")
     site.lose(A, B)
     await_link(site.first, "a", "c")
     eventually(lambda: waits(site, "a"))
+    advice = f"if {A} and {B} can come back, wait"
+    eventually(lambda: advice in " ".join(site.said(capsys, "status").split()))
+    eventually(lambda: advice in site.layout(SPARE).log("a").read_text())
     site.start(A, B)
     eventually(lambda: [site.latest.nodes[node].host for node in "ab"] == [A, B])
     eventually(lambda: link_state(site.first, "a", "b") == "idle")  # It first needs test pairs.

@@ -5,9 +5,12 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
-from tests.support.commands import await_link
+from entlink.runtime.parts import control, locks
+from tests.support.cluster import eventually
+from tests.support.commands import await_link, link_state
 from tests.support.sites import SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
+from tests.takeover.test_lost_hosts import finished_order, state_of
 
 HOSTS = A, B, C, SPARE
 
@@ -18,19 +21,24 @@ def install(folder, release):
     (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: entlink\nVersion: {release}\n")
 
 
+def run_up(site, tmp_path, stack):
+    """Start every host again with the real command."""
+    site.kill(*HOSTS)
+    ups = []
+    for host in HOSTS:
+        command = sys.executable, "-m", "entlink", "up", "--host", host, "-d", tmp_path / host
+        env = os.environ | {"PYTHONPATH": str(tmp_path / "packages" / host)}
+        ups.append(subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True))
+        stack.enter_context(ups[-1])
+        stack.callback(ups[-1].terminate)
+    assert all(any("Ready" in line for line in up.stdout) for up in ups)
+    return ups
+
+
 def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, capsys, monkeypatch):
     site = make_site(KEY_CHAIN)
-    site.kill(*HOSTS)
     with ExitStack() as stack:
-        ups = []
-        for host in HOSTS:
-            command = sys.executable, "-m", "entlink", "up", "--host", host, "-d", tmp_path / host
-            env = os.environ | {"PYTHONPATH": str(tmp_path / "packages" / host)}
-            ups.append(subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True))
-            stack.enter_context(ups[-1])
-            stack.callback(ups[-1].terminate)
-        assert all(any("Ready" in line for line in up.stdout) for up in ups)
-
+        ups = run_up(site, tmp_path, stack)
         with key_order(site.first, KEY_PAIRS, restarts=True) as key:
             key.await_progress()
             for host in HOSTS[1:]:
@@ -43,3 +51,17 @@ def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, c
         await_link(site.first, "b", "c")
         assert {report.release for report in site.board.notices().reports.values()} == {"99.0"}
         assert site.latest.incarnations == {} and [up.poll() for up in ups] == [None] * 4
+
+
+def test_a_host_that_dies_as_the_others_switch_is_taken_over(site, tmp_path):
+    with ExitStack() as stack:
+        ups = dict(zip(HOSTS, run_up(site, tmp_path, stack), strict=True))
+        earlier = finished_order(site, "b", "c")
+        ups[C].kill()
+        eventually(lambda: not locks.holder(site.layout(C), locks.supervisor_name(C)))
+        run = site.board.notices().reports[B].run
+        os.kill(locks.holder(site.layout(B), locks.supervisor_name(B)), control.SWITCH)
+        eventually(lambda: site.board.notices().reports[B].run != run)
+        site.await_take_over(C)
+        eventually(lambda: link_state(site.first, "b", "c") == "idle")
+        assert state_of(site, "c", earlier) == "fulfilled"

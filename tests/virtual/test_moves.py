@@ -229,3 +229,31 @@ def test_no_move_breaks_a_promise():
 def test_the_search_finds_a_link_that_starts_afresh_beside_its_former_ends(monkeypatch):
     monkeypatch.setattr(Succession, "may_serve", lambda *_, **__: True)
     assert "served_in_two_places" in failures(range(40))
+
+
+@pytest.mark.parametrize(("stays", "moves"), ["ab", "ba"])
+@pytest.mark.parametrize(
+    ("faults", "is_sure"),
+    [
+        (["restart"], True),
+        (["restart", "restart"], True),
+        (["restart", "kill"], False),
+        (["kill", "restart"], False),
+        (["restart", "restart with the disk of the last stop"], False),
+    ],
+)
+def test_an_end_that_has_only_restarted_cleanly_still_vouches(stays, moves, faults, is_sure):
+    cluster, disks = without_operator(), []
+    run_to_end(cluster, order := cluster.app("a").order("b", ONE_PAIR))
+    cluster.run(3)
+    cluster.nodes[moves].kill()
+    for fault in faults:
+        cluster.inject(fault.split()[0], stays, for_s=0.1)
+        disks.append(cluster.nodes[stays].disk.snapshot())
+        if "disk" in fault:
+            cluster.nodes[stays].disk.restore(disks[0])
+        cluster.run(0.7)
+    move(cluster, moves)
+    assert waits(cluster) != is_sure
+    if is_sure:
+        assert cluster.operator(moves).ask(wire.LookUp, order=order.name).state == "fulfilled"

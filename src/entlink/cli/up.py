@@ -28,11 +28,14 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
 from entlink.runtime.parts import locks
-from entlink.runtime.parts.control import SWITCH_STATUS
+from entlink.runtime.parts.control import SWITCH_STATUS, Baton
+from entlink.runtime.supervision.batons import new_mark
 from entlink.runtime.supervision.launcher import PRELOADED
 from entlink.runtime.supervisor import Supervisor
 from entlink.system.paths import exists
 
+_LAST_MARK = "_ENTLINK_LAST_MARK"
+"""In an upgrade, this command passes its mark to the next release in this variable."""
 PATIENCE_S = 15
 """How often to say which links are not ready yet."""
 
@@ -61,6 +64,7 @@ def run(args: argparse.Namespace) -> int:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, no status can be read
     started_s = time.monotonic()
     layout = _find_or_create(args)
+    baton = Baton(os.environ.pop(_LAST_MARK, ""), new_mark())
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})  # until it can be passed on
     try:
         print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
@@ -71,11 +75,13 @@ def run(args: argparse.Namespace) -> int:
             record_truth=args.truth,
             pin=args.pin,
             release=version("entlink"),
+            baton=baton,
         ) as supervisor:
             status = _watch(supervisor, args, started_s)
         if status == SWITCH_STATUS:
             print("Switching to the installed release.", flush=True)
             signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})
+            os.environ[_LAST_MARK] = baton.own
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
         if status:
             raise CommandError(f"the launcher process ended with status {status}")

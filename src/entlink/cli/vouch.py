@@ -34,7 +34,8 @@ def run(args: argparse.Namespace) -> int:
     layout = first_layout_of(args)
     if bool(args.links) == args.all:
         raise CommandError("name either the links, or --all")
-    named = map(load_network(layout).link_named, args.links)
+    network = load_network(layout)
+    named = map(network.link_named, args.links)
     links = _waiting_links(layout, args.timeout) if args.all else sorted(set(named))
     if not links:
         print("No node that answers has a link that waits.")
@@ -44,6 +45,8 @@ def run(args: argparse.Namespace) -> int:
         "that only a former host has are lost. If one returns with its old files, an order can "
         "have two outcomes."
     )
+    if hosts := sorted({host for link in links for host in network.lost_hosts_of(link)}):
+        print(f"If {', '.join(hosts)} can come back, wait for that instead, which loses nothing.")
     if not (args.yes or confirm("Will their former hosts stay off, or get the present files?")):
         print("Nothing was changed.")
         return 0

@@ -25,7 +25,8 @@ def catch_up(end: End, message: Summary | ArchiveBacklog | Merged, now: int) -> 
         end.role.peer_restarted()
     merge.receive(message)
     if merge.awaits_operator:
-        _log.error("%s waits, as %s", end.link, why_it_waits(end.link))
+        why = why_it_waits(end.link, end.config.parties.lost_hosts)
+        _log.error("%s waits, as %s", end.link, why)
     if isinstance(message, ArchiveBacklog) and merge.awaits_sync and replica.has_merged:
         end.readout.forgo_unshared(merge.their_revisions)
     if isinstance(message, Summary):

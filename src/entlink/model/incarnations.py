@@ -37,6 +37,10 @@ class LinkParties(Struct, frozen=True):
     """Whether these two ends may serve with whatever history they have, even none."""
     revived: tuple[int, int] | None = None
     """The incarnations that this end and its peer count as, if one has returned to its disk."""
+    lost_hosts: tuple[str, ...] = ()
+    """The hosts from which the ends were taken over."""
+    is_new_here: bool = False
+    """Whether this process is the only one that this end has had since the link was made."""
 
     @property
     def with_peer(self) -> Parties:
@@ -59,8 +63,16 @@ class Replaced(Exception):
         self.successor = successor
 
 
-def why_it_waits(link: str) -> str:
+def why_it_waits(link: str, lost_hosts: tuple[str, ...]) -> str:
+    """Only a node that was taken over returns to its former disk by itself."""
+    if lost_hosts:
+        return (
+            "neither end is sure to have its whole history after a take-over: "
+            f"if {' and '.join(lost_hosts)} can come back, wait for that, which loses nothing. "
+            f"As a last resort, `entlink vouch {link}` gives up the orders on the lost disks"
+        )
     return (
         "neither end is sure to have its whole history after a move: "
-        f"see that its former hosts stay off, and run `entlink vouch {link}`"
+        f"see that its former hosts stay off, and run `entlink vouch {link}`, "
+        "which gives up any orders that only they have"
     )

@@ -57,7 +57,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.link }} waits, as neither end is sure to have its history."
-          action: Bring a former host back, or run `entlink vouch {{ $labels.link }}`.
+          action: Bring its lost hosts back. Failing that, `entlink vouch {{ $labels.link }}` gives up their orders.
 
       - alert: EntlinkLinkDark
         expr: entlink_link_state{state="dark"} == 1

@@ -168,7 +168,7 @@ def assess(
     }
     work = _PlannedWork(network, readings, takeover)
     links = {
-        name: _link(name, readings, reports, work, working=name in working)
+        name: _link(network, name, readings, reports, work, working=name in working)
         for name in sorted(network.links)
         if any(end in readings for end in ends_of(name))
     }
@@ -237,7 +237,7 @@ class _PlannedWork:
         if away := [end for end in ends_of(name) if end in self.absences]:
             return f"{away[0]} is away for planned work"
         if any(report.peer_leaves for report in reports):  # A move or an upgrade is half done.
-            return _why_at_odds({node: report for node, report in ends.items() if report})
+            return _why_at_odds(ends, network)
         return None
 
 
@@ -248,6 +248,7 @@ def by_reason(counters: Mapping[str, Number], kind: str) -> dict[str, Number]:
 
 
 def _link(
+    network: Network,
     name: str,
     readings: Mapping[str, Reading],
     reports: Mapping[tuple[str, str], LinkReport],
@@ -268,7 +269,7 @@ def _link(
     # A node with a paused worker cannot report, but a neighbour that hears it speaks for the link.
     hearing = {node: report for node, report in ends.items() if report and report.hears_peer}
     has_silent_end = any(isinstance(readings[node], NoAnswer) for node in ends)
-    state, why = _link_state(hearing if hearing and has_silent_end else ends, readings)
+    state, why = _link_state(hearing if hearing and has_silent_end else ends, readings, network)
     state, why = work.on_link(name, state, ends) or (state, why)
     if working and state == "idle":
         state = "busy"
@@ -279,7 +280,7 @@ def _link(
 
 
 def _link_state(
-    ends: Mapping[str, LinkReport | None], readings: Mapping[str, Reading]
+    ends: Mapping[str, LinkReport | None], readings: Mapping[str, Reading], network: Network
 ) -> tuple[LinkCondition, str | None]:
     """Either end can stop a link. Only the lead, which comes first, knows dark and overloaded."""
     states: dict[str, LinkState] = {}
@@ -294,7 +295,7 @@ def _link_state(
         if report is None:
             return "down", f"{node} has not loaded this link: reload it"
         states[node] = report.state
-    if why := _why_at_odds({node: report for node, report in ends.items() if report}):
+    if why := _why_at_odds(ends, network):
         return "down", why
     if nodes := [node for node in states if states[node] == "catching_up"]:
         return "catching_up", f"{' and '.join(nodes)} must first learn what it missed"
@@ -319,11 +320,14 @@ def _is_incompatible(reading: Reading) -> bool:
     return isinstance(reading, NoAnswer) and reading.is_incompatible
 
 
-def _why_at_odds(ends: Mapping[str, LinkReport]) -> str | None:
+def _why_at_odds(ends: Mapping[str, LinkReport | None], network: Network) -> str | None:
     """What keeps parts that hear each other from serving, until an operator acts."""
     for node, report in ends.items():
+        if report is None:
+            continue
         if report.awaits_operator:
-            return why_it_waits(link_name(node, report.peer))
+            link = link_name(node, report.peer)
+            return why_it_waits(link, network.lost_hosts_of(link))
         for part, disagreement in report.disagreements.items():
             words = report.peer if part == "peer" else _PARTS[part]
             return _DISAGREEMENTS[disagreement].format(node=node, part=words)

@@ -98,6 +98,18 @@ class NodeLinks(metaclass=Slotted):
             if link.end.succession.is_disk_left_behind:
                 link.note_old_disk()
 
+    def inherit(self, mark: str) -> None:
+        """Call at the start, with the mark of the process just before this one."""
+        for link in self:
+            link.end.succession.inherit(mark)
+
+    def bequeath(self, mark: str) -> None:
+        """Call after the last turn and sync. No mark outlasts a power cut, so it needs no sync."""
+        if mark:
+            for end in (link.end for link in self if link.end.replica.has_had_history):
+                end.replica.save(end.succession.bequest(mark))
+            self.log.write()
+
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():
             for entry in link.end.book.snapshot():

@@ -21,7 +21,13 @@ from entlink.runtime.config.network import is_hardware
 from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
-from entlink.runtime.parts.control import STOP_GRACE_S, FaultSchedule, PartOptions, PartStatus
+from entlink.runtime.parts.control import (
+    STOP_GRACE_S,
+    Baton,
+    FaultSchedule,
+    PartOptions,
+    PartStatus,
+)
 from entlink.runtime.supervision import disks
 from entlink.runtime.supervision.disks import Snapshot
 from entlink.runtime.supervision.fleet import Death, Fleet
@@ -58,6 +64,7 @@ class Supervisor:
         pin: bool = True,
         release: str = "",
         cpu_share: float = 1,
+        baton: Baton = Baton(),  # noqa: B008 (it is frozen)
     ) -> None:
         """With take-over, the host names its `release` in etcd.
 
@@ -84,7 +91,7 @@ class Supervisor:
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"} | heap.environment(),
             )
         self._connection = Connection(ours.detach())
-        options = PartOptions(seed, record_truth, True, self._schedule_file)
+        options = PartOptions(seed, record_truth, True, self._schedule_file, baton=baton)
         try:
             self._exchange((layout, host, options, pin, release, cpu_share))
             self._call(Fleet.start_all)

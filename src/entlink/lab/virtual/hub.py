@@ -55,6 +55,10 @@ class HubProcess(NodeProcess):
         self.workers[index].end()
         self.loop.call_in(self.rng.randrange(min(for_ns, _NOTICED_WITHIN_NS)), self.kill)
 
+    def prepare_to_stop(self) -> None:
+        for worker in self.workers:
+            worker.prepare_to_stop()
+
     def pause(self) -> None:
         super().pause()
         for worker in self.workers:

@@ -27,7 +27,7 @@ from entlink.storage.memory import MemoryDisk, Snapshot
 from entlink.wire import client_messages as wire
 
 NODE_MOVES = frozenset({"move", "move_back"})
-NODE_KILLS = NODE_MOVES | {"kill", "power_cut", "wipe", "rollback", "corrupt"}
+NODE_KILLS = NODE_MOVES | {"kill", "restart", "power_cut", "wipe", "rollback", "corrupt"}
 NODE_ACTIONS = NODE_KILLS | {
     "pause", "skew", "slew", "disk_full", "disk_slow", "disk_error", "rekey", "recalibrate",
     "drain", "rot", "read_error",
@@ -188,6 +188,8 @@ class VirtualInjector:
             heal = victim.revive
         elif fault.action in NODE_KILLS | STATION_KILLS | {"kill_app", "kill_processor"}:
             length_ns += victim.timing.process_start.draw(victim.rng)
+            if fault.action == "restart" and isinstance(victim, NodeProcess):
+                victim.prepare_to_stop()
             victim.kill()
             heal = victim.revive
             self._after_kill(fault, victim)
@@ -330,9 +332,8 @@ class VirtualInjector:
         self.pending -= 1
         self.healed_at = max(self.healed_at, now + length_ns)
         if fault.action not in PROCESSOR_ACTIONS:
-            self._record(
-                records.Fault(now, now + length_ns, fault.action, target, float(fault.value))
-            )
+            action = "kill" if fault.action == "restart" else fault.action
+            self._record(records.Fault(now, now + length_ns, action, target, float(fault.value)))
         if self._loop.trace:
             value = f" ({fault.value:g})" if fault.value else ""
             self._loop.trace(

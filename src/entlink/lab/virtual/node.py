@@ -63,15 +63,23 @@ class NodeProcess(Process):
         self._stream_numbers = itertools.count(1)
         self._writing: Callable[[], None] | None = None  # the sync or checkpoint that is under way
         self._just_synced = False
+        self._last_mark = ""
 
     @property
     def cores(self) -> list[Node]:
         """Its `Node`, or one for each of its workers."""
         return [self.node] if self.alive else []
 
+    def prepare_to_stop(self) -> None:
+        """Call just before a kill, which then stands for a clean stop under a supervisor."""
+        if self.running and not self._writing:
+            self._last_mark = str(self.loop.now)
+            self.node.links.bequeath(self._last_mark)
+
     def lose_power(self) -> None:
         """Follows a kill: what the disk had not flushed is in doubt, and the clock starts anew."""
         self.disk.crash(self.rng)
+        self._last_mark = ""
         self.clock = self.new_clock()
 
     def reload(self, config: NodeConfig) -> None:
@@ -165,7 +173,7 @@ class NodeProcess(Process):
         self.post(self._forget_stream, self._numbers.pop(stream, None))
 
     def _boot(self) -> None:
-        config = self.placement.of_node(self.config)
+        config, mark, self._last_mark = self.placement.of_node(self.config), self._last_mark, ""
         self._note_sharing(config.reserve)
         try:
             self.node = self._open_node(config)
@@ -173,6 +181,7 @@ class NodeProcess(Process):
             self.node.use_wall_clock(lambda: WALL_CLOCK_NS + self.loop.now + sum(self.skews_ns))
             if self.is_restored:
                 self.node.note_restored(lambda: setattr(self, "is_restored", False))
+            self.node.links.inherit(mark)
             if self.timing.lifelines:
                 self.node.use_lifelines(lambda text: text in self.living_clients if text else None)
         except DiskError as cause:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import deadlines, rules
 from entlink.link.history.entries import (
+    Bequeathed,
     DroppedOutcomes,
     Entry,
     Lacks,
@@ -89,6 +90,8 @@ class Book(metaclass=Slotted):
         self.lacks = Lacks()
         self.removed = Removed()
         self.paired = Paired()
+        self.bequeathed: Bequeathed | None = None
+        """It matters only at a start, so no checkpoint keeps it."""
         self.drains = Drains()
         self.untold = UntoldOrders(node)
         self.untold_copies = UntoldOrders(node)
@@ -227,6 +230,8 @@ class Book(metaclass=Slotted):
                 self.removed = entry
             case Paired():
                 self.paired = entry
+            case Bequeathed():
+                self.bequeathed = entry
             case Drains():
                 self.drains = entry
             case Found(number):

@@ -47,6 +47,14 @@ class Paired(Struct, frozen=True, array_like=True, tag=24):
     """This is -1 while this end is still copying the archive."""
 
 
+class Bequeathed(Struct, frozen=True, array_like=True, tag=31):
+    """A process that had the link's whole history has stopped, and has left it all on this disk."""
+
+    mark: str
+    """The supervisor gave this to that process, and tells it only to the next."""
+    incarnation: int
+
+
 class Removed(Struct, frozen=True, array_like=True, tag=23):
     """The link's last removal, as this end has had it."""
 
@@ -70,6 +78,6 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Drains | UsageRows | UsageIndex | Sheet
+    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet
 )  # fmt: skip
 """The log stores each entry with the name of its link."""

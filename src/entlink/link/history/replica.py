@@ -125,6 +125,12 @@ class Replica:
         return self._forgone | self.catch_up.left.forgone if self.catch_up else self._forgone
 
     @property
+    def has_had_history(self) -> bool:
+        """Whether this process can vouch for the link's history to a peer that has moved."""
+        is_current = self.has_merged or self._succession.has_missed_nothing
+        return is_current and not self.book.lacks.uncopied
+
+    @property
     def awaits_operator(self) -> bool:
         """Whether the ends have met after a move, and neither is sure to have the whole history."""
         return self.catch_up is not None and self.catch_up.awaits_operator
@@ -176,7 +182,7 @@ class Replica:
                 restarted=not self.has_merged,
                 since_cold_ns=min(now - self.cold_at, NEVER),
                 paired=self._succession.paired,
-                may_serve=self._succession.may_serve(has_whole_history=self._has_had_history),
+                may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
             )
 
     def go_alone(self) -> None:
@@ -293,10 +299,6 @@ class Replica:
                     self.unsafe_verdicts = {name: self.unsafe_verdicts[name] for name in syncing}
                 return stamp, fact
         return None
-
-    @property
-    def _has_had_history(self) -> bool:
-        return self.has_merged and not self.book.lacks.uncopied
 
     @property
     def _awaits_own_disk(self) -> bool:

@@ -4,7 +4,7 @@ If they are not, their predecessors may still be serving the link, or hold order
 """
 
 from entlink.link.history.book import Book
-from entlink.link.history.entries import Paired
+from entlink.link.history.entries import Bequeathed, Paired
 from entlink.model.config import LinkEnd
 
 
@@ -12,6 +12,21 @@ class Succession:
     def __init__(self, book: Book, config: LinkEnd) -> None:
         self._book = book
         self.config = config
+        self._has_inherited = False
+
+    def bequest(self, mark: str) -> Bequeathed:
+        return Bequeathed(mark, self.config.parties.own.number)
+
+    def inherit(self, mark: str) -> None:
+        """Call at the start, with the mark of the process just before this one."""
+        self._has_inherited = self._book.bequeathed == self.bequest(mark)
+
+    @property
+    def has_missed_nothing(self) -> bool:
+        """Whether this process has every safe fact, even if it has never caught up."""
+        book = self._book
+        is_unused = self.config.parties.is_new_here and not book.epoch
+        return (self._has_inherited or is_unused) and not book.lacks.is_restored
 
     @property
     def paired(self) -> Paired:

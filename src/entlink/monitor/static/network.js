@@ -7,7 +7,7 @@ export const PLANNED = ["draining", "drained", "stopped"];
 export const RECENT_S = 300;
 /** What else a link can be singled out by, with a warning about such links. */
 export const MARKS = {
-  waiting: "It waits after a move, until the operator runs `entlink vouch`.",
+  waiting: "It waits after a move, until a lost host returns, or `entlink vouch` gives up that host's orders.",
   exposed: "Both ends are on one host, so losing that host loses the link's orders.",
   replaced_part: "A part that had been replaced was told to stop in the last hour. Export to its former host.",
 };

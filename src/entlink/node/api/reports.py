@@ -99,7 +99,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         trouble=troubles.of_link(end, now) or (Reason.DRAINING if end.drain.peer_drains else None),
         disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
         incarnation=end.config.parties.own.number,
-        has_whole_history=end.replica.has_merged and end.book.is_whole,
+        has_whole_history=end.replica.has_had_history and end.book.is_whole,
         is_copying_archive=end.book.lacks.uncopied is not None,
         awaits_operator=end.replica.awaits_operator,
         drains=end.drain.count,

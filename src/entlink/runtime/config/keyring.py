@@ -95,8 +95,13 @@ def hosts_of_links(network: Network) -> set[str]:
 
 
 def node_config(
-    network: Network, name: str, keyring: Keyring, locate: Locate = as_written
+    network: Network,
+    name: str,
+    keyring: Keyring,
+    locate: Locate = as_written,
+    only_process_since: int | None = None,
 ) -> NodeConfig:
+    """No other process of this incarnation has run since the version `only_process_since`."""
     links = []
     for link in links_at(name, network.links):
         lead, follower = ends_of(link)
@@ -105,6 +110,9 @@ def node_config(
         key = station_key(link, name)
         if entry.devices:
             device, key = network.devices[entry.devices[name]], device_key(link, name)
+        is_new = only_process_since is not None and entry.since > only_process_since
+        is_founder = entry.founders[name != lead] == network.incarnation(name).number
+        is_new_here = is_new and is_founder and link not in network.removals
         end = LinkEnd(
             peer,
             entry.calibration,
@@ -116,7 +124,7 @@ def node_config(
             _required(name, keyring.shared, key),
             not entry.devices and station.host == network.nodes[name].host,
             network.removals.get(link, 0),
-            link_parties(network, link, name),
+            replace(link_parties(network, link, name), is_new_here=is_new_here),
             network.drains.get(link, 0),
         )
         links.append(end)
@@ -176,7 +184,8 @@ def link_parties(network: Network, link: str, node: str) -> LinkParties:
         return LinkParties(*ends, revived=revived)
     station = network.incarnation(entry.station)
     device = network.incarnation(entry.devices.get(node, entry.station))
-    return LinkParties(*ends, station, device, entry.founders == (lead, follower), revived)
+    are_founders, lost_hosts = entry.founders == (lead, follower), network.lost_hosts_of(link)
+    return LinkParties(*ends, station, device, are_founders, revived, lost_hosts)
 
 
 def station_configs(

@@ -179,6 +179,11 @@ class NetworkSettings(files.Versioned, kw_only=True):
         )
         return lead, follower
 
+    def lost_hosts_of(self, link: str) -> tuple[str, ...]:
+        """The hosts from which the link's ends were taken over, and to which they can return."""
+        hosts = {self.arrivals.get(end, Arrival()).taken_from for end in ends_of(link)}
+        return tuple(sorted(hosts - {""}))
+
     @property
     def simulated_processors(self) -> str | None:
         """One part simulates them all. A network from before 0.4.0 may lack it."""

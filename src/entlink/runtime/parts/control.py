@@ -7,6 +7,7 @@ answers on a socket.
 import signal
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -32,6 +33,16 @@ STOP_GRACE_S = 5
 MAX_STATUS_BYTES = 128 * 1024
 
 
+class Baton(NamedTuple):
+    """What a process is told of the one before it. See `supervision/batons.py`."""
+
+    last: str = ""
+    """The mark of the process just before this one, if the supervisor has seen it."""
+    own: str = ""
+    unused_since: int | None = None
+    """The part has had no process on this host since this version of the network file."""
+
+
 @dataclass(frozen=True)
 class PartOptions:
     seed: int | None = None
@@ -41,6 +52,7 @@ class PartOptions:
     schedule_file: Path | None = None
     machine: Machine | None = None
     """A node that runs by itself has none."""
+    baton: Baton = Baton()  # noqa: RUF009 (it is frozen)
 
 
 @dataclass(frozen=True)

@@ -68,6 +68,7 @@ class NodeHost:
             raise NetworkError(str(error)) from error
         if is_restored:
             self._node.note_restored(self._remove_mark)
+        self._node.links.inherit(settings.baton.last)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain)
         self._node.use_stopwatch(time.thread_time_ns)
@@ -149,6 +150,7 @@ class NodeHost:
         while self._syncer.is_busy:
             self._syncer.finish()
             self.turn()
+        self._node.links.bequeath(self._settings.baton.own)
         self._ledger.close()
         with suppress(OSError):
             files.write(self._clean_stop, b"", files.PRIVATE)

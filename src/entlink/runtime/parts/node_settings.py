@@ -15,6 +15,7 @@ from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import server_context
+from entlink.runtime.parts.control import Baton
 from entlink.system.clock import clock_name
 from entlink.system.paths import exists
 
@@ -29,10 +30,11 @@ class NodeSettings(NamedTuple):
     starts_drained: bool
     cpus: int = 1
     workers: int = 1
-    """Both are as they were at its start."""
+    baton: Baton = Baton()
+    """These three are as they were at its start."""
 
     def config(self, locate: Locate) -> NodeConfig:
-        config = node_config(self.network, self.name, self.keyring, locate)
+        config = node_config(self.network, self.name, self.keyring, locate, self.baton.unused_since)
         return replace(
             config,
             max_clients=max_clients(),
@@ -60,5 +62,5 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     node_config(network, name, keyring)  # raises if a secret is missing
     tls = server_context(keyring.identities[0]) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
-    at_start = (old.cpus, old.workers) if old else (1, 1)
+    at_start = (old.cpus, old.workers, old.baton) if old else (1, 1, Baton())
     return NodeSettings(name, network, keyring, address, tls, drained, *at_start)

@@ -21,17 +21,18 @@ from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
-from entlink.runtime.config import changes, incarnations
+from entlink.runtime.config import changes, files, incarnations
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_hardware
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
-from entlink.runtime.parts import control
-from entlink.runtime.parts.control import STOP_GRACE_S, PartOptions, PartStatus
+from entlink.runtime.parts import control, locks
+from entlink.runtime.parts.control import STOP_GRACE_S, Baton, PartOptions, PartStatus
 from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
 from entlink.runtime.supervision.affinity import LEAST_CPUS_TO_DIVIDE, CpuAffinity
+from entlink.runtime.supervision.batons import Batons
 from entlink.runtime.supervision.news import News, concerned_parts
 from entlink.system.paths import exists
 
@@ -124,6 +125,8 @@ class Fleet:
         self._gauge = cast(MutableSequence[float], shared.cast("d"))
         """Shared across each fork."""
         self._options = options
+        marks_file = layout.run / f"{locks.supervisor_name(host)}.marks.json"
+        self._batons = Batons(marks_file, options.baton)
         self._news = News(self._cpus)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._affinity = CpuAffinity(
@@ -173,6 +176,7 @@ class Fleet:
 
     def end_all(self, grace_s: float) -> None:
         self._end(self.parts, grace_s)
+        self._batons.leave()
 
     def pause(self, target: str) -> bool:
         """Returns once it stands still, and says whether it was running."""
@@ -220,6 +224,7 @@ class Fleet:
         if self._has_version:
             self.first_runs |= {*parts} - {*before}
         self._network, self.parts, self._has_version = network, parts, True
+        self._batons.note_version(network.revision.number)
         self._backoff_ns.clear()
         for part in parts:
             if part not in before or part in self._restart_at:
@@ -303,12 +308,20 @@ class Fleet:
         links = [link for link in status.unready_links if self._held.isdisjoint(ends_of(link))]
         return PartStatus(links, status.error)
 
+    def _next_baton(self, part: str) -> Baton:
+        """Without take-over, a node may have run by itself between two of these processes."""
+        if is_hardware(part) or not self._network.takeover:
+            return Baton()
+        files.read_bytes(self._layout.secrets(part))  # A process that fails would drop the baton.
+        return self._batons.next(part)
+
     def _fork(self, part: str) -> _Child:
+        baton = self._next_baton(part)
         ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         pid = 0
         try:
             with theirs:
-                pid = fork(part, partial(self._become, part, theirs))
+                pid = fork(part, partial(self._become, part, baton, theirs))
             ours.setblocking(False)
             return _Child(pid, linux.pidfd_open(pid), ours, linux.now_ns())
         except OSError:
@@ -318,7 +331,7 @@ class Fleet:
                 os.waitpid(pid, 0)
             raise
 
-    def _become(self, part: str, reports: socket.socket) -> None:
+    def _become(self, part: str, baton: Baton, reports: socket.socket) -> None:
         if is_hardware(part):
             os.setpgid(0, 0)  # so that a driver's workers can be ended with it
         linux.close_files_except(reports.fileno())
@@ -330,7 +343,7 @@ class Fleet:
             os.nice(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
         elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
             os.nice(niceness)
-        run_part(self._layout, part, replace(self._options, machine=machine), reports)
+        run_part(self._layout, part, replace(self._options, machine=machine, baton=baton), reports)
 
     def _is_hub(self, node: str) -> bool:
         """A node with a whole CPU's share of the links must not give way to its neighbours."""

@@ -35,7 +35,9 @@ def start_node(
         homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
         raise NetworkError(str(error)) from error
-    settings = settings._replace(cpus=len(cpus), workers=len(homes))
+    since = options.baton.unused_since or settings.network.revision.number
+    baton = options.baton._replace(unused_since=since)
+    settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton)
     if len(homes) == 1:
         return NodeHost(loop, layout, settings, homes[0], options.machine)
     return Foreman(loop, layout, settings, options, cpus)

@@ -22,4 +22,17 @@ def with_host_outages(rng: Random, case: Case) -> Case:
         strikes.append(Strike(fault, ON_TIME))
         free_at_s[node] = fault.until_s
         at_s += rng.choice((0, rng.uniform(1.8, 3), rng.uniform(1.8, 3), for_s, for_s + 4))
+    if rng.random() < 0.3:
+        outages = [strike.fault for strike in strikes if strike.fault.action in HOST_ACTIONS]
+        strikes += _upgrade(rng, rng.choice(outages).at_s, sorted(free_at_s))
     return outlasting(case, strikes)
+
+
+def _upgrade(rng: Random, outage_s: float, nodes: list[str]) -> list[Strike]:
+    """Every node restarts cleanly before the take-over, and one may then get an old disk."""
+    at_s = round(outage_s + rng.uniform(0, 1.5), 5)
+    faults = [Fault(at_s, "restart", node, round(rng.uniform(0.05, 1), 4)) for node in nodes]
+    if rng.random() < 0.3:
+        at_s = round(at_s + rng.uniform(0.01, 1), 5)
+        faults.append(Fault(at_s, "rollback", rng.choice(nodes), 0.1, at_s * rng.random()))
+    return [Strike(fault, ON_TIME) for fault in faults]
