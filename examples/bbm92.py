@@ -24,7 +24,8 @@ BASES = entlink.Z, entlink.X
 SAMPLE_SHARE = 0.2
 """The share of the sifted bits that is disclosed to estimate the error rate."""
 FAILURE_PROBABILITY = 1e-6
-CASCADE_PASSES = 6
+CASCADE_PASSES = 16
+"""A late pass discloses two bits, and halves the chance that some errors stay hidden."""
 CHECK_BITS = 64
 
 RawKey = dict[str, tuple[int, int]]
