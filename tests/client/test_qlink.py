@@ -36,8 +36,12 @@ def with_adapters(cluster, scenario, receiver_basis=qlink.RandomBasis.NONE):
     return asyncio.run(main())
 
 
-def exchange(creator, receiver, request):
-    return asyncio.gather(flatten(creator.create(request)), flatten(receiver.receive()))
+async def exchange(creator, receiver, request):
+    theirs = asyncio.ensure_future(flatten(receiver.receive()))
+    ours = await flatten(creator.create(request))
+    await asyncio.wait([theirs], timeout=PATIENCE_S)
+    assert theirs.done(), f"the receiver still waits, and the creator got {ours[-1]}"
+    return ours, theirs.result()
 
 
 def test_create_and_keep_and_its_errors(cluster):
