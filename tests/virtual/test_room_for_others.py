@@ -71,6 +71,15 @@ def test_newcomers_may_have_the_periods_that_a_standing_order_has_really_earned(
     assert run.pairs(standing) >= standing.chance * 8 * 300
 
 
+@pytest.mark.parametrize(("periods", "every_s"), [(30, 4), (300, 32)])
+def test_small_standing_orders_do_not_keep_a_modest_application_out(periods, every_s):
+    terms = Terms.standing(2, 0.7, 100, periods)
+    standing = [Request(at_s, "standing", terms) for at_s in range(2, 34, every_s)]
+    run = Run(standing + traffic(33, modest=(SENSING, 2)), 35, MARGINAL, timing=USUAL)
+    assert run.share_fulfilled("modest") > 0.75
+    assert sum(map(run.pairs, run.orders("standing"))) >= 0.95 * 2 * periods * len(standing)
+
+
 @pytest.mark.parametrize(("flood", "per_s"), [(LARGE, 12), (key(160, 990), 5)])
 def test_a_flood_that_can_be_neither_passed_nor_waited_for_rests(flood, per_s):
     requests = traffic(60, modest=(SENSING, 2), flood=(flood, per_s))

@@ -414,7 +414,8 @@ class Admission(Schedule):
             refusal = explanations.refusal(self, job, 0, Cause.PLACES, now, None)
         if refusal:
             return standing_admission.StandingRuling(refusal)
-        return standing_admission.judge(self, job, now)
+        ruling = standing_admission.judge(self, job, now)
+        return standing_admission.leaving_periods(ruling, job, self._shares.flows.values())
 
     def _admit_standing(self, job: Job, now: int) -> Quote:
         quote, booking, changes, trial = self._judge_standing(job, now)

@@ -31,6 +31,7 @@ _MOST_CREDIT = 1.0
 """The periods that others' holds may cost an order in one go."""
 _REVIEWED_AT_ONCE = 32
 """Each standing order's review takes a millisecond or two, so the rest wait for the next order."""
+_TURNS_WORKED_OUT = 3
 _LENT, _MOST_EARNED = 0.9, 4.0
 """Newcomers may use this part of the periods that an order may miss, and so many at once."""
 
@@ -99,6 +100,24 @@ class Booking:
             return 0.0
         periods = min(max(for_ns / period_ns, 1), self.cadence.periods - turn.period)
         return max(self.late([*holds, *more]) - self.late(holds), 0) * periods
+
+    def cost_of_waiting(self, holds: Holds, busy_ns: float, leaves: Holds, now: int) -> float:
+        """The periods that it loses if the link serves another order from now for `busy_ns`.
+
+        That order then `leaves` some qubits held. Only the last few turns are worked out, and any
+        earlier ones count as missed.
+        """
+        turn, period_ns = self.cadence.turn(self.job.period, now), self.cadence.period_ns
+        taken = [(busy_ns, self.rhythm.plan.source.qubits)]
+        taken += [(busy_ns + at, count) for at, count in leaves]
+        starts = range(turn.wakes - now, int(max(taken)[0]), period_ns)
+        starts = starts[: self.cadence.periods - turn.period]
+        cost = float(len(starts[:-_TURNS_WORKED_OUT]))
+        for start in starts[-_TURNS_WORKED_OUT:]:
+            old = [(at - start, count) for at, count in holds if at > start]
+            new = [(at - start, count) for at, count in taken if at > start]
+            cost += max(self.late([*old, *new]) - self.late(old), 0)
+        return cost
 
     def held_up_ns(self, holds: Holds) -> float:
         """How much longer a turn lasts if it starts beside these holds."""

@@ -9,8 +9,9 @@
 
 import math
 from collections import deque
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from functools import lru_cache
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -29,6 +30,7 @@ from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
 from entlink.policy import explanations
+from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
 from entlink.policy.job import Job
@@ -39,11 +41,12 @@ from entlink.policy.plans import (
     MOST_CONFIDENT,
     NEWCOMER_WAITS_NS,
     TIGHT,
+    Plan,
     plan_for,
 )
 from entlink.policy.queue import BEFORE_THE_TURNS
 from entlink.policy.schedule import Schedule
-from entlink.policy.shares import has_place
+from entlink.policy.shares import Flow, has_place
 from entlink.policy.squeezes import interrupting
 from entlink.policy.standing import Booking, Trial
 
@@ -55,6 +58,10 @@ _CLOCKS_APART = 0.008
 """An order ends this part of its length before its deadline, which a take-over can shorten."""
 _LONGER = 1.25, 1.5, 2, 3, 5, 10, 30, 100
 _RETRY_MS = 250.0
+_RISKS = 1, 0.5, 0.25, 0.12, 0.05, 0.02, 0
+"""An order's time is cut at these quantiles, and each piece counts as its longest time."""
+_LEFT_TO_SETS = 0.04
+"""A standing order is promised so much less, if its confidence allows, beside others' sets."""
 
 
 class StandingRuling(NamedTuple):
@@ -127,12 +134,27 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     return _refuse(schedule, job, share, cause, now)
 
 
+def leaving_periods(ruling: StandingRuling, job: Job, flows: Iterable[Flow]) -> StandingRuling:
+    """The ruling with a smaller share, if other flows' sets may have to go before the turns."""
+    sets = (f for f in flows if f.plan.is_set and f.plan.pairs > 1 and not f.job.terms.periods)
+    others = (flow for flow in sets if flow.job.flow != job.flow)
+    if ruling.booking and any(_may_go_first(flow.job, flow.plan) for flow in others):
+        share = max(ruling.quote.chance - _LEFT_TO_SETS, job.terms.confidence)
+        return ruling._replace(quote=Quote(share))
+    return ruling
+
+
+def _may_go_first(job: Job, plan: Plan) -> bool:
+    is_brief = job.terms.deadline_ns <= NEWCOMER_WAITS_NS and plan.kept_ns <= BRIEF_HOLD_NS
+    return is_brief and plan.recipe is not None
+
+
 def before_the_turns(schedule: Schedule, job: Job, now: int) -> Judgement | None:
     """The reserve lies in gaps that can be too short for a set. So a newcomer's order may go first,
     if the standing orders can afford that.
     """
     queue, terms, plan = schedule.queue, job.terms, schedule.plan(job, TIGHT)
-    if not plan.recipe or terms.deadline_ns > NEWCOMER_WAITS_NS or plan.kept_ns > BRIEF_HOLD_NS:
+    if not _may_go_first(job, plan):
         return None
     if any(booking.is_behind(now) for booking in schedule.standing.bookings.values()):
         return None
@@ -141,15 +163,15 @@ def before_the_turns(schedule: Schedule, job: Job, now: int) -> Judgement | None
     if chance < terms.confidence or (changes := queue.passing(entry, 0.0, True, now)) is None:
         return None
     holds, costs = queue.holds(now), {}
+    longest_ns = entry.expires - now
+    times = [min(entry.start_ns + quantile(*entry.time, risk), longest_ns) for risk in _RISKS[1:]]
+    for_ns = entry.start_ns + entry.time[0] + plan.kept_ns
     for booking in schedule.standing.bookings.values():
-        busy_ns = entry.start_ns + entry.time[0] + math.sqrt(entry.time[1])
-        busy_ns += booking.shared.busy[0] / 2 * (not shares_halves(plan, booking.rhythm.plan))
-        for_ns = busy_ns + plan.kept_ns
-        taken = [
-            (busy_ns, schedule.link.qubits),
-            *((busy_ns + at, n) for at, n in entry.work.leaves),
-        ]
-        costs[booking] = booking.cost(holds, taken, for_ns, entry.expires + plan.kept_ns, now)
+        wasted_ns = booking.shared.busy[0] / 2 * (not shares_halves(plan, booking.rhythm.plan))
+        costs[booking] = sum(
+            (more - less) * booking.cost_of_waiting(holds, ns + wasted_ns, entry.work.leaves, now)
+            for (more, less), ns in zip(pairwise(_RISKS), times, strict=True)
+        )
         if costs[booking] > max(booking.credit(for_ns, 0, now), booking.earned - booking.lent):
             return None
     return Judgement(chance, None, entry, changes, costs=list(costs.items()))
