@@ -94,6 +94,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [One slow receiver filled a link's places](slow-reader-fills-link.md)
 - [Small measured orders kept a hold from its grant](small-measured-orders-hold-back-stored.md)
 - [With a small reserve, one later order starved a key order](small-reserve-starves-key-order.md)
+- [Small standing orders kept a modest application's sets out](small-standing-orders-keep-sets-out.md)
 - [Small stored orders kept a measured one paused](small-stored-orders-pause-measured.md)
 - [A passing spell stayed in a restored order's plan](spell-stays-in-restored-plan.md)
 - [A stalled reader blocked the link](stalled-reader-blocks-link.md)

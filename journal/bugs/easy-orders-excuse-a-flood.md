@@ -16,7 +16,7 @@ The check's `sensor` is within its share too, and sends several times as many or
 **Cost.** That flood gets half as many orders, and the link is idle meanwhile. With 2 to 12 modest sensing flows on the check's link, it fulfils up to 15% fewer orders
 in all. Where pairs last 80 ms, it is up to 4%. Virtual `overload` and `crowded` are unchanged.
 
-## Why check 5.5 still fails
+## Why check 5.5 still failed
 
 We logged each answer to the modest application, with the queue, the held qubits, the delays, and the order's chance on an idle link. Each row is one run of 80 s,
 with seed 72003, on four cores of a shared machine. The check asks for eight. A row's figures are good to about 4 points.
@@ -46,4 +46,4 @@ We ran no control without the flood.
 
 **A check that would.** Turn the flood on and off in spells of 20 s, within one run. Require that the modest application gets 85% as much with it as without.
 Keep the bar of 85% of all orders for the drills of 5.13, which have no crowd. That is no easier on the flood: the rows with a watch of 100 ms give 75% before the fix,
-and 84% after it. It needs longer runs to reach p < 1e-6, and we have not built it.
+and 84% after it. It needs longer runs to reach p < 1e-6, and we have not built it. [A later control](small-standing-orders-keep-sets-out.md) found the main cause, and the check now tells the flood's harm from others'.

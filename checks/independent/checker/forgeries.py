@@ -2,7 +2,7 @@
 
 from .forger import Forger, forgery
 from .history import MS, SECOND
-from .service import MODEST_APP
+from .service import FLOOD_APP, MODEST_APP
 
 
 @forgery("1.1")
@@ -348,6 +348,17 @@ def a_modest_application_shut_out(f: Forger):
     for order in f.orders():
         if order.client.app == MODEST_APP:
             f.edit(order.outcome, state="failed", reason="deadline")
+
+
+@forgery("5.5")
+def a_flood_that_keeps_out_most_modest_orders(f: Forger):
+    f.forget_faults()
+    flood = next(order for order in f.orders() if order.client.app == FLOOD_APP)
+    f.edit(flood.outcome, t=flood.outcome["t"] + 3600 * SECOND)
+    for number, order in enumerate(o for o in f.orders() if o.client.app == MODEST_APP):
+        if number % 4:
+            f.edit(order.placing, state="refused", reason="overloaded", cause="queue")
+            f.remove(order.requester["outcome"])
 
 
 @forgery("5.6")

@@ -20,7 +20,7 @@ NOT_NOW = ("overloaded", "over_share", "too_many_orders")
 OFF_CALIBRATION = ("link_dark", "link_noisy", "dim", "noisy")
 OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
 HOLDS_END_MS = 1000  # by then, every qubit that was held is back
-MODEST_APP = "modest"
+MODEST_APP, FLOOD_APP = "modest", "flood"
 MODEST_SHARE_FULFILLED = 0.85
 
 
@@ -60,12 +60,37 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     for link, orders in by_link.items():
         _rare("5.2 chances are true", link, orders, [1 - _chance(o) for o in orders], findings)
     if modest:
-        risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
-        _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
+        judged = [order for order in modest if not _kept_out_by_others(order, history)]
+        risks = [1 - MODEST_SHARE_FULFILLED] * len(judged)
+        _rare("5.5 modest beside a flood", MODEST_APP, judged, risks, findings)
+        findings.figures["5.5 kept out, but not by the flood"] = len(modest) - len(judged)
         _answered_promptly(modest, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
         refusals = Counter(answer.get("cause") or answer["reason"] for answer in answers)
         findings.figures["5.5 refusals, by their cause"] = dict(refusals.most_common())
+
+
+def rivals_of(order: Order, history: History) -> set[str]:
+    """The applications whose admitted orders had the link or its qubits while this one waited."""
+    asked, answered = order.submit["t"], order.requester["answer"][0]["t"]
+    return {
+        other.client.app
+        for other in history.orders
+        if other.submit["t"] < answered
+        and other.answer == "acknowledged"
+        and other.link == order.link
+        and other is not order
+        and asked - other.terms.get("hold_ms", 0) * MS - TRIP
+        < (other.outcome["t"] if other.outcome else other.deadline)
+    }
+
+
+def _kept_out_by_others(order: Order, history: History) -> bool:
+    """It was refused for the link's time or qubits, which others had and the flood had not."""
+    if order.answer != "refused" or len({client.clock for client in history.clients}) > 1:
+        return False
+    rivals, cause = rivals_of(order, history), order.requester["answer"][0].get("cause")
+    return cause in ("queue", "qubits") and bool(rivals) and FLOOD_APP not in rivals
 
 
 def _answered_promptly(modest: list[Order], findings: Findings) -> None:

@@ -156,6 +156,7 @@ def _states(fates: list[Fate]) -> Counter[str]:
 
 BOOKING = STREAM | {"pairs": round(0.15 * PAIRS_PER_S * 3 * 3600), "deadline_ms": 3 * 3_600_000}
 DRILLS = {
+    "rival-flood": partial(modest_beside, rival=SENSING, per_s=50),
     "rival-sets": partial(modest_beside, rival=TRICKLE | {"hold_ms": 1000}, per_s=10),
     "rival-singles": partial(modest_beside, rival=ONE_PAIR | {"hold_ms": 10_000}, per_s=10),
     "rival-bookings": partial(modest_beside, rival=BOOKING, per_s=2),
