@@ -3,8 +3,8 @@
 python -m benchmarks.lost_machine KIT CALM STRUCK
 
 KIT is the lost host's kit. CALM and STRUCK are merged runs of one scenario, without the fault and
-with it. The outage lasts from the first order that found one of the host's links out of service to
-the last.
+with it. The outage is the longest spell in which orders on the host's links were refused because a
+link was out of service, or their receiver was not back.
 """
 
 import csv
@@ -16,6 +16,19 @@ from entlink.lab.bench.multihost.kit import Kit, Manifest
 from entlink.lab.bench.report.recovery import OUT_OF_SERVICE
 from entlink.lab.scenario import read_scenario
 from entlink.runtime.config import files
+
+SPELL_GAP_S = 0.5
+
+
+def longest_spell(times_s):
+    """Its first and last time. A starved machine also causes a stray refusal now and then."""
+    spells = []
+    for at_s in sorted(times_s):
+        if not spells or at_s > spells[-1][-1] + SPELL_GAP_S:
+            spells.append([])
+        spells[-1].append(at_s)
+    longest = max(spells, key=len)
+    return longest[0], longest[-1]
 
 
 def rows_of(run):
@@ -34,15 +47,16 @@ def main(kit, calm, struck):
             (hit, int(o.at_s)) for o, row, hit in results if row["outcome"] == "fulfilled"
         )
 
-    unserved_s = [
-        order.at_s
-        for order, row, hit in zip(orders, rows_of(struck), is_hit, strict=True)
-        if hit and (row["outcome"] == "unanswered" or row["reason"] in OUT_OF_SERVICE)
-    ]
-    first_s, last_s = min(unserved_s), max(unserved_s)
+    def outage(reasons):
+        results = zip(orders, rows_of(struck), is_hit, strict=True)
+        return longest_spell(o.at_s for o, row, hit in results if hit and row["reason"] in reasons)
+
+    first_s, links_s = outage(OUT_OF_SERVICE)
+    _, receivers_s = outage({*OUT_OF_SERVICE, "not_accepting"})
     before, after = fulfilled(calm), fulfilled(struck)
-    seconds = sorted({second for _, second in before if second >= int(first_s)})
-    print(f"out of service from {first_s:.2f} s, for {last_s - first_s:.2f} s")
+    seconds = range(int(first_s), int(orders[-1].at_s))
+    print(f"links were out of service from {first_s:.2f} s, for {links_s - first_s:.2f} s")
+    print(f"the last receiver was back after {receivers_s - first_s:.2f} s")
     for label, hit in (("its links", True), ("the others", False)):
         whole = sum(after[hit, s] for s in seconds) / sum(before[hit, s] for s in seconds)
         each = (f"{after[hit, s] / max(before[hit, s], 1):.2f}" for s in seconds)

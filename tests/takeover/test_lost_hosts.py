@@ -131,7 +131,7 @@ def test_a_slow_boot_after_a_power_cut_moves_nothing(site, capsys):
     site.kill(A, B, C, SPARE)
     site.lapse(A, B, C, SPARE)
     site.start(A, C, SPARE)
-    site.await_reports(lambda report: report.lapsed == [B])
+    site.await_reports(lambda report: report.missing == [B])
     eventually(lambda: "as no neighbour runs with" in site.said(capsys, "status"))
     site.start(B)
     await_link(site.first, "a", "b")

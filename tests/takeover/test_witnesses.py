@@ -35,7 +35,7 @@ def test_a_neighbour_whose_disk_is_from_an_earlier_stop_vouches_for_nothing(site
     supervisor.rollback("b", old_disk)
     supervisor.start("b")
     site.lapse(C)
-    site.await_reports(lambda report: report.lapsed == [C])
+    site.await_reports(lambda report: report.missing == [C])
     eventually(lambda: site.board.notices().reports[SPARE].silent)
     assert "whole history" in rules.obstacles(site.latest, site.board.notices())["c"]
 

@@ -71,12 +71,12 @@ class HostReport(Struct, omit_defaults=True):
     """The parts, its own or its wards, of which it has no secrets at all."""
     holds: dict[str, tuple[Hold, ...]] = {}
     """Its nodes that an operator keeps drained or stopped."""
-    lapsed: list[str] = []
-    """The hosts without a lease, once its nodes have all been asked about them."""
+    missing: list[str] = []
+    """The hosts that are silent or lack a lease, once its nodes have all been asked about them."""
     silent: list[str] = []
-    """The hosts without a lease that do not answer its probes either."""
+    """The missing hosts that do not answer its probes."""
     whole: dict[str, list[str]] = {}
-    """By node, those hosts' links whose whole history that node's running process has."""
+    """By node, the missing hosts' links whose whole history its running process has."""
     trial: Trial | None = None
     trouble: str = ""
 

@@ -60,7 +60,8 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     node_config(network, name, keyring)  # raises if a secret is missing
-    tls = server_context(keyring.identities[0]) if entry.tls else None
+    kept = old.tls if old and old.keyring.identities == keyring.identities else None
+    tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
     at_start = (old.cpus, old.workers, old.baton) if old else (1, 1, Baton())
     return NodeSettings(name, network, keyring, address, tls, drained, *at_start)

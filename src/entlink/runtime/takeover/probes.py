@@ -58,9 +58,9 @@ class Probes:
         bind(self._socket, listening_address(own))
         Thread(target=self._serve, name="probes", daemon=True).start()
 
-    def has_been_silent(self, host: str) -> bool:
-        latest = self._round
-        return latest - self._answered.get(host, latest) >= SILENT_ROUNDS
+    def has_been_silent(self, host: str, at_least_s: float = 0) -> bool:
+        latest, rounds = self._round, max(SILENT_ROUNDS, at_least_s / PROBE_EVERY_S)
+        return latest - self._answered.get(host, latest) >= rounds
 
     def _serve(self) -> None:
         loop, targets = Loop(), dict[str, Endpoint]()

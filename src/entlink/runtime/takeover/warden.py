@@ -31,9 +31,11 @@ from entlink.runtime.takeover.witnesses import Witnesses
 POLL_S = 0.25
 HURRIED_POLL_S = 0.05
 HURRY_FOR_S = 2.0
-"""After a lease has lapsed, each poll on the way to a take-over adds to the outage."""
+"""Once a host is missing, each poll on the way to a take-over adds to the outage."""
 GATHER_FOR_S = 0.7
 """A standby waits this long for all hosts' reports, so that one version moves all the parts."""
+ASK_AHEAD_S = 0.5
+"""The witnesses are asked this long before a silent host's lease is due to lapse."""
 RENEWALS_A_LEASE = 5
 
 log = logging.getLogger(__name__)
@@ -64,7 +66,8 @@ class Warden:
         self._returns = Returns(layout, host)
         self._upgrades = Upgrades(layout, host)
         self._lease = 0
-        self._renew_at_s = self._lapsed_at_s = 0.0
+        self._lapsed: set[str] = set()
+        self._renew_at_s = self._lapsed_at_s = self._hurry_until_s = 0.0
         self._has_offered = False
         self._trouble = ""
         entry = self._network.hosts.get(host)
@@ -75,8 +78,7 @@ class Warden:
 
     @property
     def pause_s(self) -> float:
-        is_hurried = self._witnesses.lapsed and time.monotonic() < self._lapsed_at_s + HURRY_FOR_S
-        return HURRIED_POLL_S if is_hurried else POLL_S
+        return HURRIED_POLL_S if time.monotonic() < self._hurry_until_s else POLL_S
 
     @property
     def has_new_port(self) -> bool:
@@ -177,7 +179,8 @@ class Warden:
             board.report(self._host, report)
 
     def _report(self) -> HostReport:
-        custody, witnesses, lapsed = self._custody, self._witnesses, sorted(self._witnesses.lapsed)
+        custody, witnesses = self._custody, self._witnesses
+        missing = sorted(witnesses.missing)
         return HostReport(
             custody.version.revision.without_ancestors(),
             release=self._options.release,
@@ -185,18 +188,18 @@ class Warden:
             secrets=custody.secrets,
             lacks=custody.lacks,
             holds=custody.holds(),
-            lapsed=lapsed if witnesses.have_all_answered else [],
-            silent=[host for host in lapsed if self._probes.has_been_silent(host)],
+            missing=missing if witnesses.have_all_answered else [],
+            silent=[host for host in missing if self._probes.has_been_silent(host)],
             whole=witnesses.whole,
             trial=self._upgrades.trial,
             trouble=self._trouble,
         )
 
     def _aim_probes(self) -> None:
-        """A starting host asks all others. Later it asks only those for which it stands by."""
+        """A starting host asks all others. Later it asks only those that have parts to lose."""
         network, hosts = self._network, set(self._network.hosts)
         if self._custody.is_confirmed:
-            hosts = {part.host for part in network.parts.values() if part.standby == self._host}
+            hosts = {part.host for part in network.parts.values() if part.standby}
         self._probes.revision = network.revision
         self._probes.targets = {
             host: Endpoint(host, network.hosts[host].port) for host in hosts - {self._host}
@@ -207,17 +210,25 @@ class Warden:
     def _watch_lapses(self, notices: Notices) -> None:
         network, known = self._network, self._witnesses
         lapsed = rules.lapsed_hosts(network, notices) - {self._host}
-        if new := (lapsed - known.lapsed) & notices.reports.keys():
+        if new := (lapsed - self._lapsed) & notices.reports.keys():
             log.warning("the lease of %s has lapsed", ", ".join(sorted(new)))
             self._lapsed_at_s = time.monotonic()
-        if (lapsed, network.revision) != (known.lapsed, known.revision):
-            self._witnesses = Witnesses(self._layout, network, self._host, lapsed)
+        self._lapsed = lapsed
+        silence_s, is_silent = (
+            self._board.settings.lease_s - ASK_AHEAD_S,
+            self._probes.has_been_silent,
+        )
+        missing = lapsed | {host for host in notices.leased if is_silent(host, silence_s)}
+        if new or missing - known.missing:
+            self._hurry_until_s = time.monotonic() + HURRY_FOR_S
+        if (missing, network.revision) != (known.missing, known.revision):
+            self._witnesses = Witnesses(self._layout, network, self._host, missing)
         self._witnesses.ask_if_due()
 
     def _take_over(self, notices: Notices) -> None:
         """Any of the standbys concerned adds the version for them all."""
         network = self._network
-        if self._witnesses.lapsed.isdisjoint(self._probes.targets) or self._awaits_reports(notices):
+        if not self._lapsed or self._awaits_reports(notices):
             return
         parts = network.parts
         taken = [name for name, why in rules.obstacles(network, notices).items() if why is None]
@@ -233,7 +244,7 @@ class Warden:
     def _awaits_reports(self, notices: Notices) -> bool:
         reports = rules.current_reports(self._network, notices).values()
         is_early = time.monotonic() < self._lapsed_at_s + GATHER_FOR_S
-        return is_early and not all(self._witnesses.lapsed <= {*r.lapsed} for r in reports)
+        return is_early and not all(self._lapsed <= {*r.missing} for r in reports)
 
     def _send_back(self, notices: Notices) -> None:
         network = self._network

@@ -13,14 +13,14 @@ ASK_EVERY_S = 2.0
 
 
 class Witnesses:
-    """One inquiry, which lasts while the same hosts are lapsed."""
+    """One inquiry, which lasts while the same hosts are missing."""
 
-    def __init__(self, layout: Layout, network: Network, host: str, lapsed: set[str]) -> None:
-        self.lapsed = lapsed
+    def __init__(self, layout: Layout, network: Network, host: str, missing: set[str]) -> None:
+        self.missing = missing
         self.revision = network.revision
         self.whole: dict[str, list[str]] = {}
         """The links of each node that has answered. Another thread replaces it as a whole."""
-        self._links = set(rules.links_at_stake(network, lapsed) if lapsed else ())
+        self._links = set(rules.links_at_stake(network, missing) if missing else ())
         ends = {end for link in self._links for end in ends_of(link)}
         self._nodes = {end for end in ends if network.nodes[end].host == host}
         self._ask = partial(local_nodes.inspect, layout, network, self._nodes, self._hear)
