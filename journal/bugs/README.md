@@ -102,6 +102,7 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A standing order was admitted beside a hoard](standing-order-admitted-beside-hoard.md)
 - [A stored order's chance left out a trip](stored-chance-omits-a-trip.md)
 - [The audit held applications to be late that were waiting for each other](thawed-applications-held-late.md)
+- [A receiver's brief stop failed an order that it welcomed](brief-stop-fails-an-order.md)
 - [On a full machine a modest application lost a tenth to a half of its orders](thinned-flood-crowds-out.md)
 - [A tiny weight crashed the lead](tiny-weight-crashes-lead.md)
 - [Short orders failed behind a turn that waited for qubits](turn-waits-for-held-qubits.md)

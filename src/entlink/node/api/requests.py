@@ -342,7 +342,7 @@ class Requests:
 
         def offered(order: LinkOrder, in_time: bool, now: int) -> None:
             link = owed.pop(order)
-            if not in_time:
+            if not (in_time or connection.accepts(order.name)):  # It may have changed its mind.
                 link.end.cancel(order, Reason.NOT_ACCEPTING, now)
                 link.readers.detach(order, now)
             if not owed:

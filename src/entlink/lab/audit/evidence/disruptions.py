@@ -78,9 +78,21 @@ class Disruptions:
         """Whether someone may have cancelled the order before it ended, or removed its link."""
         if story.verdict and story.verdict.reason == "no_such_link":
             return self.removed_at(story) < FOREVER
+        if story.verdict and story.verdict.reason == "not_accepting" and self._turned_away(story):
+            return True
         cancelled_at = story.cancelled_at
         return (
             cancelled_at is not None and self.clocks.elapsed(cancelled_at, story.open_until)[1] >= 0
+        )
+
+    def _turned_away(self, story: Story) -> bool:
+        """Whether its receiver stopped accepting for long, while a fault kept the order from it."""
+        life = self.clocks.earliest(story.submitted), self.clocks.latest(story.open_until)
+        stops = Spells(self._spells_of(story.peer, ("stop_accepting",)))
+        blocked = self._on_link(story.link, faults.holds_up_news)
+        return story.receiver is None and any(
+            end - start >= RECOVERY_NS and blocked.touch(start, end)
+            for start, end in stops.within(*life)
         )
 
     def removed_at(self, story: Story) -> int:

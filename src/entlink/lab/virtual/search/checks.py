@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from entlink.client.order import ClientOrder
 from entlink.lab.audit import records
+from entlink.lab.audit.evidence.disruptions import RECOVERY_NS
 from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.promises.outcomes import PEER_RETURN_NS
 from entlink.lab.audit.report import AuditReport
@@ -118,6 +119,7 @@ def patient_orders_fulfilled(case: Case, report: AuditReport) -> Iterator[Failur
             and not both_disks_lost(case.strikes, order.link)
             and not (order.reason == "no_such_link" and _was_removed(case, order.link))
             and not (order.reason == "cancelled" and _was_closed(case, request))
+            and not (order.reason == "not_accepting" and _was_turned_away(case, request))
             and not (order.reason == "deadline" and _is_booked_up(case, report, order.link))
         ):
             yield Failure("measured_order_stopped", f"{order.name} failed: {order.reason}")
@@ -132,6 +134,13 @@ def _was_closed(case: Case, request: CaseOrder) -> bool:
     ends = {f"{node}/{request.app}" for node in (request.node, request.peer)}
     faults = (strike.fault for strike in case.strikes if strike.fault.action == "kill_app")
     return any(fault.value == CLOSES and fault.target in ends for fault in faults)
+
+
+def _was_turned_away(case: Case, request: CaseOrder) -> bool:
+    """The audit checks that the receiver had not yet been told of the order."""
+    faults = (strike.fault for strike in case.strikes if strike.fault.action == "stop_accepting")
+    receiver = f"{request.peer}/{request.app}"
+    return any(f.target == receiver and f.for_s * SECOND >= RECOVERY_NS for f in faults)
 
 
 def _is_booked_up(case: Case, report: AuditReport, name: str) -> bool:
