@@ -186,7 +186,7 @@ class NodeHost:
 
     def _open_node(self, config: NodeConfig) -> Node:
         node = Node(config, self._ledger, os.urandom, now_ns())
-        node.use_express(self._send)  # A worker has none, as its lines must first be routed.
+        node.use_express(self._send)
         return node
 
     def _listen(self) -> tuple[UdpPort, ClientListener]:
