@@ -1,8 +1,8 @@
 """How long orders of one pair take while another application floods their node with programs.
 
-python benchmarks/busy_processor.py [--operations 200] [--seconds 10]
+python benchmarks/busy_processor.py [--operations 200] [--seconds 20]
 
-The flood is on in every other fifth of a second, so both figures meet the same machine.
+The flood is on in every other second, so both figures meet the same machine.
 """
 
 import argparse
@@ -21,7 +21,7 @@ from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 
 LINK = entlink.Calibration(128, 128, 2, 100_000, 1e-3, fidelity=0.98, decay_ms=500)
-SPELL_NS = 200 * MS
+SPELL_NS = SECOND
 LOOPS = 4
 
 
@@ -96,6 +96,6 @@ def main(operations: int, seconds: float) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description="Time orders beside a flood of programs.")
     parser.add_argument("--operations", type=int, default=200)
-    parser.add_argument("--seconds", type=float, default=10)
+    parser.add_argument("--seconds", type=float, default=20)
     args = parser.parse_args()
     main(args.operations, args.seconds)
