@@ -30,3 +30,16 @@ a library that reads all its sockets before it tells an outcome.
 **A wrong guess.** We suspected that the watch misses freezes of under 10 ms. It does, but only while no outcome is due.
 
 **Tests.** tests/bench/test_freezes.py, tests/client/test_timer.py and tests/audit/test_one_outcome.py.
+
+## The client was late too
+
+A replay on fifteen starved machines then still had 69 late outcomes. Each came after 20 to 260 ms in which its process recorded nothing, though it often ran for 10 to 30 ms of them.
+Those gaps came every 100 ms or so, which is when the generator gives asyncio its turn, and around a take-over.
+
+- **Dialling.** A loop runs all its ready tasks before a timer. Many clients' dials, knocks, handshakes and readings of their credentials were ready together, and only two of those steps rang the timers.
+  Every step of the library's own tasks now does so first. Knocks shake hands in their task too, and no longer in an asyncio transport.
+  While 600 clients on one loop followed 150 nodes over TLS, a timer waited for up to 56 ms of CPU time before, and waits for about one half of a handshake now.
+- **A long read.** A client handled 64 kB of lines at once, and another 64 kB when its timer rang. It had then passed the deadline, took itself for paused, and read on.
+  With no freeze at all, 1,500 refusals just before an order's timer made its outcome 17 to 24 ms late. It now handles 4 kB at a time, and that outcome comes 2.6 to 3.1 ms early.
+
+Half a handshake is one call of about 2 ms, and the least margin is 3 ms. On a much slower CPU that call can still make an outcome late, which the audit leaves in doubt.

@@ -3,6 +3,7 @@
 import pytest
 
 from entlink import Client, InvalidRequest
+from tests.client.test_groups import once_admitted
 
 TERMS = {"pairs": 2, "min_fidelity": 0.8, "deadline_ms": 20_000, "together": True, "hold_ms": 900}
 CALLS = {
@@ -21,7 +22,7 @@ def test_a_foreign_handle_is_refused_and_spends_nothing(cluster, call):
         Client(cluster.credential("b", "alice")) as neighbour,
     ):
         bob.accept("a/alice")
-        order = alice.create_keep("b", "bob", **TERMS)
+        order = once_admitted(lambda: alice.create_keep("b", "bob", **TERMS))
         ours, theirs = next(order), next(bob.receive())
         assert (ours.owner, theirs.owner) == ("a/alice", "b/bob")
         asked = alice.session.ask, alice.session.release

@@ -1,5 +1,6 @@
 """Ctrl-C strikes a blocking call, at each of the library's lines in turn."""
 
+import ctypes
 import itertools
 import socket
 import subprocess
@@ -98,6 +99,8 @@ def interrupt_at(line_count, unless=bool):
             yield struck
     finally:
         sys.settrace(earlier)
+        # A tracer that strikes at the end of an `except` clause leaves its error current for good.
+        ctypes.pythonapi.PyErr_SetHandledException(None)
 
 
 def placed(client):

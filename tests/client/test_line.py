@@ -51,7 +51,13 @@ def test_writes_of_any_size_come_back_before_the_line_ends(seed, is_secure):
                 line.write(piece)
                 if random.random() < 0.1:
                     await asyncio.sleep(0)
-            await line.serve(lambda: heard.append(line.read()))
+
+            def read_all():
+                heard.append(line.read())
+                while line.backlog:
+                    heard.append(line.read())
+
+            await line.serve(read_all)
 
     asyncio.run(main())
     assert b"".join(heard) == sent

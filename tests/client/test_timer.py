@@ -3,14 +3,17 @@
 import asyncio
 import math
 import os
+import ssl
 import time
+from contextlib import AsyncExitStack
 from functools import partial
+from itertools import pairwise
 from random import Random
 
 import msgspec
 import pytest
 
-from entlink.client import timer
+from entlink.client import dialling, timer
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential
 from entlink.client.timer import sleep_s, timers_of
@@ -18,6 +21,8 @@ from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS, NEVER, US
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
+from tests.client.test_line import CERTIFICATE
+from tests.support.defects import wrap
 
 
 def test_rounding_makes_a_timer_at_most_a_millisecond_late():
@@ -167,6 +172,62 @@ def test_an_outcome_that_falls_due_does_not_wait_for_other_connections_waiting_l
                 await each.close()
 
     asyncio.run(main())
+
+
+def test_an_outcome_that_falls_due_waits_for_only_a_part_of_a_long_backlog():
+    async def main():
+        loop, transports, sizes, read_by_then = asyncio.get_running_loop(), [], [], []
+        async with await loop.create_server(lambda: Node(transports), "127.0.0.1", 0) as node:
+            credential = Credential("alice", "a", *node.sockets[0].getsockname(), "secret")
+            await (connection := Connection(credential, print)).ready()
+
+            def receive(data, now):
+                sizes.append(len(data))
+                timers_of(loop).set(lambda: read_by_then.append(sum(sizes)), now)
+
+            connection.session.data_received = receive
+            transports[0].write(bytes(60_000))
+            while sum(sizes) < 60_000:
+                await asyncio.sleep(0)
+            assert read_by_then[0] < 5000
+            await connection.close()
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("owner", "step"),
+    [(Connection, "_reload_credential"), (dialling, "_tune"), (ssl.SSLObject, "do_handshake")],
+)
+def test_an_outcome_that_falls_due_waits_for_one_step_of_a_crowds_dialling(
+    monkeypatch, owner, step
+):
+    """Twenty clients dial their nodes and knock at the standbys. Each hangs up in the handshake."""
+    steps = []
+
+    def note(original, *args):
+        steps.append("step")
+        timers_of(asyncio.get_running_loop()).set(partial(steps.append, "outcome"), now_ns())
+        return original(*args)
+
+    async def main():
+        async with AsyncExitStack() as stack:
+            for _ in range(20):
+                node = await asyncio.start_server(lambda _, out: out.close(), "127.0.0.1", 0)
+                stack.callback(node.close)
+                place = node.sockets[0].getsockname()
+                credentials.append(
+                    Credential("x", "a", *place, "t", ca=CERTIFICATE, standby=place[0])
+                )
+            connections = [Connection(credential, print) for credential in credentials]
+            while len(steps) < 200:
+                await asyncio.sleep(0.001)
+            await asyncio.gather(*(each.close() for each in connections))
+
+    credentials = []
+    wrap(monkeypatch, owner, step, note)
+    asyncio.run(main())
+    assert ("step", "step") not in pairwise(steps)
 
 
 def test_a_loose_timer_that_is_cancelled_does_not_wake_the_loop(monkeypatch):

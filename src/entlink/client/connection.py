@@ -13,7 +13,7 @@ from entlink.client.events import Event
 from entlink.client.following import Lookout
 from entlink.client.line import Line
 from entlink.client.session import Session, logger
-from entlink.client.timer import timers_of
+from entlink.client.timer import start_chore, timers_of
 from entlink.model.time import NEVER
 from entlink.system.clock import IS_STEADY, clock_name, now_ns
 
@@ -171,35 +171,41 @@ class Connection:
                 waiter.set_result(None)
 
     def _read(self, may_ring: bool = True) -> None:
-        """Take in what has arrived."""
-        with self._lock:  # It is held until the flush, so that no call dispatches these events.
-            line = self._line
-            data, now = None if line is None else line.read(), now_ns()
-            if data:
-                try:
-                    self.session.data_received(data, now)
-                except ProtocolError as error:
-                    assert line
-                    self._trouble = str(error)
-                    logger.warning("%s", error)
-                    line.abort()
-                self._flush()
-        if now >= self._timers.earliest and may_ring:
-            self._timers.ring_overdue(now)
+        """Take in what has arrived. Outcomes that fall due are told between its slices."""
+        while True:
+            with self._lock:  # It is held until the flush, so that no call dispatches these events.
+                line = self._line
+                data, now = None if line is None else line.read(), now_ns()
+                if data:
+                    try:
+                        self.session.data_received(data, now)
+                    except ProtocolError as error:
+                        assert line
+                        self._trouble = str(error)
+                        logger.warning("%s", error)
+                        line.abort()
+                    self._flush()
+            if now >= self._timers.earliest and may_ring:
+                self._timers.ring_overdue(now)
+            if line is None or not line.backlog:
+                return
+            if not may_ring:
+                self._loop.call_soon(self._read)
+                return
+            self._timers.ring_overdue(now_ns())
 
     def _use(self, line: Line | None) -> None:
         with self._lock:
             self._line = line
             (self.session.connection_made if line else self.session.connection_lost)(now_ns())
             self._flush()
-        self._timers.ring_overdue(now_ns())
 
     def _start_dialler(self) -> None:
         def ended(_: object) -> None:
             if not self._is_shut:  # Not at once: the loop may be about to close.
                 self._loop.call_later(REDIAL_S, self._revive_dialler)
 
-        self._dialler = self._loop.create_task(self._keep_connected())
+        self._dialler = start_chore(self._loop, self._keep_connected())
         self._dialler.add_done_callback(ended)
 
     def _revive_dialler(self) -> None:
@@ -236,7 +242,6 @@ class Connection:
         self, resolver: dialling.BackgroundResolver, address: dialling.Address
     ) -> bool:
         """Until the connection is lost. Returns whether there was one."""
-        self._timers.ring_overdue(now_ns())
         line = None
         try:
             async with asyncio.timeout(DIAL_TIMEOUT_S):

@@ -9,19 +9,22 @@ import asyncio
 import math
 import secrets
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, nullcontext, suppress
 from weakref import WeakValueDictionary
 
 import msgspec
 
 from entlink.client import dialling
 from entlink.client.credential import Credential
+from entlink.client.line import Line
 from entlink.client.session import NO_INCARNATION, Session
+from entlink.client.timer import start_chore
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
 KNOCK_EVERY_S = 0.5
 ANSWER_WITHIN_S = 3.0
+_MAX_WELCOME_BYTES = 2048
 _CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = 0.25, 0.005, 5.0
 
 
@@ -86,20 +89,22 @@ class _Door:
 
     async def _greet(self, address: dialling.Address, who: Credential) -> int:
         """The greeting has a client ID of its own, so that it can take no order's seat."""
-        tls = dialling.tls_context(who.ca)
-        reader, writer = await asyncio.open_connection(
-            sock=await dialling.connect(address),
-            ssl=tls,
-            server_hostname=self._resolver.host if tls else None,
-        )
-        try:
+        answer = bytearray()
+
+        def read() -> None:
+            answer.extend(line.read())
+            if b"\n" in answer or len(answer) > _MAX_WELCOME_BYTES:
+                line.abort()
+
+        with closing(Line(await dialling.connect(address), nullcontext())) as line:
+            if tls := dialling.tls_context(who.ca):
+                await line.secure(tls, self._resolver.host)
             client = secrets.token_hex(8)
             hello = wire.Hello(wire.VERSION, who.app, who.token, client, False, now=now_ns())
-            writer.write(msgspec.json.encode(hello) + b"\n")
-            welcome = msgspec.json.decode(await reader.readline(), type=wire.Welcome)
-            return welcome.incarnation if welcome.node == who.node else NO_INCARNATION
-        finally:
-            writer.transport.abort()
+            line.write(msgspec.json.encode(hello) + b"\n")
+            await line.serve(read)
+        welcome = msgspec.json.decode(answer.partition(b"\n")[0], type=wire.Welcome)
+        return welcome.incarnation if welcome.node == who.node else NO_INCARNATION
 
 
 _streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, str], _Street]()
@@ -130,7 +135,7 @@ class Lookout:
         other = who.host if self.resolver.host == who.standby else who.standby
         with suppress(TimeoutError):
             async with asyncio.timeout(None) as limit:
-                watch = asyncio.create_task(self._watch(other, limit))
+                watch = start_chore(asyncio.get_running_loop(), self._watch(other, limit))
                 try:
                     yield
                 finally:

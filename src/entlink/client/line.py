@@ -12,6 +12,8 @@ import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 
+from entlink.client.session import SLICE_BYTES
+
 MAX_UNSENT_BYTES = 16 * 1024 * 1024
 READ_BYTES = 64 * 1024
 """A buffer of 128 KiB or more would be mapped and unmapped for each read."""
@@ -21,6 +23,8 @@ RETRY_WRITE_S = 0.005
 
 class Line:
     def __init__(self, sock: socket.socket, lock: AbstractContextManager[object]) -> None:
+        self.backlog = b""
+        """What has left the socket, and `read` has yet to give."""
         self._sock, self._fd, self._lock = sock, sock.fileno(), lock
         self._loop = asyncio.get_running_loop()
         self._tls: ssl.SSLObject | None = None
@@ -41,9 +45,10 @@ class Line:
             if not (data := await self._loop.sock_recv(self._sock, READ_BYTES)):
                 raise ConnectionResetError("it hung up during the TLS handshake")
             self._to_tls.write(data)
+            await asyncio.sleep(0)  # Two halves in one step would use up an outcome's margin.
 
     async def serve(self, on_readable: Callable[[], object]) -> None:
-        """Returns when the line has ended. `on_readable` must call `read`."""
+        """Returns when the line has ended. `on_readable` must `read` all the `backlog`."""
         try:
             self._loop.add_reader(self._fd, on_readable)
         except NotImplementedError:
@@ -53,7 +58,9 @@ class Line:
         await asyncio.wait([self._ended])
 
     def read(self) -> bytes:
-        """What has arrived, if anything. Call it from the loop, with the lock held."""
+        """The next slice that has arrived, if any. Call it from the loop, with the lock held."""
+        if self.backlog:
+            return self._slice(self.backlog)
         if not self._is_open or self._fetched == b"":
             return b""
         try:
@@ -67,11 +74,15 @@ class Line:
             data = b""
         if not data:
             self.abort()
-        return self._decrypt(self._tls, data) if self._tls else data
+        if self._tls:
+            data = self._decrypt(self._tls, data)
+        return data if len(data) <= SLICE_BYTES else self._slice(data)
 
     @property
     def has_read_all(self) -> bool:
-        """Whether no bytes wait in the socket. On Windows only the loop can know."""
+        """Whether no bytes are waiting. On Windows only the loop can know."""
+        if self.backlog:
+            return False
         if sys.platform == "win32" or not self._is_open or self._fetched is not None:
             return not self._is_open
         poll = select.poll()
@@ -104,6 +115,7 @@ class Line:
 
     def abort(self) -> None:
         """Nothing more is read or written, and `serve` returns."""
+        self.backlog = b""
         if self._is_open:
             self._is_open = False
             self._in_loop(self._ended.cancel)
@@ -117,6 +129,10 @@ class Line:
                 self._loop.remove_reader(self._fd)
                 self._loop.remove_writer(self._fd)
             self._sock.close()
+
+    def _slice(self, data: bytes) -> bytes:
+        self.backlog = data[SLICE_BYTES:]
+        return data[:SLICE_BYTES]
 
     def _decrypt(self, tls: ssl.SSLObject, data: bytes) -> bytes:
         self._to_tls.write(data)

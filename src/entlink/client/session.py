@@ -43,7 +43,8 @@ from entlink.wire import client_messages as wire
 logger = logging.getLogger("entlink.client")
 
 MAX_OPEN_ORDERS = 8_192
-LONG_READ_BYTES = 16 * 1024
+SLICE_BYTES = 4 * 1024
+"""A host gives a backlog in such slices, as no outcome is told until one has been handled."""
 CLOSING_NS = 900 * MS
 """How long a closed client waits for the nodes to fail its orders, and save its last words."""
 NO_INCARNATION = -1
@@ -134,7 +135,7 @@ class Session:
     def data_received(self, data: bytes, now: int) -> None:
         """Raises ProtocolError, after which the host drops the connection."""
         out, orders = self._out, self._orders
-        out.is_behind = len(data) >= LONG_READ_BYTES
+        out.is_behind = len(data) >= SLICE_BYTES
         message: Any
         for message in self._reader.feed(data):
             kind = type(message)

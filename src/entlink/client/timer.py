@@ -8,7 +8,8 @@ import asyncio
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Generator
+from typing import Any
 from weakref import WeakValueDictionary
 
 from entlink.model.time import MS, NEVER, SECOND
@@ -110,6 +111,39 @@ _by_loop = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, bool], Timers]()
 
 def timers_of(loop: asyncio.AbstractEventLoop, *, is_exact: bool = True) -> Timers:
     return _by_loop.setdefault((loop, is_exact), Timers(loop, is_exact=is_exact))
+
+
+class _AfterOutcomes(Coroutine[Any, Any, None]):
+    """A task's coroutine, each of whose steps first lets the outcomes that are due be told."""
+
+    def __init__(self, steps: Coroutine[Any, Any, None], timers: Timers) -> None:
+        self._steps, self._timers = steps, timers
+
+    def send(self, value: Any) -> Any:
+        return self._step(self._steps.send, value)
+
+    def throw(self, error: Any, *_: Any) -> Any:
+        return self._step(self._steps.throw, error)
+
+    def close(self) -> None:
+        self._steps.close()
+
+    def __await__(self) -> Generator[Any, None, None]:
+        return self._steps.__await__()
+
+    def _step(self, resume: Callable[[Any], Any], argument: Any) -> Any:
+        try:
+            self._timers.ring_overdue(now_ns())
+        except BaseException as error:  # `on_event` can end the loop, and sockets must be closed.
+            return self._steps.throw(error)
+        return resume(argument)
+
+
+def start_chore(
+    loop: asyncio.AbstractEventLoop, steps: Coroutine[Any, Any, None]
+) -> asyncio.Task[None]:
+    """A task that holds up an outcome for at most one step, however many such tasks are ready."""
+    return loop.create_task(_AfterOutcomes(steps, timers_of(loop)))
 
 
 def sleep_s(left_ns: int) -> float:
