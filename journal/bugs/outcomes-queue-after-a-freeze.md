@@ -42,4 +42,5 @@ Those gaps came every 100 ms or so, which is when the generator gives asyncio it
 - **A long read.** A client handled 64 kB of lines at once, and another 64 kB when its timer rang. It had then passed the deadline, took itself for paused, and read on.
   With no freeze at all, 1,500 refusals just before an order's timer made its outcome 17 to 24 ms late. It now handles 4 kB at a time, and that outcome comes 2.6 to 3.1 ms early.
 
-Half a handshake is one call of about 2 ms, and the least margin is 3 ms. On a much slower CPU that call can still make an outcome late, which the audit leaves in doubt.
+The second half of a handshake is one call of 3 to 4 ms, and the least margin is 3 ms. So it waits up to 0.1 s for a lull between the timers, as long as the last such call took.
+If none comes, an outcome can still be late by a part of that call. A thread for handshakes would avoid that, but was not built, as it must also work at a fork and at the program's exit.

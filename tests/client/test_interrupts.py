@@ -78,6 +78,12 @@ def node(monkeypatch):
         server.shutdown(socket.SHUT_RDWR)
 
 
+@pytest.fixture(autouse=True)
+def no_error_stays_current(request):
+    """A tracer that strikes at the end of an `except` clause leaves that error current for good."""
+    request.addfinalizer(lambda: ctypes.pythonapi.PyErr_SetHandledException(None))
+
+
 @contextmanager
 def interrupt_at(line_count, unless=bool):
     """Yields a list, which gets an item if the library has run so many lines."""
@@ -99,8 +105,6 @@ def interrupt_at(line_count, unless=bool):
             yield struck
     finally:
         sys.settrace(earlier)
-        # A tracer that strikes at the end of an `except` clause leaves its error current for good.
-        ctypes.pythonapi.PyErr_SetHandledException(None)
 
 
 def placed(client):

@@ -21,7 +21,7 @@ from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS, NEVER, US
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
-from tests.client.test_line import CERTIFICATE
+from tests.client.test_line import CERTIFICATE, HOST, line_to_an_echo
 from tests.support.defects import wrap
 
 
@@ -228,6 +228,20 @@ def test_an_outcome_that_falls_due_waits_for_one_step_of_a_crowds_dialling(
     wrap(monkeypatch, owner, step, note)
     asyncio.run(main())
     assert ("step", "step") not in pairwise(steps)
+
+
+def test_a_slow_handshake_lets_an_outcome_go_first_that_is_nearly_due(monkeypatch):
+    monkeypatch.setattr(timer, "MAX_AWAITING_LULL_NS", 60_000 * MS)
+
+    async def main():
+        timers, rang = timers_of(asyncio.get_running_loop()), asyncio.Event()
+        timers.handshake_ns = 1000 * MS
+        async with line_to_an_echo(0, is_secure=True) as line:
+            timers.set(rang.set, now_ns() + 200 * MS)
+            await line.secure(dialling.tls_context(CERTIFICATE), HOST)
+            assert rang.is_set() and 0 < timers.handshake_ns < 1000 * MS
+
+    asyncio.run(main())
 
 
 def test_a_loose_timer_that_is_cancelled_does_not_wake_the_loop(monkeypatch):

@@ -9,10 +9,12 @@ import select
 import socket
 import ssl
 import sys
+import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager, suppress
 
 from entlink.client.session import SLICE_BYTES
+from entlink.client.timer import timers_of
 
 MAX_UNSENT_BYTES = 16 * 1024 * 1024
 READ_BYTES = 64 * 1024
@@ -38,14 +40,18 @@ class Line:
         """Shake hands. Raises OSError."""
         self._to_tls, self._from_tls = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._to_tls, self._from_tls, server_hostname=host)
+        timers = timers_of(self._loop)
         while True:
+            began_ns = time.thread_time_ns()
             with suppress(ssl.SSLWantReadError):
-                return self._tls.do_handshake()  # Its last message goes with the first line.
+                self._tls.do_handshake()  # Its last message goes with the first line.
+                timers.handshake_ns = time.thread_time_ns() - began_ns
+                return
             await self._loop.sock_sendall(self._sock, self._from_tls.read())
             if not (data := await self._loop.sock_recv(self._sock, READ_BYTES)):
                 raise ConnectionResetError("it hung up during the TLS handshake")
             self._to_tls.write(data)
-            await asyncio.sleep(0)  # Two halves in one step would use up an outcome's margin.
+            await timers.await_lull(timers.handshake_ns)
 
     async def serve(self, on_readable: Callable[[], object]) -> None:
         """Returns when the line has ended. `on_readable` must `read` all the `backlog`."""

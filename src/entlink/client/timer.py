@@ -23,6 +23,9 @@ MAX_SLEEP_S = 1.0
 SHORT_NS = 8 * MS
 """Asyncio rounds a sleep up by a millisecond, and a longer one than this by up to two."""
 STOP_SHORT_NS = 3 * MS
+MAY_RING_LATE_NS = 2 * MS
+"""This leaves a millisecond of the least margin."""
+MAX_AWAITING_LULL_NS = 100 * MS
 
 
 Ring = Callable[[], object]
@@ -38,6 +41,8 @@ class Timers:
         """A host with a timer of its own may replace this, and call `ring_overdue` in time."""
         self.lock = threading.RLock()
         """The loop's connections that no other thread uses share this, so that it stays warm."""
+        self.handshake_ns = 0
+        """The CPU time of the loop's last check of a certificate."""
         self._due: dict[Ring, int] = {}
         self._loop, self._is_exact = loop, is_exact
         self._handle: asyncio.TimerHandle | None = None
@@ -71,6 +76,13 @@ class Timers:
         finally:
             self.earliest = min(due.values(), default=NEVER)
             self.set_alarm(self.earliest)
+
+    async def await_lull(self, length_ns: int) -> None:
+        """Wait a little for a time at which so long a call would make no outcome late."""
+        await asyncio.sleep(0)
+        give_up_at = now_ns() + MAX_AWAITING_LULL_NS
+        while self.earliest + MAY_RING_LATE_NS - length_ns < (now := now_ns()) < give_up_at:
+            await asyncio.sleep((min(self.earliest, give_up_at) - now) / SECOND)
 
     def _use_the_loop(self, at: int) -> None:
         self.earliest = at
