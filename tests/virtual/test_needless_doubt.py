@@ -5,8 +5,9 @@ import pytest
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.station.station import Station
+from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged
-from tests.support.virtual import link, run_to_end
+from tests.support.virtual import key, link, run_to_end
 
 
 @pytest.mark.parametrize("after_s", [2, 0.27])
@@ -38,3 +39,14 @@ def test_a_new_station_rules_out_a_grant_that_was_made_before_its_first_report(m
         cluster.inject("kill", "b", for_s=0.1)
         cluster.run(0.05)
     assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=True)
+def test_a_void_is_sure_if_the_only_holder_gave_up_before_it_heard_the_answer():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(100, 2000))
+    cluster.run(0.0002)
+    cluster.inject("pause_app", "a", for_s=3)
+    cluster.run(5)
+    status = cluster.operator("b").ask(wire.LookUp, order=order.name)
+    assert status.void and not status.void_in_doubt
