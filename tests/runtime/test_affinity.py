@@ -120,6 +120,20 @@ def test_a_large_busy_machine_leaves_one_cpu_to_a_busy_disk(cpus, per_s, is_left
     assert machine.confined[100] == list(range(cpus))
 
 
+def test_each_node_of_a_large_busy_machine_keeps_to_a_few_cpus_until_it_is_calm():
+    machine, nodes = large_machine(200, 32), range(100, 300)
+    machine.run(0.25, busy=[0.7] * 32)
+    first = {pid: {*machine.confined[pid]} for pid in nodes}
+    users = Counter(cpu for cpus in first.values() for cpu in cpus)
+    assert {*map(len, first.values())} == {4} and sorted(users) == list(range(10, 32))
+    assert max(users.values()) <= 1.1 * min(users.values())
+    machine.run(0.25, busy=[1] * 10 + [0.6] * 22)
+    assert machine.confined[1] == list(range(11))
+    assert all(len(first[pid] & {*machine.confined[pid]}) >= 2 for pid in nodes)
+    machine.run(0.25, busy=[0.1] * 32)
+    assert all(machine.confined[pid] == list(range(32)) for pid in nodes)
+
+
 def test_a_busy_machine_with_few_nodes_is_not_divided():
     machine = large_machine(nodes=12)
     machine.run(1, busy=[0.9] * 12)

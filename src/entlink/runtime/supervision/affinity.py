@@ -6,12 +6,12 @@ do better by themselves, unless each process can have a CPU that no other has.
 
 A busy machine's many nodes would wait behind the long turns of its stations, so those two get
 separate CPUs. They also keep off a CPU that the disk keeps interrupting, and a node lets the one
-before it finish its turn. journal/cpu-affinity.md has the measurements.
+before it finish its turn. Among many CPUs each node keeps to a few, whose caches then still have
+some of its memory. journal/cpu-affinity.md has the measurements.
 """
 
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from itertools import cycle
 from statistics import fmean
 
 from entlink.model.time import MS, SECOND, US
@@ -35,6 +35,9 @@ _WATCHED = 12
 LEAST_CPUS_TO_DIVIDE = 8
 _DIVIDED_FROM, _UNEVEN = 0.45, 0.15
 _MANY_INTERRUPTS_PER_S, _LEAST_CPUS_TO_SPARE_ONE = 2000, 16
+_CPUS_PER_NODE, _MOST_CPUS_TO_ROAM = 4, 12
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
+"""The fractions of its first multiples are evenly spread, however many there are."""
 
 
 class Crowding:
@@ -82,8 +85,7 @@ class CpuAffinity:
         self._crowding = Crowding(waits)
         self._set_affinity = set_affinity
         self._set_batch = set_batch
-        self._next_cpu = cycle(cpus)
-        self._cpu_of: dict[str, int] = {}
+        self._numbers: dict[str, int] = {}  # in the order in which the parts first started
         self._pids: dict[str, int] = {}
         self._pinned: set[int] = set()
         self._apart = 0  # how many of the CPUs the nodes leave to the stations
@@ -96,7 +98,7 @@ class CpuAffinity:
     def cpus_beside_nodes(self) -> list[int]:
         """The CPUs on which busy applications should run."""
         if self._pinned and self._is_roomy:
-            return self._cpus[len(self._cpu_of) :]
+            return self._cpus[len(self._numbers) :]
         return self._stations_cpus
 
     @property
@@ -106,13 +108,12 @@ class CpuAffinity:
     @property
     def _is_roomy(self) -> bool:
         cpus = len(self._cpus)
-        return cpus >= LEAST_CPUS_TO_DIVIDE and len(self._cpu_of) <= _ROOMY * cpus
+        return cpus >= LEAST_CPUS_TO_DIVIDE and len(self._numbers) <= _ROOMY * cpus
 
     def assign(self, part: str, pid: int) -> None:
         """A part has the same CPU after a restart."""
         self._pids[part] = pid
-        if part not in self._cpu_of:
-            self._cpu_of[part] = next(self._next_cpu)
+        self._numbers.setdefault(part, len(self._numbers))
         self._apply([part], set(self._cpus) if self._apart else self._pinned)
 
     def forget(self, part: str) -> None:
@@ -161,6 +162,17 @@ class CpuAffinity:
     def _usable(self, cpus: list[int]) -> list[int]:
         return [cpu for cpu in cpus if cpu != self._disks_cpu]
 
+    def _cpus_of_node(self, node: str) -> list[int]:
+        """The nodes' CPUs overlap, so that the kernel can still even out the load.
+
+        A node keeps nearly the same ones when the stations gain or lose a CPU.
+        """
+        cpus = self._usable(self._cpus[self._apart :])
+        if not self._apart or len(cpus) <= _MOST_CPUS_TO_ROAM:
+            return cpus
+        first = int(self._numbers[node] * _GOLDEN_RATIO % 1 * len(cpus))
+        return (2 * sorted(cpus))[first : first + _CPUS_PER_NODE]
+
     def _cpus_to_leave(self, machine: float, busy: Mapping[int, float]) -> int:
         """How many CPUs the nodes should leave to the stations. The busier side gains one."""
         cpus, apart = len(self._cpus), self._apart
@@ -178,13 +190,13 @@ class CpuAffinity:
 
     def _apply(self, parts: Iterable[str], cpus: set[int]) -> None:
         for part in parts:
-            if (cpu := self._cpu_of[part]) in cpus:
+            if (cpu := self._cpus[self._numbers[part] % len(self._cpus)]) in cpus:
                 if cpu in self._pinned:
                     allowed = [cpu]
                 elif is_hardware(part):
                     allowed = self._stations_cpus
                 else:
-                    allowed = self._usable(self._cpus[self._apart :])
+                    allowed = self._cpus_of_node(part)
                 with suppress(OSError):  # it has just ended, or the CPU has been taken away
                     self._set_affinity(self._pids[part], allowed)
                     self._set_batch(self._pids[part], bool(self._apart) and not is_hardware(part))
