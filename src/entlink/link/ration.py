@@ -1,7 +1,7 @@
 """One link's part in shedding load: its ends tell each other their strain, and both obey it.
 
 An order is refused at its requester's own node, before any planning or message. Every flow may
-order equally often for its weight, so those that ask most are refused first.
+cause equally much work for its weight, so those that ask most are refused first.
 """
 
 from collections.abc import Callable
@@ -14,7 +14,7 @@ from entlink.link.capacity import WIDEST_GAP_NS
 from entlink.link.load import CALM, Load
 from entlink.model.delays import slower
 from entlink.model.names import flow_of
-from entlink.model.orders import Quote
+from entlink.model.orders import Quote, Terms
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Channel, Pace
@@ -28,7 +28,11 @@ _WATCH_NS = 10 * SECOND
 """For so long after a gap the flows are still told apart, as the gap may well come back."""
 _LONGEST_LEASE_NS = 1250 * MS
 _STANDING_PART = 3 * MS // 4
-_MOST_CREDIT = 2
+_MOST_EFFORT, _LONE_PAIRS_PER_EFFORT = 2, 8
+"""No order counts for more, so a flow that orders half as often as another fares no worse.
+
+journal/metro-under-overload.md has what each kind of order costs.
+"""
 _HEAD_START_NS = SECOND // 4
 """Every flow counts as having paused for so long when a gap begins."""
 
@@ -36,7 +40,10 @@ _HEAD_START_NS = SECOND // 4
 @dataclass(slots=True)
 class _Flow:
     credit: float
-    """It is counted in gaps of `gap_ns`, so a wider gap devalues it."""
+    """It is counted in gaps of `gap_ns`, so a wider gap devalues it. It lasts for two orders.
+
+    Any order passes with a credit of one, or cheap orders would always go before a dear one.
+    """
     gap_ns: int
     pause_ns: int
     """The mean time between the flow's orders, the refused ones included."""
@@ -109,21 +116,21 @@ class Ration:
             self._watched_until = now + _WATCH_NS
         elif now > self._watched_until:
             return None
-        since = self._since
+        since, effort = self._since, _effort(ticket.terms)
         if (flow := self._flows.get(name := flow_of(ticket.name))) is None:
             # Flows start with unlike credits, or a crowd of them would all pass at one moment.
-            credit = crc32(ticket.name.encode()) / 2**32
+            credit = 1 - effort + effort * crc32(ticket.name.encode()) / 2**32
             if ticket.terms.deadline_ns > WIDEST_GAP_NS:  # Such a flow may never order again.
                 credit = 1
             flow = self._flows[name] = _Flow(credit, gap_ns, now - since, since)
         pause_ns, flow.ordered_at = now - max(flow.ordered_at, since), now
         flow.pause_ns += (pause_ns // (1 + withheld) - flow.pause_ns) // 4
         flow.refused += withheld
-        earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns if gap_ns else 1
+        earned = max(pause_ns, flow.pause_ns) * ticket.weight / gap_ns if gap_ns else effort
         saved = flow.credit * flow.gap_ns / gap_ns if gap_ns > flow.gap_ns else flow.credit
-        flow.credit, flow.gap_ns = min(saved + earned, _MOST_CREDIT), gap_ns
+        flow.credit, flow.gap_ns = min(saved + earned, 1 + effort), gap_ns
         if flow.credit >= 1:
-            flow.credit -= 1
+            flow.credit -= effort
             return None
         flow.refused += 1
         return too_busy(int(min((1 - flow.credit) * gap_ns / ticket.weight, _LONGEST_WAIT_NS)))
@@ -152,6 +159,14 @@ class Ration:
     def _send(self, pace: Pace) -> None:
         self._told = self._load.own_strain if self._shares_machine else self._load.strain
         self._peer.send(self._told, pace)
+
+
+def _effort(terms: Terms) -> float:
+    """How many gaps an order takes. The unit is the CPU time of an order with one hand-over."""
+    if terms.is_resumable:
+        return _MOST_EFFORT
+    more_pairs = 0 if terms.together else terms.pairs - 1
+    return min(1 + more_pairs / _LONE_PAIRS_PER_EFFORT, _MOST_EFFORT)
 
 
 def _calms(old: Strain, new: Strain) -> bool:
