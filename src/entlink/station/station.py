@@ -101,7 +101,7 @@ class Station:
         """When to call `serve`, unless the optics first have a trigger, a batch or a change."""
         self._link = config.link
         self._optics = optics
-        self._meter = RateMeter(config.calibration)
+        self._meter = RateMeter(config.calibration, config.phase_ns)
         self._read_meter_at = NEVER
         self._sampler = Sampler(config.link, config.calibration, optics, since)
         self._is_reminded = False
