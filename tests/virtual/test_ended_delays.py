@@ -1,6 +1,4 @@
-"""A cut delays one herald, and nothing but a refusal makes the link look at that delay again."""
-
-import pytest
+"""A cut delays one herald, which must not count against orders once the cut is over."""
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
@@ -8,7 +6,6 @@ from tests.support.disks import acknowledged
 from tests.support.virtual import link, run_to_end
 
 
-@pytest.mark.xfail(reason="the late herald still counts", raises=AssertionError, strict=True)
 def test_an_idle_link_admits_its_first_order_half_a_second_after_a_cut():
     cluster = Cluster([link(decay_ms=1e6)], seed=1)
     patient = Terms("keep", 8, 0.9, 5000, together=True)

@@ -1,6 +1,7 @@
 """The delays that the policy is to reckon with, from what both ends have measured."""
 
 import math
+from array import array
 
 from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
@@ -70,6 +71,8 @@ class Timings:
             trip_ns = max(station_ns, device_ns, min(peer_ns, 2 * follower.heralds.slow_ns))
             herald = Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns))
             herald = slower(herald, follower.heralds) if is_recent else herald
+        if herald.slow_ns > _SPELL_NS:
+            herald = self._without_a_cut(herald, now)
         here, there = self._apps(ticket)
         own, far = end.host.lags.by_app.get(here, _QUICK), self._lags.get(there, _QUICK)
         # The station's answers show a slow spell before its heralds do.
@@ -99,6 +102,15 @@ class Timings:
         if now >= self._retime_at:
             self._retime_at = now + RETIME_EVERY_NS // 4
             self._end.alarms[self._probe, self._apps(ticket)] = now + _AFTER_A_REFUSAL_NS
+
+    def _without_a_cut(self, herald: Delay, now: int) -> Delay:
+        """A quiet link's late heralds are put down to a cut, if no round trip has been slow."""
+        end = self._end
+        if now - end.herald_delays.at <= MEMORY_NS // 4 or end.ration.strain.was_late:
+            return herald
+        trips = array("q", b"".join([channel.round_trips for channel in end.channels]))
+        trip_ns = max(trips, default=NEVER)
+        return Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)) if trip_ns < _SPELL_NS else herald
 
     def _probe(self, apps: tuple[str, str], now: int) -> None:
         here, there = apps
