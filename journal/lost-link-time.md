@@ -77,8 +77,35 @@ The later commit also has quicker hand-overs, so not all of the gain is the poli
 | A flow with three orders outstanding waits for a safe place, like a flood | `crowded` gave 93.9% of modest orders in runs of 10 s, against 93.8%. |
 | Letting lone pairs wait for 0.85 of their life | 8% fewer heralds in the metro, but half the slack for a stall. |
 
+## Storing on between two orders
+
+Beside a flood, `crowded` admits each order just as the last one ends. Its devices went over to the key order for that millisecond or two, and back, and paused for 1.1% of the time as they did so.
+If other orders are waiting when the lead makes a grant, the ends now go on storing for twice the arming time after its last pair. That saves about a third of the changes.
+
+| `crowded` | Before | After |
+|---|---|---|
+| Virtual, 8 seeds of 20 s: share of capacity | 0.8022 | 0.8035 |
+| Its modest orders, and kept | 96.0%, 99.5% | 96.1%, 99.5% |
+| Real, 6 links for 30 s, side by side on three busy cores, six seeds | 0.727, 0.749, 0.748, 0.728, 0.704, 0.626 | 0.728, 0.756, 0.758, 0.738, 0.676, 0.632 |
+
+The real runs had hand-overs of 1.3 to 2.9 ms, and the fifth lost ground for a reason that we did not find. Storing on after every grant of a full link, whether or not an order waits, gained nothing in two seeds.
+
+## Why admission cannot raise `overload` further
+
+These are three virtual seeds of 20 s, with hand-overs of 0.7 ms. No choice of who waits, or for how long, moves the goodput. It only changes how many admitted orders fail.
+
+| | Share of capacity | Kept |
+|---|---|---|
+| As shipped | 0.9577 | 98.66% |
+| A flood also takes risky places | 0.9575 | 98.44% |
+| An order may wait until 40% of its time is left | 0.9577 | 98.59% |
+| Six orders wait | 0.9577 | 98.48% |
+| An order waits even if that is nearly hopeless | 0.9575 | 98.64% |
+| A miss costs 3 orders | 0.9580 | 98.68% |
+
+The link runs dry when no order has come for about 80 ms. An older order could then still succeed, but with less than its confidence, so only a broken promise could use that time.
+
 ## What is left
 
 - `fleeting` refuses 1 to 3% of a short run's orders for `delay`, all in its first second. On a busy machine, the cause was round trips that had been timed while the network started.
-- `crowded`'s devices pause for 1.1% of the time, as they change between measuring and storing.
 - A flood passes for modest during about its first 0.5 s, and gets two orders into the queue. Such queues account for a fifth of `crowded`'s refused modest orders. Most others meet a set that is slow to come.

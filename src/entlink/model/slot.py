@@ -99,3 +99,5 @@ class Slot(Struct, frozen=True, array_like=True, omit_defaults=True):
     """If it fails while first in line, the halves so far do not pass to the next."""
     cadence: Cadence | None = None
     """A standing order, or a set that names its start, has its rank only during its turns."""
+    lingers_ns: int = 0
+    """If no grant follows, the devices go on storing for this long before they serve bookings."""

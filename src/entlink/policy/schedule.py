@@ -42,6 +42,7 @@ from entlink.policy.standing import Standing
 
 _HOLDS_AHEAD_NS = 4 * SECOND
 """Bookings are taken to be slowed by the mean of the held qubits over this long."""
+_MOST_LINGERING_NS = 10 * MS
 _LEAST_LATE_NS = 5 * MS
 """A lost message can keep a set for so long."""
 _TEST_SHARE, _POOR, _GOOD = 0.05, 0.6, 0.9
@@ -257,7 +258,16 @@ class Schedule(ABC):
             recipe = replace(recipe, patience_ns=patience_ns)
         if job.starts is not None:
             return count, Slot(entry.rank, entry.expires, recipe, cadence=starts.cadence(entry))
-        return count, Slot(entry.rank, entry.expires, recipe, self.discards)
+        lingers_ns = self._lingers_ns(plan) if self.bookings.active and recipe.keeps_warm else 0
+        return count, Slot(entry.rank, entry.expires, recipe, self.discards, None, lingers_ns)
+
+    def _lingers_ns(self, plan: Plan) -> int:
+        """On a full link, a waiting order is likely to get in just as this one ends.
+
+        The devices pause whenever they change between storing and measuring, so a booking would
+        gain less from so short a gap than the link would lose.
+        """
+        return min(2 * plan.arming_ns, _MOST_LINGERING_NS) if self.lobby.waits else 0
 
     def bound(self, job: Job, halves: list[int], spare: int, at: int) -> None:
         if (entry := self.queue.by_job.get(job)) is None:

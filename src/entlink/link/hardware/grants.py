@@ -75,6 +75,7 @@ class Grants(metaclass=Slotted):
         self._fidelity_loss = 0.0
         self._warmth = Warmth()  # for while the queue is empty
         self._set_timer: SetTimer | None = None  # the last order's, also for that time
+        self._lingers_ns = 0  # While this is above 0, an empty queue leaves bookings no gap.
 
     def __contains__(self, order: LinkOrder) -> bool:
         return any(queued.order is order for queued in self.queue.values())
@@ -87,7 +88,7 @@ class Grants(metaclass=Slotted):
         """Both ends have fenced all earlier grants, so their T is at most the limit away."""
         self.generation, self._fidelity_loss = self._hardware.generation, epoch.fidelity_loss
         self._table, self._rule, self._warmth = _NO_TABLE, Rule(), Warmth()
-        self._set_timer = None
+        self._set_timer, self._lingers_ns = None, 0
         self._hardware.device.send(Begin(epoch.number, epoch.nonce, held, HANDOVER_LIMIT_NS))
         self._retune()
 
@@ -107,6 +108,9 @@ class Grants(metaclass=Slotted):
         self.queue[grant.stamp] = _Queued(order, grant, slot, self._set_timer)
         if order.standing or terms.start_ms is not None:
             self._has_turns = True
+        if self._lingers_ns:
+            self._lingers_ns = 0
+            self._alarms.pop((self._stop_lingering, None), None)
         self._warmth = slot.recipe.warmth
         self._retune(can_wait=True)
 
@@ -148,14 +152,22 @@ class Grants(metaclass=Slotted):
         if order.heralded == grant.end:
             order.note_fenced(grant.stamp, order.heralded, is_final=True)
             del self.queue[grant.stamp]
+            self._lingers_ns = queued.slot.lingers_ns
         return order, grant
 
     def after_herald(self, order: LinkOrder, herald: Herald) -> None:
         if herald.stamp not in self.queue:
+            if self._lingers_ns:
+                until = self._hardware.clock.local_after(herald.bound_at + self._lingers_ns)
+                self._alarms[self._stop_lingering, None] = until
             is_brief = order.record.ticket.terms.hold_ms <= _BRIEF_HOLD_MS
             self._retune(can_wait=is_brief and not self.queue)
         elif herald.turn and self._takes_turns:
             self._retune()
+
+    def _stop_lingering(self, _: None, now: int) -> None:
+        self._lingers_ns = 0
+        self._retune()
 
     def fence(self, order: LinkOrder) -> bool:
         """Hand over no more of the order's pairs. Returns whether it was in the queue."""
@@ -223,7 +235,7 @@ class Grants(metaclass=Slotted):
             first, recipe = bisect_left(table.ranks, rank), slot.recipe
             return Rule(recipe.cutoff_ns, first, 0, 0, recipe.ramp, queue[stamp].set_timer)
         # An idle link attempts too, or its station could not see the rate change.
-        warmth, shared = self._warmth, NEVER if table.streams else 0
+        warmth, shared = self._warmth, NEVER if table.streams and not self._lingers_ns else 0
         if not warmth.cutoff_ns:
             return Rule(MIN_CUTOFF_NS, len(table.ranks), shared, 0, warmth.ramp)
         return Rule(warmth.cutoff_ns, len(table.ranks), shared, 0, warmth.ramp, self._set_timer)
