@@ -31,6 +31,8 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A long order with holds left others too few qubits](long-hoard-leaves-too-few-qubits.md)
 - [Five answers that were untrue at the edges](quotes-untrue-at-the-edges.md)
 - [Doubt raised some chances](doubt-raised-chances.md)
+- [Long-lived pairs kept no memory warm](long-lived-pairs-keep-no-warmth.md)
+- [A herald that a cut had delayed refused later orders](cut-herald-refuses-later-orders.md)
 - [A warm memory served only one fidelity](warm-memory-serves-one-fidelity.md)
 - [An earlier order's set timer filled a warm memory with stale halves](stale-set-timer.md)
 - [Large one-by-one orders stalled the lead](large-orders-stall-the-lead.md)

@@ -4,9 +4,11 @@ import pytest
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
+from entlink.link.hardware.grants import Grants
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from tests.support.virtual import SENSING, audited, key, link, occupied, run_to_end
+from tests.virtual.test_workloads import Request, Run, traffic
 
 
 def wait_ms(cluster, requester="a", receiver="b"):
@@ -45,10 +47,14 @@ def test_warmth_takes_nothing_from_a_measured_order():
     assert cluster.loop.now - started < 1.1 * 5000 * MS
 
 
-@pytest.mark.parametrize(
-    "min_fidelity",
-    [0.9, pytest.param(0.6, marks=pytest.mark.xfail(reason="see docs/known-issues.md"))],
-)
+@pytest.mark.parametrize(("decay_ms", "min_fidelity"), [(3000, 0.8), (400, 0.55)])
+def test_a_busy_link_keeps_long_lived_pairs_warm_too(decay_ms, min_fidelity):
+    requests = traffic(20, app=(Terms("keep", 8, min_fidelity, 120, True, 5), 10))
+    run = Run(requests, 21, link(success_prob=1e-4, decay_ms=decay_ms))
+    assert run.share_fulfilled() > 0.9
+
+
+@pytest.mark.parametrize("min_fidelity", [0.9, 0.6])
 def test_a_set_that_needs_a_warm_memory_gets_one_at_any_fidelity(min_fidelity):
     cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)]), []
     for _ in range(5):
@@ -84,3 +90,18 @@ def test_a_memory_that_is_warm_for_one_fidelity_serves_another_if_it_has_enough_
         cluster.run(0.7)
     assert run_to_end(cluster, *orders).count("fulfilled") >= 37
     audited(cluster)
+
+
+def test_a_full_link_goes_on_storing_between_orders_and_its_booking_keeps_pace(monkeypatch):
+    to_measuring, run_rule = [], Grants._run
+
+    def counted(grants, rule, **options):
+        to_measuring.append(rule.shared > grants._rule.shared)
+        run_rule(grants, rule, **options)
+
+    monkeypatch.setattr(Grants, "_run", counted)
+    requests = traffic(10, flood=(SENSING, 60), modest=(SENSING, 3))
+    requests = [request._replace(at_s=request.at_s + 0.2) for request in requests]
+    run = Run([Request(0, "key", key(300, 9000)), *requests], 11, link(success_prob=1e-4))
+    assert run.fulfilled("key") and run.fulfilled() > 150
+    assert sum(to_measuring) / 2 < 0.5 * run.fulfilled()

@@ -56,6 +56,8 @@ FEW_FILLINGS, WATCHFUL_NS = 3, 300 * MS
 NEWCOMER_WAITS_NS = SECOND
 """Further ahead than this, the reserve stays free."""
 BRIEF_HOLD_NS = 100 * MS
+_BEFORE_STALE = 0.8
+"""Pairs that are to keep a memory warm last at most this part of the time until they are stale."""
 _EITHER = 0.15
 """The chance that either end is slow, if each is slow one time in ten."""
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
@@ -451,11 +453,15 @@ def _life_to_use(
     link: Calibration, source: Emitters, terms: Terms, at_once: int, hand_over: HandOver, worth: int
 ) -> int:
     slow_ns = max(hand_over.slow_ns, MS)
+    least_ns, testable_ns = _slow_filling_ns(source, at_once) + 16 * slow_ns, _testable_ns(source)
     if worth == EASY:  # A calm link has time to let some pairs expire.
-        needed_ns = power_of_two(_slow_filling_ns(source, at_once) + 16 * slow_ns)
+        needed_ns = power_of_two(least_ns)
     else:
         needed_ns = power_of_two(8 * _filling(source, at_once)[0] + 40 * slow_ns)
-    fresh_ns = min(link.decay_ms * MS * FRESH_DECAYS, _testable_ns(source))
+    for warm_ns in testable_ns, link.decay_ms * MS * STALE_DECAYS * _BEFORE_STALE:
+        if least_ns <= warm_ns < needed_ns and _warmth_helps(source, at_once, int(warm_ns)):
+            needed_ns = int(warm_ns)  # A longer life would cost the warm memory.
+    fresh_ns = min(link.decay_ms * MS * FRESH_DECAYS, testable_ns)
     enough_ns = min(max(int(fresh_ns), needed_ns), LONGEST_LIFE_NS)
     life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
     return max(min(int(life_ns * (1 - MAX_DRIFT)), enough_ns), 1)
@@ -470,6 +476,12 @@ def _filling(source: Emitters, pairs: int) -> Cumulants:
 def _slow_filling_ns(source: Emitters, pairs: int) -> float:
     mean_ns, variance, _ = _filling(source, pairs)
     return mean_ns + 4 * math.sqrt(variance)
+
+
+def _warmth_helps(source: Emitters, pairs: int, life_ns: int) -> bool:
+    """A set that needs most of the memory comes more surely from an empty one than a warm one."""
+    if_empty_ns = _slow_filling_ns(source, pairs) + 4 / source.rate_beside(0)
+    return gathering(source, 0, pairs, life_ns, life_ns).risk(if_empty_ns, 0, math.inf) < 0.002
 
 
 @lru_cache(maxsize=256)
