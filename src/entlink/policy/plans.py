@@ -63,6 +63,8 @@ _EITHER = 0.15
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
 _UNTRIED_NS = 3 * MS
 """A few pings cannot rule out hand-overs of about this length."""
+_STALL_NS, _RISK_FOR_STALLS = 8 * MS, 0.002
+"""Stalls are too rare to show in a link's delays. A set takes up to this risk to outlast one."""
 _NEGLIGIBLE = 1e-4
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
@@ -364,7 +366,7 @@ def _plan(
     # Halves from under an earlier cut-off can be near their end, however long this one is.
     margin_ns = max(margin_ns, min(hand_over.exceeded_by(max(1 / worth, 1e-3)), life_ns / 50))
     if worth == EASY:  # Now and then a process stalls for far longer.
-        margin_ns = max(margin_ns, life_ns / 16)
+        margin_ns = max(margin_ns, _margin_for_stalls(source, terms, life_ns))
     if worth > BARE:  # Life that gathering does not need goes to delays that pings have not shown.
         ample_ns = 8 * max(hand_over.slow_ns, MS)
         unneeded_ns = life_ns - _slow_filling_ns(source, batch) - ample_ns
@@ -430,6 +432,17 @@ def _plan(
         hand_over_ns=delays.hand_over_ns,
         worth=worth,
     )
+
+
+@lru_cache(maxsize=256)
+def _margin_for_stalls(source: Emitters, terms: Terms, life_ns: int) -> float:
+    """A plain set outlasts a usual stall, if it then still meets its deadline easily."""
+    narrow_ns, wide_ns = life_ns / 16, min(life_ns // 5, _STALL_NS)
+    is_plain = terms.together and terms.start_ms is None and not (terms.periods or source.rise)
+    if wide_ns <= narrow_ns or not is_plain:
+        return narrow_ns
+    late = gathering(source, 0, terms.pairs, life_ns - wide_ns, life_ns).risk(terms.deadline_ns)
+    return wide_ns if late < min(_RISK_FOR_STALLS, (1 - terms.confidence) / 25) else narrow_ns
 
 
 def least_patience_ns(source: Emitters) -> int:

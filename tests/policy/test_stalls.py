@@ -1,0 +1,27 @@
+"""A calm link keeps life in hand for a process that stalls, where a set can afford that."""
+
+import pytest
+
+from entlink.model.delays import Delay, Delays
+from entlink.model.orders import Terms
+from entlink.model.time import MS, US
+from entlink.policy.plans import EASY, FAIR, plan_for
+from tests.support.virtual import link
+
+QUICK = Delays(herald=Delay(300 * US, 400 * US), taking=Delay(200 * US, 300 * US))
+
+
+@pytest.mark.parametrize(
+    ("deadline_ms", "confidence", "worth", "is_wide"),
+    [
+        (300, 0.95, EASY, True),
+        (100, 0.95, EASY, False),
+        (200, 0.999, EASY, False),
+        (300, 0.95, FAIR, False),
+    ],
+)
+def test_only_a_set_with_time_to_spare_outlasts_a_stall(deadline_ms, confidence, worth, is_wide):
+    calibration = link(qubits=16, decay_ms=400).calibration
+    terms = Terms("keep", 8, 0.9, deadline_ms, together=True, confidence=confidence)
+    margin_ns = plan_for(calibration, 1.0, terms, QUICK, worth).recipe.margin_ns
+    assert margin_ns > 7 * MS if is_wide else margin_ns < 4 * MS
