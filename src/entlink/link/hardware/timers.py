@@ -23,7 +23,7 @@ def shortfall_ns_of(terms: Terms, grace_ns: int) -> int:
     return max(int(terms.hold_ns * _DRIFTED) - grace_ns, 0)
 
 
-@lru_cache(maxsize=256)
+@lru_cache(maxsize=32)
 def needs_set_timer(terms: Terms, life_ns: int, link: Calibration) -> bool:
     """Lone pairs are mostly bound while they are young, so they need one only if they are brief.
 
