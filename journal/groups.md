@@ -51,6 +51,17 @@ These figures are from the virtual cluster. Each link has 5 sensing orders a sec
 | Give each application that limit | Two floods cut the sensing orders from 94% to between 50 and 76%. |
 | Share the limit, and give a third of it to a flow whose groups nearly all meet it | This was added. One flood leaves 88 to 93%, and two leave 86 to 93%. A flood gets about half as many groups, and 4 groups a second of 2 × 4 are not cut. |
 
+Six more seeds then gave these parts of the sensing orders that are served without groups, with the floods' groups in 30 s in brackets.
+
+| The part of the limit that a flood gets | One flood of 2 × 8 in 600 ms | Two of 2 × 4 in 200 ms | Two of 2 × 8 in 1 s |
+|---|---|---|---|
+| a third | 92.6% (26) | 92.9% (91) | 84.7% (32) |
+| a quarter, which was chosen | 93.8% (23) | 93.3% (75) | 88.4% (27) |
+| a twelfth, with a flood recognised twice as fast | 96.4% (10) | 94.6% (38) | 93.7% (16) |
+
+So this only trades one for the other. A group of 2 × 8 keeps out about 0.7 orders however rare it is, because an order must assume that every booked round will run.
+An application with five ordinary orders a second costs the same victim under 2%. Doing better needs rounds that can give way, and then a leg's stated chance would not hold.
+
 A lower limit for everybody was not tried, as the targets on busy links already use over half of it. Cutting only the time with rounds booked left floods of 8 pairs as harmful as before.
 
 ## Real processes

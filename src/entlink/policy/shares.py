@@ -35,7 +35,7 @@ _HOARDING = 0.25
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
 _MOST_FOR_GROUPS, _MOST_IN_ROUNDS, _GROUPS_LIMITED_NS = 0.2, 0.45, 30 * SECOND
-_FLOOD_CUT, _LATEST_GROUP = 3, 0.15
+_FLOOD_CUT, _LATEST_GROUP = 4, 0.15
 """A flood of groups gets so many times less. The latest group has this weight in `flooding`."""
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
