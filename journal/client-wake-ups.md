@@ -61,6 +61,8 @@ A longer wait would spare more of them, but would weaken that bound.
 | Slots for the session's objects | We saw no gain. |
 | The blocking client's thread sets the timer for a caller's lines in advance. | It saved one sleep in eleven, and no CPU that we could measure. |
 | A node names a hold's halves only after their pairs have left. | It saved 15 µs of a hand-over, but left a hold half made while alarms could ring. |
+| A patient receiver's `incoming` waits for the order's first pairs. | A prototype gave 0.97 and 0.98, and a third run was spoiled. That did not pay for a `receive` that returns later. |
+| The library reads the clock through the C module. | The profile gives it 1.5%, and three runs side by side could not show that. |
 | A cheaper refusal | At twenty times the load, placing an order takes the generator about 35 µs. That is little beside an admitted order's 850. |
 
 **Two wake-ups of the nodes for a set's lines are not enough.** Each end's release needs one, at the end of its hold. The verdict must follow the receiver's `ack`, so one of those two needs a third.

@@ -112,6 +112,16 @@ which orders had met no such wait. These are the medians of two rounds, of 57 to
 That selection favours quick orders, and the rounds differ by up to 1.5 ms, so a smaller wait in the node would not show. One must exist: a program of 200 operations takes about 1.2 ms of the node's only thread.
 In two rounds on quieter cores, the flood on 2 qubits added 0.9 and 0.2 ms to the median of all orders, and the others added nothing.
 
+`benchmarks/busy_processor.py` then measured this on a quiet machine of 32 cores. The node had named each operation's qubits five times, and tested types with `isinstance` and `match`, which are slow for structs.
+Doing that once, with a table by type, took those steps for 200 operations from about 390 to 100 µs. These are the milliseconds that a flood added to the median order, in three alternating runs.
+
+| Operations in a program | Before | After |
+|---|---|---|
+| 200 | 0.90, 0.41, 0.45 | 0.21, 0.11, 0.24 |
+| 6 | 0.85, 0.76, 0.48 | 0.47, 0.52, 0.51 |
+
+A short program costs the node 0.2 ms, nearly all of it in its turns and messages. A limit of 1,000 a second for programs that move no half showed no gain on two cores, and was not kept. It was not tried on a quiet machine.
+
 ## Searching seeds
 
 The draw `programs` found nothing in 4,000 seeds, so I planted faults to see what it can find in 200. The label on the wrong end's parcel failed 64.

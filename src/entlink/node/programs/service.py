@@ -35,7 +35,7 @@ MAX_NOTED_CLIENTS = 4096
 MOVE_WITHIN_NS = SECOND
 """A half whose device has not answered by then is gone."""
 PROGRAM_PRICE_NS, OPERATION_PRICE_NS = 100 * US, 40 * US
-"""Each is several times what the node spends, so programs leave most of its time to orders."""
+"""A long program costs the node far less than its price, and a short one about half of it."""
 _CREDIT_NS = 4 * MS
 _SILENT = "no processor answers"
 
