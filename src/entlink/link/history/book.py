@@ -274,7 +274,7 @@ class Book(metaclass=Slotted):
             yield self.paired
         if self.drains.count:
             yield self.drains
-        yield from map(Untold, (*self.untold_copies, *self.untold))
+        yield from self.untold_copies.entries() + self.untold.entries()
         for order in self.open.values():
             yield OrderOpened(order.record)
             yield from order.outcomes.values()

@@ -6,8 +6,10 @@ They outlast the archive, so a client that is cut off for any time still learns 
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
+from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
+from entlink.link.history.entries import Untold
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 
@@ -20,16 +22,30 @@ Past this limit, the orders of the earliest such client are dropped first.
 Client = tuple[str, str]
 """An application, and one of its clients."""
 
+_encode, _decode = msgpack.Encoder().encode, msgpack.Decoder(Record).decode
+
+
+class EncodedUntold(Untold, frozen=True, gc=False):
+    """Every checkpoint writes all of these, so each record is encoded only once."""
+
+    record: Raw  # type: ignore[assignment]
+
+    def decoded(self) -> Record:
+        return _decode(self.record)
+
 
 class UntoldOrders:
     def __init__(self, node: str) -> None:
-        self.by_client: dict[Client, dict[int, Record]] = {}  # then by opening stamp
+        self.by_client: dict[Client, dict[int, EncodedUntold]] = {}  # then by opening stamp
         self._node = node
         self._away: set[Client] = set()
         self._sizes: Counter[tuple[str, bool]] = Counter()  # by application, and whether away
 
     def __iter__(self) -> Iterator[Record]:
-        return (record for records in self.by_client.values() for record in records.values())
+        return (entry.decoded() for entry in self.entries())
+
+    def entries(self) -> list[EncodedUntold]:
+        return [entry for entries in self.by_client.values() for entry in entries.values()]
 
     def add(self, record: Record) -> None:
         """A holder knows its outcome, so it is owed only what one of the ends has lost."""
@@ -47,7 +63,8 @@ class UntoldOrders:
         if self._sizes.get(group := self._group(client), 0) >= MAX_UNTOLD:
             self._make_room(group, 1)
             group = self._group(client)
-        self.by_client.setdefault(client, {})[record.opened] = _slim(record)
+        entry = EncodedUntold(Raw(_encode(_slim(record) if record.commits else record)))
+        self.by_client.setdefault(client, {})[record.opened] = entry
         self._sizes[group] = self._sizes.get(group, 0) + 1
 
     def size(self, client: Client) -> int:
@@ -65,7 +82,8 @@ class UntoldOrders:
 
     def find(self, app: str, name: str, opened: int) -> Record | None:
         found = (each.get(opened) for client, each in self.by_client.items() if client[0] == app)
-        return next((record for record in found if record and record.ticket.name == name), None)
+        records = (entry.decoded() for entry in found if entry)
+        return next((record for record in records if record.ticket.name == name), None)
 
     def drop(self, client: Client, openings: Iterable[int]) -> None:
         if (records := self.by_client.get(client)) is None:
@@ -94,8 +112,6 @@ def _has_losses(record: Record) -> bool:
 
 def _slim(record: Record) -> Record:
     """A copy with only those of the record's pairs whose IDs name the ends of a voided run."""
-    if not record.commits:
-        return replace(record)
     ends = {each.through for each in record.cursors} | {
         end - 1 for end in record.notes.voided_through
     }

@@ -98,15 +98,17 @@ class OwedReports:
         if not (records and is_due):
             return
         if connection is None:
-            self._drop_if_dead(untold, who, records)
+            self._drop_if_dead(untold, who)
         elif connection.pongs:  # which came after the requests that it repeated
             self._asked[untold, who] = Check(connection, connection.probe(now)), list(records)
 
-    def _drop_if_dead(self, untold: UntoldOrders, who: Client, records: dict[int, Record]) -> None:
-        end, last = self._end, next(reversed(records.values()))
+    def _drop_if_dead(self, untold: UntoldOrders, who: Client) -> None:
+        end, entries = self._end, untold.by_client[who].values()
+        last = next(reversed(entries)).decoded()
         side = LinkOrder.at(end.host.node, last).side
         if end.host.is_alive(last.seat(side).lifeline) is False:
-            untold.drop(who, [r.opened for r in records.values() if not _is_inherited(r, side)])
+            records = (entry.decoded() for entry in entries)
+            untold.drop(who, [r.opened for r in records if not _is_inherited(r, side)])
 
 
 def _is_inherited(record: Record, side: int) -> bool:
