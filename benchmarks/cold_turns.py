@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from entlink._native import use_compact_heap, use_huge_pages
-from entlink.runtime.compact import load_compactly
+from entlink.runtime.compact import gather, load_compactly
 
 PROCESSES_A_CPU, UNTIMED_ORDERS, TIMED_ORDERS, SETTING_UP_S = 10, 3, 21, 6
 spent_ns = 0
@@ -43,6 +43,7 @@ def measure(start_at):
     for name in "_read_datagrams", "_read_stream", "_synced":
         setattr(NodeProcess, name, timed(getattr(NodeProcess, name)))
     Node.advance, take_turn = timed(Node.advance), NodeProcess._take_turn
+    gather()
     rehearse()
     NodeProcess._take_turn = lambda process: os.sched_yield() or take_turn(process)
     heap.prepare_to_share()

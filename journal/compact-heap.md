@@ -42,7 +42,7 @@ We expected 2 MB a node and got 0.9, presumably as later work copies many of the
 
 ## A second look at memory
 
-The whole metro took 5.5 GB. A node had 6.3 MB in the compact heap and 6.4 outside it, and would need 9.1 in all for 4 GB. **Nothing that we tried gets there.**
+The whole metro took 5.5 GB. A node had 6.3 MB in the compact heap and 6.4 outside it, and would need 9.1 in all for 4 GB. **Nothing that we tried then got there.** [A later attempt](shared-pages.md) saved a third.
 
 | A node's private memory outside the compact heap | MB |
 |---|---|

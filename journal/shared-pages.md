@@ -29,6 +29,25 @@ The figures are a node's mean private memory after about 10 s of `tidewater --sc
 
 Stations no longer read the unused parts of their simulators' files, which saves 65 MB on the metro. On Python 3.14 each function's annotations are a function too, and a node's code fell from 7.3 MB to 4.9.
 
+## Winning back the CPU
+
+That version (e9fa53bb) took 3 to 5% more of the nodes' CPU. A node's own objects now lay beyond two huge pages, and too few nodes filled a third. Each figure is the mean of three to five runs of 20 s side by side, on three busy cores. Single runs differed by up to 10%.
+
+| Variant | Nodes' CPU, against that version | Memory of about 30 nodes |
+|---|---|---|
+| No huge pages, and the heap's pages shared again too | 1.11 | 0.94 |
+| Always a third huge page | 0.95 | 1.05 |
+| The heap's first 1.1 MB in small pages, so that its end is in huge ones | 1.005 | 0.99 |
+| That, and the allocator prefetches its next block | 1.02 | 0.99 |
+
+So huge pages matter, and it does not help to leave out an arbitrary part. The part in small pages must be the one that orders do not use.
+
+The launcher now traces its rehearsal. Only the code that orders ran goes in the heap. The start's code and the rest go in an *annex* of small pages, which a node can share again. Classes' tables move out too.
+The heap has 3.6 MB at the fork, where it had 4.7, so most of a node's own objects fit in two huge pages. A node has about 8.1 MB of its own.
+Against the code before any of this, four runs of 40 nodes gave **0.996 of the CPU** (0.97 to 1.01), 1.00 of the hand-over's median and 0.91 of its p99.
+
+Two guesses were wrong. Python's own allocator made a poor annex, as it sorts blocks by size, and a node took 0.4 MB more. And `code.replace` leaves a cached copy of the bytecode on the *old* object, which wasted 0.55 MB of the heap until we made that copy beforehand.
+
 ## Why it is safe
 
 We had rejected the file before, as it changes mappings under the allocators. These are the hazards that we found.
@@ -44,8 +63,8 @@ We had rejected the file before, as it changes mappings under the allocators. Th
 
 ## What it costs
 
-- Dropping takes about 1.5 ms. A node does it when it first serves, after a reload, and with each minute's collection.
-- The scout adds about 0.2 s to the start of a machine with 16 parts or more. If it fails, the nodes only take more memory.
+- Dropping takes about 1.5 ms. A node does it when it first serves, after a reload, and every ten minutes.
+- The scout adds about 0.2 s to the start of a machine with 16 parts or more, and the traced rehearsal a little more. If the scout fails, the nodes only take more memory.
 - A node that `entlink node` starts has no parent, and gains only the smaller heap.
 
 ## What we did not build

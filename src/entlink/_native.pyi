@@ -20,6 +20,9 @@ def now_ns() -> int:
 def use_compact_heap(is_on: bool, /) -> bool:
     """Say whether new objects are to go in the compact heap. Returns whether they did before."""
 
+def use_annex() -> None:
+    """Put new objects in the heap's annex, until the next call of `use_compact_heap`."""
+
 def use_huge_pages() -> int:
     """Move the compact heap to huge pages, if the kernel has any. Returns its size in bytes."""
 

@@ -41,13 +41,14 @@ def test_freed_blocks_are_used_again():
 
 def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_three_huge_pages():
     run("""
-        from entlink.runtime.compact import load_compactly
+        from entlink.runtime.compact import gather, load_compactly
 
         load_compactly()
         names_bytes = use_huge_pages()
         import decimal
         assert use_huge_pages() == names_bytes < 1 << 19
         import entlink.runtime.parts.node_host
+        gather()
         assert 1 << 20 < use_huge_pages() < 5 << 20
         assert not use_compact_heap(False)
     """)
@@ -55,7 +56,7 @@ def test_only_the_code_of_turns_is_loaded_there_and_it_leaves_room_in_three_huge
 
 def test_code_in_the_heap_keeps_its_lines_names_and_texts():
     run("""
-        from entlink.runtime.compact import load_compactly
+        from entlink.runtime.compact import gather, load_compactly
 
         def described(code):
             inner = [described(c) if hasattr(c, "co_code") else c for c in code.co_consts]
@@ -66,6 +67,9 @@ def test_code_in_the_heap_keeps_its_lines_names_and_texts():
 
         load_compactly()
         from entlink.node import node
+        loaded = node.Node.advance.__code__
+        gather()
+        assert node.Node.advance.__code__ is not loaded
         compiled = inside(node.__spec__.loader.get_code(node.__name__), "Node")
         for name in "advance", "_may_pause", "stop":
             assert described(vars(node.Node)[name].__code__) == described(inside(compiled, name))
@@ -83,9 +87,9 @@ def test_the_scout_finds_the_code_of_a_start_and_leaves_nothing_behind(tmp_path)
 
         tempfile.tempdir = {str(tmp_path)!r}
         used, unused = start_node.__code__, save_network.__code__
-        compact.gather(scout.code_of_a_start(lambda: None, patience_s=100))
+        compact.gather(set(), scout.code_of_a_start(patience_s=100))
         assert start_node.__code__ == used and start_node.__code__ is not used
         assert save_network.__code__ is unused and not os.listdir(tempfile.tempdir)
         tempfile.tempdir += "/absent"
-        assert not scout.code_of_a_start(lambda: None)
+        assert not scout.code_of_a_start()
     """)

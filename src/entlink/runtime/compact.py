@@ -4,12 +4,14 @@ import gc
 import marshal
 import os
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from inspect import CO_OPTIMIZED
 from types import CodeType, FunctionType, ModuleType
-from typing import NamedTuple
+from typing import Any
 
-from entlink._native import use_compact_heap
+from entlink._native import use_annex, use_compact_heap
 
 _PACKAGES = "hardware", "link", "model", "node", "policy", "runtime.io", "storage", "wire"
 _OF_TURNS = (*[f"entlink.{name}." for name in _PACKAGES], "entlink.runtime.parts.node_host")
@@ -30,48 +32,112 @@ _SELDOM_RUN = tuple(
     for package, modules in _SELDOM_RUN_BY_PACKAGE.items()
     for module in modules.split()
 )
-"""These stay outside, so that the rest and a node's own objects fit in about two huge pages."""
+"""These modules' classes and functions stay outside."""
+_NOT_REHEARSED = tuple(
+    f"entlink.{name}" for name in ("runtime.", "storage.", "link.load", "link.capacity")
+)
+"""Virtual time has no sockets, files or stopwatch, so it cannot show what these run often."""
 _OF_OTHERS = "entlink.lab", "entlink.client", "entlink.simulator", "entlink.station"
-_LEAST_SPACES_OF_PROSE = 3
 
 _names: list[str] = []
 """Python has one copy of each name, and writes to it. These are made in the heap beforehand."""
 
 
-class _Texts(NamedTuple):
-    """What a piece of code has only for tracebacks and readers. That can stay outside the heap."""
-
-    lines: bytes
-    qualified_name: str
-    prose: dict[int, str]
-    inner: dict[int, "_Texts"]
-    """Both tables go by the index of the constant."""
-
-
-def _split(code: CodeType) -> tuple[CodeType, _Texts]:
-    """Each use of an inner function or a comprehension writes to its name, so that stays."""
-    name = code.co_qualname if "." in code.co_qualname and "<" not in code.co_qualname else ""
-    texts, constants = _Texts(code.co_linetable, name, {}, {}), [*code.co_consts]
-    for index, constant in enumerate(constants):
-        if isinstance(constant, CodeType):
-            constants[index], texts.inner[index] = _split(constant)
-        elif isinstance(constant, str) and constant.count(" ") >= _LEAST_SPACES_OF_PROSE:
-            constants[index], texts.prose[index] = None, constant
-    short = code.co_name if name else code.co_qualname
-    return code.replace(co_consts=(*constants,), co_linetable=b"", co_qualname=short), texts
+def load_compactly() -> None:
+    """This applies to every later import. Call it before a node's code is loaded, then `gather`."""
+    names = _names_of_turns()
+    with _allocating(in_heap=True):
+        _names.extend(map(sys.intern, names.split()))
+    if PathFinder in sys.meta_path:
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder)
 
 
-def _join(code: CodeType, texts: _Texts) -> CodeType:
-    constants = [
-        _join(each, texts.inner[index]) if index in texts.inner else texts.prose.get(index, each)
-        for index, each in enumerate(code.co_consts)
-    ]
-    name = texts.qualified_name or code.co_qualname
-    return code.replace(co_consts=(*constants,), co_linetable=texts.lines, co_qualname=name)
+def gather(of_orders: Container[int] | None = None, of_a_start: Container[int] = ()) -> None:
+    """Move the code that orders run to the heap, and the rest of a node's code to the heap's annex.
+
+    Both sets have the `id`s of code objects. Without the first, orders may run any code of turns.
+    """
+    functions = [each for each in gc.get_objects() if isinstance(each, FunctionType)]
+    functions.sort(key=lambda function: id(function.__code__) in of_a_start)
+    for function, code in [(each, each.__code__) for each in functions]:  # This keeps the `id`s.
+        if (module := function.__module__ or "").startswith(_OF_OTHERS):
+            continue
+        is_hot = is_of_turns = _is_of_turns(module)
+        if of_orders is not None:
+            is_hot = id(code) in of_orders or (is_of_turns and module.startswith(_NOT_REHEARSED))
+        if is_hot or is_of_turns or id(code) in of_a_start:
+            _copy(code)  # The old code caches what copying needs, which must not be in the heap.
+            with _allocating(in_heap=True):
+                if not is_hot:
+                    use_annex()
+                function.__code__ = _copy(code)
+
+
+@contextmanager
+def noting(ran: set[int]) -> Iterator[None]:
+    """Add the `id` of each code object that runs meanwhile."""
+    other_tracer = sys.gettrace()
+    sys.settrace(lambda frame, _event, _value: ran.add(id(frame.f_code)))
+    try:
+        yield
+    finally:
+        sys.settrace(other_tracer)
+
+
+@contextmanager
+def _allocating(*, in_heap: bool) -> Iterator[None]:
+    was_in_heap = use_compact_heap(in_heap)
+    try:
+        yield
+    finally:
+        use_compact_heap(was_in_heap)
+
+
+def _copy(value: Any) -> Any:
+    """Only what running the code touches is copied. Its prose and its table of lines stay."""
+    if isinstance(value, CodeType):
+        name = value.co_qualname  # Each making of an inner function writes to that.
+        return value.replace(
+            co_consts=(*map(_copy, value.co_consts),),
+            co_names=(*value.co_names,),
+            co_qualname=_copy(name) if "<" in name else name,
+        )
+    is_prose = isinstance(value, str) and value.count(" ") > 2
+    return value if is_prose else marshal.loads(marshal.dumps(value))
+
+
+def _with_constants_in_heap(value: Any) -> Any:
+    """The constants of a module's or a class's own code become its variables and defaults."""
+    if not isinstance(value, CodeType):
+        with _allocating(in_heap=True):
+            return _copy(value)
+    if value.co_flags & CO_OPTIMIZED:  # It is a function's.
+        return value
+    return value.replace(co_consts=(*map(_with_constants_in_heap, value.co_consts),))
 
 
 def _is_of_turns(module: str) -> bool:
     return module.startswith(_OF_TURNS) and not module.startswith(_SELDOM_RUN)
+
+
+def _names_in(values: Iterable[object]) -> Iterator[str]:
+    for value in values:
+        if isinstance(value, CodeType):
+            yield from _names_in(value.co_names + value.co_consts)
+        elif isinstance(value, str) and value.isidentifier():
+            yield value
+
+
+def _names_of_turns() -> str:
+    """They are joined, so that no name outlasts this call."""
+    names: dict[str, None] = {}
+    root = os.path.dirname(os.path.dirname(__file__))
+    for folder, _, files in os.walk(root):
+        for path in (os.path.join(folder, file) for file in files if file.endswith(".py")):
+            module = f"entlink{path[len(root) : -len('.py')]}".replace(os.sep, ".")
+            if _is_of_turns(module):
+                names |= dict.fromkeys(_names_in([SourceFileLoader(module, path).get_code(module)]))
+    return " ".join(names)
 
 
 def _drop_annotations(module: ModuleType) -> None:
@@ -82,40 +148,29 @@ def _drop_annotations(module: ModuleType) -> None:
                 del function.__annotations__
 
 
-def _names_in(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _names_in(constant)
-
-
-def _names_of_turns() -> str:
-    names: dict[str, None] = {}
-    root = os.path.dirname(os.path.dirname(__file__))
-    for folder, _, files in os.walk(root):
-        for path in (os.path.join(folder, file) for file in files if file.endswith(".py")):
-            module = f"entlink{path[len(root) : -len('.py')]}".replace(os.sep, ".")
-            if _is_of_turns(module) and (code := SourceFileLoader(module, path).get_code(module)):
-                names |= dict.fromkeys(_names_in(code))
-    return " ".join(names)
+def _move_class_tables_out(module: ModuleType) -> None:
+    """Python caches what it finds in a class's table, and so seldom reads that."""
+    with _allocating(in_heap=False):
+        for each in vars(module).values():
+            if isinstance(each, type) and each.__module__ == module.__name__:
+                (table,) = gc.get_referents(vars(each))
+                entries = [*table.items()]
+                table.clear()
+                table.update(entries)
 
 
 class _Loader(SourceFileLoader):
     def exec_module(self, module: ModuleType) -> None:
-        """The compiler runs outside the heap, as its garbage would leave holes."""
-        was_compact = use_compact_heap(False)
-        try:
-            if _is_of_turns(self.name) and (code := self.get_code(self.name)):
-                code, texts = _split(code)
-                frozen = marshal.dumps(code)
-                del code  # Otherwise its names would stay where they are.
-                use_compact_heap(True)
-                exec(_join(marshal.loads(frozen), texts), vars(module))
-                _drop_annotations(module)
-            else:
-                super().exec_module(module)
-        finally:
-            use_compact_heap(was_compact)
+        with _allocating(in_heap=False):
+            code = self.get_code(self.name)
+            assert code
+            if _is_of_turns(self.name):
+                code = _with_constants_in_heap(code)
+        with _allocating(in_heap=_is_of_turns(self.name)):
+            exec(code, vars(module))
+        if _is_of_turns(self.name):
+            _drop_annotations(module)
+            _move_class_tables_out(module)
 
 
 class _Finder(PathFinder):
@@ -127,34 +182,3 @@ class _Finder(PathFinder):
         if spec and type(spec.loader) is SourceFileLoader:
             spec.loader = _Loader(fullname, spec.loader.path)
         return spec
-
-
-def load_compactly() -> None:
-    """This applies to every later import, so call it before a node's code is loaded."""
-    names = _names_of_turns()
-    was_compact = use_compact_heap(True)
-    _names.extend(map(sys.intern, names.split()))
-    use_compact_heap(was_compact)
-    if PathFinder in sys.meta_path:
-        sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder)
-
-
-def gather(ran: set[int]) -> None:
-    """Move these code objects to the heap, unless they are there, or are not a node's."""
-    functions = [
-        each
-        for each in gc.get_objects()
-        if isinstance(each, FunctionType) and id(each.__code__) in ran
-        if not (_is_of_turns(module := each.__module__ or "") or module.startswith(_OF_OTHERS))
-    ]
-
-    def copy(code: CodeType) -> CodeType:
-        constants = (
-            copy(c) if isinstance(c, CodeType) and id(c) in ran else c for c in code.co_consts
-        )
-        return code.replace(co_consts=(*constants,))
-
-    was_compact = use_compact_heap(True)
-    for function in functions:
-        function.__code__ = copy(function.__code__)
-    use_compact_heap(was_compact)

@@ -75,7 +75,10 @@ def give_back() -> None:
     use_huge_pages()  # The heap may have grown, or the kernel may have had none at the start.
 
 
-def share_again() -> None:
-    """A node's start copies many of its parent's pages that its turns never write to."""
+def share_again() -> bool:
+    """A node's start copies many of its parent's pages that its turns never write to.
+
+    Returns whether any could be dropped.
+    """
     _clear_method_cache()  # A name's page differs from the parent's while the name is there.
-    pages.share_again()
+    return pages.share_again() > 0

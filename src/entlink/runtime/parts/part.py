@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import itertools
 import logging
 import os
 import random
@@ -36,6 +37,8 @@ from entlink.system.paths import exists
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
 GC_EVERY_NS = 60 * SECOND
+SHARE_EVERY = 10
+"""A node shares its pages again at every so many collections, which costs it about 2 ms."""
 MAX_REPORTED_LINKS = 100
 EXIT_GRACE_S = 5
 """A process that a driver keeps from ending is killed after this long."""
@@ -180,6 +183,7 @@ class _Part:
 
         phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)
         collect_at = NEVER if is_hardware(self._name) else linux.now_ns() + phase_ns
+        collections = itertools.count(1)
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
             self._obey(host)
@@ -189,7 +193,8 @@ class _Part:
                 wake_at = turn()
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
                     heap.give_back()
-                    heap.share_again()
+                    if next(collections) % SHARE_EVERY == 0:
+                        heap.share_again()
                     collect_at = max(collect_at, linux.now_ns()) + GC_EVERY_NS
                 wait(wake_at)
         host.stop()
@@ -215,8 +220,7 @@ class _Part:
             error, self._reload_error = self._reload_error or host.new_trouble(), None
             unready = host.unready_links()
             if self._is_starting_node and not unready:
-                self._is_starting_node = False
-                heap.share_again()
+                self._is_starting_node = not heap.share_again()
             self._report(PartStatus(unready[:MAX_REPORTED_LINKS], error))
 
     def _answer(self, host: CoreHost, question: Question, caller: Caller) -> None:

@@ -65,9 +65,9 @@ class Launcher:
     def serve(self) -> None:
         warden = self._warden
         if len(warden.held_parts if warden else self._fleet.parts) >= REHEARSES_FOR_PARTS:
-            rehearsal = importlib.import_module(REHEARSAL)
-            compact.gather(scout.code_of_a_start(rehearsal.greet))
-            rehearsal.rehearse()
+            _rehearse()
+        else:
+            compact.gather()
         heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))
@@ -118,6 +118,16 @@ class Launcher:
                 self._fleet.reload()
         except NetworkError as error:
             log.error("kept the old configuration: %s", error)
+
+
+def _rehearse() -> None:
+    """Find out which code a node runs and when, lay it out for that, and have it specialised."""
+    rehearse = importlib.import_module(REHEARSAL).rehearse
+    of_orders, of_a_start = set[int](), scout.code_of_a_start()
+    with compact.noting(of_a_start):
+        rehearse(rounds=2, around_orders=compact.noting(of_orders))
+    compact.gather(of_orders, of_a_start)
+    rehearse()
 
 
 def main(fd: int, owner_pid: int) -> None:
