@@ -135,3 +135,16 @@ def test_an_outcome_does_not_wait_for_the_cancellations_at_the_end(tmp_path, mon
     write_scenario(Scenario([link], orders), tmp_path / "in")
     options = "--out", str(tmp_path / "out"), "--generators", "1", "--drain", "0.1"
     assert main(["bench", str(tmp_path / "in"), *options]) == 0
+
+
+def test_an_alarm_that_strikes_the_last_ones_handler_records_no_time_twice(monkeypatch):
+    records, nested = [], []
+    monkeypatch.setattr(freezes, "signal", Mock())
+    monkeypatch.setattr(freezes, "linux", Mock(now_ns=lambda: 50 * MS))
+    cpu = Mock(thread_time_ns=int, clock_gettime_ns=lambda _: (nested and nested.pop()()) or 0)
+    monkeypatch.setattr(freezes, "time", cpu)
+    watch = freezes.FreezeWatch(records.append)
+    watch.expect(0, 0)
+    nested.append(watch._on_alarm)
+    watch._on_alarm()
+    assert [(record.t, record.until) for record in records] == [(0, 50 * MS)]

@@ -8,6 +8,7 @@ from entlink.client import outbox
 from entlink.model.physics import Z
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
+from tests.client.test_groups import once_admitted
 from tests.support import scripted_node
 from tests.support.scripted_node import Script
 
@@ -20,7 +21,7 @@ def test_correct_is_false_for_a_qubit_that_is_gone_even_if_it_needed_no_turn(clu
         Client(cluster.credential("b", "bob")) as bob,
     ):
         bob.accept("*/alice")
-        order = alice.create_keep("b", "bob", **KEEP)
+        order = once_admitted(lambda: alice.create_keep("b", "bob", **KEEP))
         theirs, ours = next(bob.receive()), next(order)
         for client, block in ((alice, ours), (bob, theirs)):
             assert client.correct(block)

@@ -68,10 +68,10 @@ class FreezeWatch:
 
     def _on_alarm(self, *_: object) -> None:
         now, cpu_ns = linux.now_ns(), time.thread_time_ns()
+        ticks_ns = time.clock_gettime_ns(TICKS_CLOCK)  # The next alarm can strike in any call.
         since, cpu_before_ns, ticks_before_ns = self._since
         if now < since:
             return
-        ticks_ns = time.clock_gettime_ns(TICKS_CLOCK)
         self._since = now, cpu_ns, ticks_ns
         ran_until = min(since + cpu_ns - cpu_before_ns, now)
         was_seen_running = ticks_ns - ticks_before_ns > LONGEST_TICK_NS
