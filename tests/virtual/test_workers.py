@@ -10,6 +10,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.lab.virtual.timing import Timing
+from entlink.link.load import Load
 from entlink.node.workers import routes, switchboard
 from entlink.node.workers.division import Division
 from entlink.wire import channel
@@ -445,3 +446,18 @@ def test_a_returning_crowd_makes_no_client_on_the_hubs_machine_seem_far(clients,
 
     assert seems_far_after_its_next_pong() == {not is_local or clients == 2}
     assert [seems_far_after_its_next_pong() for _ in range(3)][-1] == {True}
+
+
+@pytest.mark.parametrize(("for_s", "every_s", "excused"), [(0.5, 3, 3), (0.5, 1, 1), (0.1, 3, 0)])
+def test_only_a_long_and_rare_pause_is_kept_out_of_the_cost_of_orders(
+    cluster, monkeypatch, for_s, every_s, excused
+):
+    cluster.run(2)
+    excuses = []
+    monkeypatch.setattr(Load, "note_recovery", lambda load, _: excuses.append(load))
+    for _ in range(3):
+        cluster.app(HUB).order("z", key(60, deadline_ms=280))  # Its deadline sets a timer.
+        cluster.run(0.02)
+        cluster.inject("pause", HUB, for_s=for_s)
+        cluster.run(every_s)
+    assert excuses.count(cluster.nodes[HUB].worker_of("z").node.load) == excused

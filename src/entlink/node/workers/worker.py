@@ -13,7 +13,7 @@ import msgspec
 from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.names import link_name
-from entlink.model.time import MS
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.node import Node, Output
 from entlink.node.workers import messages
 from entlink.node.workers.board import SharedIncoming
@@ -35,6 +35,8 @@ WORKERS = ".workers"
 _SETTLING_NS, _LONGEST_RECOVERY_NS = 200 * MS, 1500 * MS
 """How long a returning client keeps a hub busy, and how long after a start clients come back."""
 _CROWD = 32
+_PAUSE_NS, _RARE_NS = 200 * MS, 2 * SECOND
+"""A worker that is so late has stood still. If that recurs within this time, it lacks CPU."""
 
 _encode = msgspec.json.Encoder().encode
 _decode = msgspec.json.Decoder(Message).decode
@@ -78,7 +80,7 @@ class Worker(Node):
         self._outlets: dict[int, int] = {}  # the stream of messages to each worker
         self._reserving: list[SharedIncoming] = []
         self._has_new_input = False
-        self._started_at = now
+        self._started_at, self._resumed_at = now, -NEVER
 
         links, tell = self.links, self._tell
         self._names = names = ClaimingOrdering(
@@ -172,6 +174,14 @@ class Worker(Node):
         if (self._has_new_input or self._clients.outbox or self._links.stirred) and not output.more:
             output.wake_at = now
         return output
+
+    def _run_timers(self, now: int) -> None:
+        """The backlog of a pause, like that of a restart, shows nothing about what orders cost."""
+        if now - max(self._timers_at, self._timers_set_at) > _PAUSE_NS:
+            if now - self._resumed_at > _RARE_NS:
+                self.load.note_recovery(now + 2 * _SETTLING_NS)
+            self._resumed_at = now
+        super()._run_timers(now)
 
     def use_express(self, send: Callable[[Output, int], None]) -> None:
         super().use_express(lambda output, now: send(self._route(output, now), now))
