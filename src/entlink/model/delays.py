@@ -195,12 +195,12 @@ class Saves:
     The usual time is the mean. A median would miss a long wait that only one of the four has.
     """
 
-    __slots__ = ("_ended_at", "_quick_ns", "_recent", "_steps", "_waiting", "delay")
+    __slots__ = ("_ended_at", "_quick_ns", "_recent", "_steps", "_took_ns", "_waiting", "delay")
 
     def __init__(self) -> None:
         self.delay = Delay()
         self._recent: list[int] = []
-        self._ended_at = -NEVER
+        self._ended_at, self._took_ns = -NEVER, 0  # of the last sync that was counted
         self._waiting = _IDLE_WAITING  # the mean wait of urgent records, as a part of a sync
         self._steps = 0
         self._quick_ns = 0  # A quick disk's saves are no news if they take at most this long.
@@ -216,6 +216,7 @@ class Saves:
             return False
         recent, (old_usual, old_slow) = self._recent, self.delay
         since_ns, self._ended_at = now - self._ended_at, now
+        quicker_ns, self._took_ns = min(took_ns, self._took_ns), took_ns
         waiting = min(self._waiting, _IDLE_WAITING)  # Only an urgent record shows a wait.
         if was_urgent:
             waiting = waited_ns / max(took_ns, 1)
@@ -229,7 +230,8 @@ class Saves:
         is_usual = old_usual <= 2 * ns <= 3 * old_slow <= 6 * _SMALL_NS
         if is_usual and len(recent) % 4 and len(recent) > _SAMPLES // 2:
             return False
-        is_new_spell = min(recent[-2:]) > 3 * old_usual or 3 * max(recent[-2:]) < old_usual
+        # One slow sync makes two slow saves, so only two slow syncs begin a spell.
+        is_new_spell = 2 * quicker_ns > 5 * old_usual or 3 * max(recent[-2:]) < old_usual
         del recent[: -2 if is_new_spell else -_SAMPLES]
         if old_usual and len(recent) < 2:
             return False
