@@ -48,6 +48,9 @@ Against the code before any of this, four runs of 40 nodes gave **0.996 of the C
 
 Two guesses were wrong. Python's own allocator made a poor annex, as it sorts blocks by size, and a node took 0.4 MB more. And `code.replace` leaves a cached copy of the bytecode on the *old* object, which wasted 0.55 MB of the heap until we made that copy beforehand.
 
+The whole metro, at 0.4 of its load for 39 s, then took 4.01 GB. Three small changes together took that to **3.83 GB**. The parent replaces msgspec's cached keys, which lay all over its copy of the network file.
+It empties the method cache just before it fills the file. And a node drops its copies once more at its first collection.
+
 ## Why it is safe
 
 We had rejected the file before, as it changes mappings under the allocators. These are the hazards that we found.
@@ -63,7 +66,7 @@ We had rejected the file before, as it changes mappings under the allocators. Th
 
 ## What it costs
 
-- Dropping takes about 1.5 ms. A node does it when it first serves, after a reload, and every ten minutes.
+- Dropping takes about 1.5 ms. A node does it when it first serves, at its first collection, and after a reload. Doing it every minute cost about 0.5% of its CPU, by a profile.
 - The scout adds about 0.2 s to the start of a machine with 16 parts or more, and the traced rehearsal a little more. If the scout fails, the nodes only take more memory.
 - A node that `entlink node` starts has no parent, and gains only the smaller heap.
 

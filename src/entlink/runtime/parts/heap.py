@@ -7,6 +7,8 @@ import sys
 from functools import cache
 from typing import Any
 
+import msgspec
+
 from entlink._native import use_huge_pages
 from entlink.runtime.parts import pages
 from entlink.system.libc import libc
@@ -16,13 +18,12 @@ TUNABLES = "glibc.malloc.tcache_count=0"
 
 _CACHING = "entlink.policy.", "entlink.model."
 _SMALL_BLOCK_SIZES = range(16, 513, 16)
+_ENOUGH_KEYS = 2000
 _CHUNK_BYTES = 32
 """The size of `malloc`'s smallest chunk."""
 _MOST_HOLE_BYTES = 2 << 20
 _WHOLE_BYTES = 15 << 10
 """So much free memory in one piece is no hole. It is nearly a whole pool of Python's allocator."""
-
-_clear_method_cache = getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache
 
 
 def environment() -> dict[str, str]:
@@ -34,13 +35,19 @@ def environment() -> dict[str, str]:
 def prepare_to_share() -> None:
     """Before forking: remove the children's needless reasons to write to, and so copy, a page."""
     forget_plans()  # To look for their caches is to write to every module.
-    _clear_method_cache()  # To evict a name from it is to write to that name.
+    pages.clear_method_cache()  # What only it holds must be freed before the holes are filled.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
+    _fill_all_holes()
+    _replace_cached_keys()
+    _fill_all_holes()
+    pages.share()
+
+
+def _fill_all_holes() -> None:
     for size in _SMALL_BLOCK_SIZES:
         _fill_holes(ctypes.pythonapi["PyObject_Malloc"], size, size)
     _fill_holes(libc["malloc"], 1, _CHUNK_BYTES)
-    pages.share()
 
 
 def _fill_holes(allocate: Any, size: int, stride: int) -> None:
@@ -51,6 +58,12 @@ def _fill_holes(allocate: Any, size: int, stride: int) -> None:
             run_start = address
         if (last := address) - run_start >= _WHOLE_BYTES:
             return
+
+
+def _replace_cached_keys() -> None:
+    """msgspec keeps some keys of the JSON that it has read. To evict one is to write to it."""
+    for number in range(_ENOUGH_KEYS):
+        msgspec.json.decode(b'{"%d":0}' % number)
 
 
 @cache
@@ -68,17 +81,8 @@ def forget_plans() -> None:
 def give_back() -> None:
     """Otherwise a process keeps the most that it ever used, which creeps up for hours."""
     forget_plans()
-    _clear_method_cache()  # It keeps thousands of the names that C code makes for one look-up.
+    pages.clear_method_cache()  # It keeps thousands of names that C code makes for one look-up.
     gc.collect()  # Only a full collection empties CPython's free lists.
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
     use_huge_pages()  # The heap may have grown, or the kernel may have had none at the start.
-
-
-def share_again() -> bool:
-    """A node's start copies many of its parent's pages that its turns never write to.
-
-    Returns whether any could be dropped.
-    """
-    _clear_method_cache()  # A name's page differs from the parent's while the name is there.
-    return pages.share_again() > 0

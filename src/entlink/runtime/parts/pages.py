@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import sys
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -13,6 +14,8 @@ from entlink.system.libc import checked, libc
 _PLAIN_FLAGS = {b"rd", b"wr", b"mr", b"mw", b"me", b"ac", b"sd", b"dw"}
 """Memory with any other flag is special. It may be a stack, or have to be wiped at each fork."""
 
+clear_method_cache = getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache
+"""While that cache holds a name, the name's page differs from the file's."""
 _originals: dict[int, memoryview] = {}
 """The file's contents for each range that has been moved there, by the range's address."""
 
@@ -28,6 +31,7 @@ def share() -> None:
             file.truncate(total + (1 << 40))  # `realloc` may lengthen a mapping into this hole.
             flags = mmap.MAP_SHARED | mmap.MAP_POPULATE
             contents = memoryview(mmap.mmap(file.fileno(), total, flags, mmap.PROT_READ))
+            clear_method_cache()
             for start, size in ranges:
                 if move_to_file(start, size, file.fileno(), offset):
                     _originals[start] = contents[offset : offset + size]
@@ -39,6 +43,7 @@ def share_again() -> int:
     with suppress(OSError):
         if _originals and is_only_thread_awake():
             with open("/proc/self/pagemap", "rb", buffering=0) as pagemap:
+                clear_method_cache()
                 return sum(
                     drop_equal_copies(*each, pagemap.fileno()) for each in _originals.items()
                 )

@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import itertools
 import logging
 import os
 import random
@@ -29,7 +28,7 @@ from entlink.runtime.io.impairment import Impairment
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.logs import start_logging
-from entlink.runtime.parts import control, heap, locks
+from entlink.runtime.parts import control, heap, locks, pages
 from entlink.runtime.parts.control import FaultSchedule, PartOptions, PartStatus
 from entlink.runtime.parts.desk import Caller, Desk, DeskAnswer, Question
 from entlink.system.paths import exists
@@ -37,8 +36,6 @@ from entlink.system.paths import exists
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
 GC_EVERY_NS = 60 * SECOND
-SHARE_EVERY = 10
-"""A node shares its pages again at every so many collections, which costs it about 2 ms."""
 MAX_REPORTED_LINKS = 100
 EXIT_GRACE_S = 5
 """A process that a driver keeps from ending is killed after this long."""
@@ -183,7 +180,7 @@ class _Part:
 
         phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)
         collect_at = NEVER if is_hardware(self._name) else linux.now_ns() + phase_ns
-        collections = itertools.count(1)
+        is_settled = False
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
             self._obey(host)
@@ -193,8 +190,7 @@ class _Part:
                 wake_at = turn()
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
                     heap.give_back()
-                    if next(collections) % SHARE_EVERY == 0:
-                        heap.share_again()
+                    is_settled = is_settled or pages.share_again() > 0
                     collect_at = max(collect_at, linux.now_ns()) + GC_EVERY_NS
                 wait(wake_at)
         host.stop()
@@ -215,12 +211,12 @@ class _Part:
         if control.READ_SCHEDULE in signals:
             self._read_schedule(host)
         if signals & {control.RELOAD, control.READ_SCHEDULE} and not is_hardware(self._name):
-            heap.share_again()
+            pages.share_again()
         if control.REPORT in signals:
             error, self._reload_error = self._reload_error or host.new_trouble(), None
             unready = host.unready_links()
             if self._is_starting_node and not unready:
-                self._is_starting_node = not heap.share_again()
+                self._is_starting_node = not pages.share_again()
             self._report(PartStatus(unready[:MAX_REPORTED_LINKS], error))
 
     def _answer(self, host: CoreHost, question: Question, caller: Caller) -> None:
