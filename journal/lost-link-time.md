@@ -87,8 +87,10 @@ If other orders are waiting when the lead makes a grant, the ends now go on stor
 | Virtual, 8 seeds of 20 s: share of capacity | 0.8022 | 0.8035 |
 | Its modest orders, and kept | 96.0%, 99.5% | 96.1%, 99.5% |
 | Real, 6 links for 30 s, side by side on three busy cores, six seeds | 0.727, 0.749, 0.748, 0.728, 0.704, 0.626 | 0.728, 0.756, 0.758, 0.738, 0.676, 0.632 |
+| Real, all 16 links for 20 s, in turn on 14 free cores, two seeds | 0.790, 0.789 | 0.792, 0.788 |
 
-The real runs had hand-overs of 1.3 to 2.9 ms, and the fifth lost ground for a reason that we did not find. Storing on after every grant of a full link, whether or not an order waits, gained nothing in two seeds.
+So the gain is within the noise of real runs, and `crowded` still misses its 0.8. Its key order takes 0.18 of the link, so its ceiling is about 0.81. A third seed on the free cores is left out, as the host withheld a sixth of the machine.
+The runs on busy cores had hand-overs of 1.3 to 2.9 ms, and the fifth lost ground for a reason that we did not find. Storing on after every grant of a full link, whether or not an order waits, gained nothing in two seeds.
 
 ## Why admission cannot raise `overload` further
 

@@ -25,8 +25,9 @@ so that any rule could be judged at every deadline without another run. The real
 | Before, with slow disks or injected delays | 430 | 15 | 0.50 | 1.28 |
 | Before, with every hop slow | 60 | 30 | 0.58 | 1.12 |
 | After, with both kinds | 460 | 0 | 0.05 | 1.22 |
+| The same on fresh conditions, as shipped | 230 | 0 | 0.07 | 1.21 |
 
-The last column is the median. Luck alone moves a share of 80 orders by 0.05. The last row is judged more strictly, as it leaves out the orders that would have been refused. One factor was chosen on its conditions.
+The last column is the median. Luck alone moves a share of 80 orders by 0.05. The last two rows are judged more strictly, as they leave out the orders that would have been refused. One factor was chosen on the third row's conditions.
 
 ## What failed
 
@@ -36,6 +37,7 @@ The last column is the median. Luck alone moves a share of 80 orders by 0.05. Th
 | Only the channel's own seven trips, or 16 saves | The orders that get in are those whose estimates were low by luck. Their excess was up to 0.23. |
 | Adding an eighth to the mean of the saves | A steady disk's orders were refused with 30% of their time to spare. |
 | Estimating the wait of every sync from how busy the disk is | An order's own syncs follow each other closely, so an idle disk seemed half as quick. |
+| Taking two slow saves for a new spell | One slow sync makes two, so an uneven disk's waits swung between 28 and 140 ms. Mix 9340 got 0.635 of the ideal, and gets 0.672 now that a spell needs two slow syncs. |
 
 ## What is left
 

@@ -15,3 +15,10 @@ reserve, rounded up. The bound is now on flows: 128 can have places at once.
 fulfilled across a restart of the lead.
 
 **Test.** tests/policy/test_admission.py.
+
+## A few places were still too few
+
+Floods can keep patient orders waiting for nearly their whole deadline, so a modest flow needs as many places as it sends orders in that time. On an overloaded link, a flow within its share may
+now have up to 32 queued orders, while the link has under 160. Beside five floods, three applications with 8 orders a second got 76% of them, and now get all. One with 20 a second went from 59% to 81%.
+
+A limit of 24 gave that one only 65%. It did better in mix 9306, which lasts only 2 s and is still an expected failure: its modest application got 15 of 38 orders, where it gets about 8 now and got about 9 before.

@@ -38,3 +38,13 @@ if other orders had the link or its qubits while the order waited, and none of t
 The new drill `rival-flood` sets the same flood on the modest application with no crowd, and leaves nothing out.
 
 We did not compare spells with the flood on and off. A run has about 60 calm orders, which could show only a nearly complete lock-out at p < 1e-6.
+
+We planted a fault that counts every flow as modest, and ran real processes.
+
+| | As shipped | With the planted fault |
+|---|---|---|
+| `rival-flood`: modest orders that were fulfilled | 67 of 75, which passes | 20 of 75, which breaks |
+| Five runs of 29 s with no faults, on 8 to 10 free cores: failures among the orders that count | 2 to 20%, with heirs; none breaks | 31 to 57%, without heirs; two break |
+
+By its counts, the earlier check would have broken in all five of those short runs with the fault. So the new one needs a run of the usual 120 s to be sure of it, and the drill is the sharper test.
+A sixth run, from which the host withheld CPU time, passed as shipped and broke with the fault.

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from benchmarks.policy import mixes
 from benchmarks.policy.lines import violations_of
+from tests.support.virtual import SENSING, link
+from tests.virtual.test_workloads import Run, traffic
 
 SEEDS = {
     50953: "a standing order misses periods the first time that another application reads late",
@@ -57,3 +59,17 @@ def test_a_few_admissions_show_the_audit_that_slow_disks_rule_the_rest_out():
 def test_modest_applications_get_their_share_among_many_that_are_a_little_over_theirs(life):
     scenario, timing, *_ = mixes.draw(9121)
     assert mixes.play(scenario, "entlink", timing, seed=life).violations == []
+
+
+def test_modest_applications_have_enough_places_while_floods_make_the_queue_slow():
+    one = replace(SENSING, pairs=1, deadline_ms=2000)
+    flows = {f"modest{n}": (one, 8) for n in range(3)} | {f"flood{n}": (one, 150) for n in range(4)}
+    run = Run(traffic(5, **flows, sets=(SENSING, 40)), 7, link(qubits=32, success_prob=1.25e-4))
+    assert run.share_fulfilled("modest") > 0.93
+
+
+@pytest.mark.xfail(reason="it runs out of places", raises=AssertionError, strict=True)
+def test_a_busier_one_has_enough_in_the_first_seconds_of_the_floods():
+    scenario, timing, *_ = mixes.draw(9306)
+    for life in range(2):
+        assert mixes.play(scenario, "entlink", timing, seed=life).violations == []

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.model.delays import Saves
 from entlink.model.time import MS
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
@@ -113,3 +114,13 @@ def test_a_short_measured_order_with_a_tenth_of_its_time_to_spare_gets_in(action
     else:  # Some meet a sync that only times the disk.
         fulfilled, stated = play(cluster, 1.1 * took_ms, 40)
         assert stated > fulfilled - 0.1 > 0.5
+
+
+def test_a_slow_spell_begins_with_two_slow_syncs_and_not_with_a_wait_for_one():
+    saves = Saves()
+    for second, (took_ms, waited_ms) in enumerate([(10, 0)] * 32 + [(40, 0), (10, 38)]):
+        saves.add(took_ms * MS, waited_ms * MS, True, second * 1000 * MS)
+    assert saves.delay.usual_ns < 15 * MS
+    for second in 40, 41:
+        saves.add(40 * MS, 0, True, second * 1000 * MS)
+    assert saves.delay.usual_ns >= 40 * MS

@@ -247,7 +247,10 @@ class Admission(Schedule):
 
     def _has_no_place(self, job: Job) -> bool:
         is_crowded = len(self._shares.seated) + 1 > PLACES * (1 - self.reserve)
-        return is_crowded and not has_place(PLACES, job.flow, self._shares.seated, self.reserve)
+        if not is_crowded or has_place(PLACES, job.flow, self._shares.seated, self.reserve):
+            return False
+        is_queued = not (job.terms.periods or is_booking(job.terms))
+        return not (is_queued and self._shares.has_extra_place(job, PLACES))
 
     def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
         self._shares.seat(job, flow)

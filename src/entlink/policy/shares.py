@@ -37,6 +37,7 @@ _MOST_SHUT = 0.05
 _MOST_FOR_GROUPS, _MOST_IN_ROUNDS, _GROUPS_LIMITED_NS = 0.2, 0.45, 30 * SECOND
 _FLOOD_CUT, _LATEST_GROUP = 4, 0.15
 """A flood of groups gets so many times less. The latest group has this weight in `flooding`."""
+_MOST_EXTRA_PLACES = 0.25
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
 
@@ -274,6 +275,13 @@ class Shares(metaclass=Slotted):
             flow.queued, flow.ended = flow.queued - 1, flow.ended + 1
             if not flow.queued and self._in_the_way and self._in_the_way[0] is flow:
                 self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
+
+    def has_extra_place(self, job: Job, places: int) -> bool:
+        """Floods make a queue slow, so a flow within its share needs more places to get that."""
+        flow, extra = self.flows.get(job.flow), places * min(self._reserve, _MOST_EXTRA_PLACES)
+        if flow is None or not flow.asked <= self.share < math.inf:
+            return False
+        return flow.queued < extra and len(self.seated) < places + extra
 
     def may_have_offers(self, flow: Flow, now: int) -> bool:
         """A flow over its share gets few counter-offers, which keeps a flood cheap to refuse."""
