@@ -81,4 +81,6 @@ def closed_sockets(monkeypatch):
 @pytest.fixture
 def cluster(make_cluster) -> Cluster:
     """Nodes a, b and c in a chain of fast links, each with the applications alice and bob."""
-    return make_cluster()
+    cluster = make_cluster()
+    cluster.wait_until_quick()
+    return cluster

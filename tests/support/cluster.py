@@ -4,6 +4,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from entlink import Client, Terms
 from entlink.model.physics import Calibration
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.supervisor import Supervisor
@@ -39,6 +40,16 @@ class Cluster:
 
     def credential(self, node: str, app: str) -> Path:
         return self.layout.credential(node, app)
+
+    def wait_until_quick(self) -> None:
+        """A new link has timed only its greetings, which a busy machine makes slow.
+
+        It then refuses stored orders for their delays, until it has timed some more messages.
+        """
+        terms = Terms("keep", 100, 0.8, 20_000, hold_ms=0)
+        for node, peer in CHAIN:
+            with Client(self.credential(node, APPS[0])) as client:
+                eventually(lambda peer=peer: client.quote(peer, terms).chance > 0.99)
 
     def kill_and_restart(self, part: str) -> None:
         """SIGKILL a node or a link's station, start it again, and wait until it serves."""
