@@ -59,3 +59,29 @@ It now allows for twice its ends' recent lateness. In virtual time, ends that ar
 | Reading the rate meter half as often | It would save 3% of a station, but a link that goes dim would be noticed too late. |
 | Keeping a calm network on fewer CPUs | It is untested. Commit 2993288e has a benchmark for it, whose only runs on 32 cores fell on a host that withheld most of its CPU time. |
 | A longer wait before an acknowledgement is synced | We took half a sync an order for those. They were the timing of a disk that other programs had slowed. |
+
+## A last look for work that need not happen
+
+We timed each turn of 48 real nodes of `tidewater-serial`, on three busy cores, and sorted the turns by their input. An order took 15.8 turns and 7.4 ms. The shares are rough, as many turns have several inputs.
+
+| The turn's input | Turns for each order | Share of the nodes' CPU |
+|---|---|---|
+| An order, with its admission and the lead's sync | 1.4 | 21% |
+| The follower's sync of that order | 0.5 | 6% |
+| A herald | 1.8 | 11% |
+| A client's `ack`, `release` or `verdict` | 3.9 | 16% |
+| A measured batch, its outcomes or its commit, with their syncs | 1.8 | 12% |
+| Housekeeping, with the keep-alives before it | 0.4 | 4% |
+| All else, which is mostly the peer's `Synced`, `Acked` and `Decided` | 6 | 30% |
+
+`perf` puts 60% in the interpreter, 26% in the kernel, 4% each in our C and in msgspec, and 2% in the cipher. To halve the scenario's CPU by the Python alone would so leave it a sixth of its time.
+A turn that only takes an `ack` costs 0.23 ms, which is mostly the price of waking with cold caches.
+
+| Work that could go, at best | Share | Why it stays |
+|---|---|---|
+| Plans that are made again because a measured delay has wobbled | 2.8% | The stated chances rest on those delays. |
+| Housekeeping of links whose only order is a healthy stream | 2.4% | It is also the net for missed steps. |
+| The allocator's wait for its next block | 1.7% | [Prefetching it](shared-pages.md#winning-back-the-cpu) gained nothing. |
+| Reports of the follower's timing | 0.7% | They ride with other messages. |
+
+Each is below the 3% that we can measure, and we built only the third. **The target of 0.4 stays missed.**
