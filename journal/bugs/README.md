@@ -271,6 +271,7 @@ A link or a node is removed while it has orders, and may be added again.
 - [Saved pairs were voided after an end of a removed link was restored](restore-after-removal-voids-saved-pairs.md)
 - [`restore` deleted the only copy of a removed link's orders](restore-deletes-removed-links-orders.md)
 - [`restore` ignored the catch-up of a removed link](restore-ignores-removed-link.md)
+- [A restore gave up on a hub that was just ending](restore-races-last-workers.md)
 - [An undone removal failed an order as `history_lost`](undone-removal-says-history-lost.md)
 - [After a link's removal, `entlink up` could not start its nodes](up-crashes-after-link-removal.md)
 

@@ -256,3 +256,11 @@ def test_a_backup_replaces_only_an_earlier_one_of_the_same_node(cluster, tmp_pat
 def test_a_backup_does_not_replace_another_networks(cluster, make_cluster, tmp_path):
     assert command(make_cluster(PAIR).layout, "backup", "b", tmp_path / "b") == 0
     assert command(cluster.layout, "backup", "b", tmp_path / "b") == 2
+
+
+def test_a_swap_waits_for_the_lock_of_a_node_that_is_just_ending(tmp_path, monkeypatch):
+    held = [disk_swap.lock(tmp_path)]
+    monkeypatch.setattr(disk_swap.time, "sleep", lambda _: held and os.close(held.pop()))
+    with disk_swap.staged(tmp_path, {Path("new"): b"1"}):
+        disk_swap.swap(tmp_path)
+    assert disk_swap.data_in(tmp_path) == [tmp_path / "new"]

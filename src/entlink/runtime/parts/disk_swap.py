@@ -8,8 +8,9 @@ import fcntl
 import itertools
 import os
 import shutil
+import time
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from entlink.runtime.config import files
@@ -23,6 +24,7 @@ RESTORED = "restored"
 REDIVIDING = "redividing"
 """It holds the new ledgers while the number of workers changes."""
 _NOT_DATA = {LOCK, STAGING, REDIVIDING, _INCOMING, _OUTGOING, "lost+found"}
+_WORKERS_END_WITHIN_S, _POLL_S = 2, 0.005
 
 
 class DiskInUse(NetworkError):
@@ -52,6 +54,16 @@ def locked(disk: Path) -> Iterator[None]:
         os.close(fd)
 
 
+def outwait_last_workers(disk: Path) -> None:
+    """Those of a node that was killed end a moment after it, and hold the lock until then."""
+    deadline_s = time.monotonic() + _WORKERS_END_WITHIN_S
+    while time.monotonic() < deadline_s:
+        with suppress(DiskInUse):
+            os.close(lock(disk))
+            return
+        time.sleep(_POLL_S)
+
+
 def is_data(name: str) -> bool:
     return name not in _NOT_DATA and not name.startswith(_REPLACED)
 
@@ -75,6 +87,7 @@ def staged(disk: Path, contents: Mapping[Path, bytes]) -> Iterator[None]:
 
 def swap(disk: Path) -> Path | None:
     """Take the staged files. Returns where the old ones are, if there were any."""
+    outwait_last_workers(disk)
     with locked(disk):
         finish(disk)
         files.make_private_directory(disk / _OUTGOING)

@@ -1,9 +1,6 @@
 """Gets a node's folder ready, and starts the node as one process or as several."""
 
 import logging
-import os
-import time
-from contextlib import suppress
 from pathlib import Path
 
 from entlink.model.names import links_at
@@ -19,8 +16,6 @@ from entlink.runtime.workers.foreman import Foreman
 from entlink.storage.disk import ForeignDisk, NewerFormat
 from entlink.storage.interface import DiskError
 from entlink.upgrade.folder import convert_folder
-
-_WORKERS_END_WITHIN_S, _POLL_S = 2, 0.005
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +41,7 @@ def start_node(
 def _prepare(folder: Path, settings: NodeSettings, cpus: set[int]) -> None:
     network, owner = settings.network, settings.network.owner_of_disk(settings.name)
     if ledgers.homes_in(folder) != [folder]:
-        _outwait_last_workers(folder)
+        disk_swap.outwait_last_workers(folder)
     disk_swap.finish_if_begun(folder)
     convert_folder(folder, owner)
     links = links_at(settings.name, network.links)
@@ -59,13 +54,3 @@ def _prepare(folder: Path, settings: NodeSettings, cpus: set[int]) -> None:
     except (DiskError, OSError) as error:
         log.error("keeps its workers as they were, as it cannot copy its orders: %s", error)
     ledgers.spread_restored_mark(folder)
-
-
-def _outwait_last_workers(folder: Path) -> None:
-    """Those of a node that was killed end a moment after it."""
-    deadline_s = time.monotonic() + _WORKERS_END_WITHIN_S
-    while time.monotonic() < deadline_s:
-        with suppress(disk_swap.DiskInUse):
-            os.close(disk_swap.lock(folder))
-            return
-        time.sleep(_POLL_S)
