@@ -11,16 +11,17 @@ from contextlib import contextmanager, suppress
 import msgspec
 import pytest
 
-from entlink import Client, Credential, Cursor, Terms, now_ns
+from entlink import Client, Credential, Cursor, NoOrder, Terms, now_ns
 from entlink.client import connection
 from entlink.model.orders import Quote
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 from tests.support.cluster import eventually
-from tests.support.scripted_node import KEEP, MEASURE, OWN, Script, lost, measured, stored
+from tests.support.scripted_node import INCOMING, KEEP, MEASURE, OWN, Script, lost, measured, stored
 
 LINK = Calibration(8, 8, 5, 100_000, 5e-4, 0.98, 500)
+LEG = Terms("keep", 2, 0.3, 60_000, together=True, hold_ms=30_000, start_ms=0, round=0)
 decode = msgspec.json.Decoder(wire.Request).decode
 encode_lines = msgspec.json.Encoder().encode_lines
 
@@ -57,9 +58,15 @@ class Node:
             case wire.Resume(take_over=True, claim=claim):
                 order = {"peer": "b", "terms": MEASURE, "remaining_ms": 60_000, "opened": 1}
                 return [wire.Status(OWN, "running", holding=True, claim=claim, **order)]
+            case wire.Accept(ref=ref, again=False):
+                pairs = stored(INCOMING, 0, 2, now_ns(), within_ns=60 * SECOND)
+                leg = wire.Incoming(INCOMING, "b", LEG, (), opened=1)
+                return [leg, pairs, wire.Ok(ref)]
+            case wire.Ack(through=2) | wire.Resume(through=2) if request.order == INCOMING:
+                return [wire.Ended(INCOMING, "failed" if request.lost else "fulfilled", through=2)]
             case wire.Verdict():
                 return [wire.Recorded(request.order)]
-            case wire.Sync(ref=ref):
+            case wire.Sync(ref=ref) | wire.Accept(ref=ref):
                 return [wire.Ok(ref)]
         return []
 
@@ -241,6 +248,25 @@ def test_every_set_that_was_taken_is_released_wherever_a_group_is_interrupted(no
             is_taken = any(ack.through and not ack.lost for ack in node.said(wire.Ack, wire.Resume))
             assert node.said(wire.Release) or not is_taken, struck
     assert line_count > 500
+
+
+def test_a_set_is_either_released_or_returned_later_wherever_its_receiver_is_interrupted(node):
+    for line_count in itertools.count():
+        with Client(node.credential) as client:
+            client.accept("b/bob")
+            node.heard.clear()
+            with interrupt_at(line_count) as struck:
+                client.receive_group()
+            if not struck:
+                break
+            groups = []
+            for _ in range(4):  # Each question lets the node answer what was sent before it.
+                with suppress(NoOrder):
+                    groups.append(client.receive_group(timeout_s=0))
+                client.links()
+            is_taken = any(ack.through and not ack.lost for ack in node.said(wire.Ack, wire.Resume))
+            assert len(groups) + bool(node.said(wire.Release)) == 1 or not is_taken, struck
+    assert line_count > 100
 
 
 def test_no_signal_leaves_the_clients_lock_held():

@@ -69,7 +69,7 @@ def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> S
                 pass
             if leg.outcome:
                 if counts := leg.outcome.fulfilled and leg.block:
-                    client._unless_returned(partial(leg.release, now_ns()))
+                    client._unless_returned(partial(_release_if_unlisted, client, leg))
                 client._incoming.remove(leg)
                 if counts:
                     return Group.of([leg], None)
@@ -79,6 +79,12 @@ def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> S
         if now_ns() >= give_up_at:
             raise NoOrder(f"no group succeeded in {timeout_s} s")
         yield from _news_of_any(client, [client, *legs], give_up_at)
+
+
+def _release_if_unlisted(client: BaseClient, leg: Leg) -> None:
+    """A leg that is still listed keeps its set, as the next call will return it."""
+    if leg not in client._incoming:
+        leg.release(now_ns())
 
 
 def _news_of_any(client: BaseClient, subjects: Sequence[object], until: int) -> Steps[None]:
