@@ -285,12 +285,15 @@ def test_a_pair_that_was_never_made_is_in_doubt_only_if_nobody_could_know(run, f
     assert run.found() == (set() if excused else {"pair_never_made"})
 
 
-@pytest.mark.parametrize(("back_s", "excused"), [(3.99, True), (1.9, False)])
-def test_an_order_can_go_to_a_station_whose_restart_is_not_yet_known(run, back_s, excused):
+@pytest.mark.parametrize(
+    ("back_s", "served_s", "excused"), [(3.99, 1, True), (1.9, 1, False), (2.5, 3, False)]
+)
+def test_an_order_can_go_to_a_station_whose_restart_is_unknown(run, back_s, served_s, excused):
+    run.sensing_order(served_s * SECOND)
     name = run.submit(4 * SECOND, SENSING)
     run.end(4 * SECOND + 150 * MS, name, "failed", "handover_missed")
     for node in "ab":
-        run.history.append(r.Lost(5 * SECOND, node, "x", name, PREFIX, [1], b"\0", in_doubt=True))
+        run.history.append(r.Lost(5 * SECOND, node, "x", name, PREFIX, [9], b"\0", in_doubt=True))
     run.fault("kill_station", "a:b", 1.1, back_s)
     run.fault("kill", "a", 4.1, 4.12)
     assert run.found() == (set() if excused else {"pair_never_made"})

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from entlink.lab.audit import records
+from entlink.lab.audit.evidence.faults import STOPS_NODE, removes_link
 from entlink.model.names import flow_of, link_name, origin_of
 from entlink.model.refusals import GIVEN_UP
 from entlink.wire.usage import Figures
@@ -25,20 +26,22 @@ class _Order:
     is_refused: bool = False
     is_refusal_recorded: bool = False
     """False if the lead may have admitted the order, and failed it for another reason."""
+    is_given_up: bool = False
+    """It failed for a reason that a refusal can have too."""
     holder_says: str = ""
     nodes_say: str = ""
     """The last outcome that a look-up or the receiver was told."""
     pairs: defaultdict[str, set[tuple[str, int]]] = field(default_factory=lambda: defaultdict(set))
     """By node, the pairs that its application was handed."""
 
-    def outcomes(self, *, is_holder_lost: bool, were_there_faults: bool) -> set[str]:
+    def outcomes(self, *, is_holder_lost: bool, has_node_restarted: bool) -> set[str]:
         """The ways in which the order may be counted. "" stands for not at all."""
         if self.is_refused:
             is_unsure = is_holder_lost or not self.is_refusal_recorded
             return {"", "failed_or_refused", "unconfirmed"} if is_unsure else {""}
         known = self._outcomes_if_not_refused(is_holder_lost)
-        is_unsure = "failed" in known and (were_there_faults or not self.is_admitted)
-        return {*known, "failed_or_refused"} if is_unsure else known
+        is_unsure = has_node_restarted or self.is_given_up or not self.is_admitted
+        return {*known, "failed_or_refused"} if is_unsure and "failed" in known else known
 
     def _outcomes_if_not_refused(self, is_holder_lost: bool) -> set[str]:
         if self.nodes_say in ("fulfilled", "failed"):
@@ -75,13 +78,14 @@ def _bounds(
     history: Iterable[records.HistoryRecord],
 ) -> tuple[defaultdict[Account, Counter[str]], defaultdict[Account, Counter[str]]]:
     least, most = (defaultdict[Account, Counter[str]](Counter) for _ in range(2))
-    orders, lost_clients, were_there_faults = _read(history)
+    orders, lost_clients, restarted = _read(history)
     for name, order in orders.items():
         if (placed := order.placed) is None:
             continue
         account = link_name(placed.node, placed.peer), flow_of(name), placed.receiver
         is_lost, terms = flow_of(name) in lost_clients, placed.terms
-        outcomes = order.outcomes(is_holder_lost=is_lost, were_there_faults=were_there_faults)
+        has_restarted = not restarted.isdisjoint((placed.node, "*"))
+        outcomes = order.outcomes(is_holder_lost=is_lost, has_node_restarted=has_restarted)
         pairs = len(order.pairs[placed.node] & order.pairs[placed.peer])
         pair_us = 2 * round(terms.hold_ms * 1000) if terms.mode == "keep" else 0
         most[account].update(outcomes, pairs=pairs, booked_us=pairs * pair_us)
@@ -94,13 +98,17 @@ def _bounds(
     return least, most
 
 
-def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], set[str], bool]:
-    """Each order by its name, the applications that have lost a client, and if faults struck."""
-    orders, lost_clients, were_there_faults = defaultdict[str, _Order](_Order), set[str](), False
+def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], set[str], set[str]]:
+    """Each order by its name, the applications that have lost a client, and the restarted nodes."""
+    orders, lost_clients, restarted = defaultdict[str, _Order](_Order), set[str](), set[str]()
     for record in history:
+        if isinstance(record, records.Outcome | records.LookedUp) and record.reason in GIVEN_UP:
+            orders[record.order].is_given_up = True
         match record:
-            case records.Fault():
-                were_there_faults = True
+            case records.Fault() if record.action in STOPS_NODE:
+                restarted.add(record.target)
+            case records.Fault() if removes_link(record):  # That reopens the link, like a restart.
+                restarted.update(record.target.split(">"))
             case records.Killed():
                 lost_clients.add(f"{record.node}/{record.app}")
             case records.Submitted():
@@ -119,4 +127,4 @@ def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], 
             case records.Outcome() | records.LookedUp() if record.state in _OUTCOMES:
                 orders[record.order].nodes_say = record.state
                 orders[record.order].is_refusal_recorded = record.reason in GIVEN_UP
-    return orders, lost_clients, were_there_faults
+    return orders, lost_clients, restarted

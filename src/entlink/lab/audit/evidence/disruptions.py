@@ -379,10 +379,18 @@ class Disruptions:
         )
         silences = self._on_link(story.link, faults.silences_station)
         new_runs = self._on_link(story.link, faults.forgets_count)
-        is_hidden = new_runs.touch(start - RECOVERY_NS, end) or (
+        unheard_since = max(start - RECOVERY_NS, self._last_pair_before(story.link, start))
+        is_hidden = new_runs.touch(unheard_since, end) or (
             silences.touch(max(start, self._over_at(story) - RECOVERY_NS), max(start, end))
         )
         return restarts + is_hidden >= 2
+
+    def _last_pair_before(self, link: str, at: int) -> int:
+        """When the link last made a pair, for which both ends had to know the station's run."""
+        truth, clocks = self._truth.links[link], self.clocks
+        stamps = [origin + t for origin, times in truth.births.items() for t in times]
+        stamps += (first for first, _, _ in truth.batches)
+        return max((clocks.earliest(s) for s in stamps if clocks.latest(s) < at), default=-FOREVER)
 
     def _over_at(self, story: Story) -> int:
         """The earliest that a node may have given the order up, other than for pairs in doubt."""

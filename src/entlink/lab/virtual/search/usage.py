@@ -3,13 +3,15 @@
 from collections.abc import Iterator
 from random import Random
 
+from entlink.lab.audit import records
+from entlink.lab.audit.evidence.faults import STOPS_NODE
 from entlink.lab.usage_check import Account, disagreements
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
 from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.model.names import ends_of
-from entlink.monitor.usage import ALL_HOURS, LinkUsage, Use
+from entlink.monitor.usage import ALL_HOURS, LinkState, LinkUsage, Use
 from entlink.node.api.usage import page_of
 from entlink.wire.usage import HOUR_NS, Amount, Figures, decode_page, encode_page
 
@@ -59,11 +61,19 @@ def usage_is_exact(case: Case, cluster: Cluster) -> Iterator[Failure]:
         if both_disks_lost(case.strikes, link):
             if ends[0].state != "complete" or _may_have_begun_anew(case, link):
                 lossy.append(link)
-        elif ends[0].state not in ("complete", "presumed"):
+        elif ends[0].state not in _sound_states(cluster, link):
             yield Failure("usage_incomplete", f"{link} is {ends[0].state}")
         accounts |= accounts_of(ends[0])
     for detail in disagreements(cluster.history, accounts, lossy):
         yield Failure("wrong_usage", detail)
+
+
+def _sound_states(cluster: Cluster, link: str) -> set[LinkState]:
+    """Figures are only `presumed` if both ends have restarted."""
+    faults = (record for record in cluster.history if isinstance(record, records.Fault))
+    restarted = {fault.target for fault in faults if fault.action in STOPS_NODE}
+    have_both = "*" in restarted or restarted.issuperset(ends_of(link))
+    return {"complete", "presumed"} if have_both else {"complete"}
 
 
 def _may_have_begun_anew(case: Case, link: str) -> bool:
