@@ -49,7 +49,7 @@ def objection(end: End, terms: Terms, now: int) -> Quote | None:
     if (reason := of_link(end, now, terms.deadline_ns)) is None:
         return None
     if end.drain.is_on and reason is not Reason.NO_SUCH_LINK:
-        return refusal(Reason.DRAINING)  # Any other trouble may be the planned work itend.
+        return refusal(Reason.DRAINING)  # Any other trouble may be the planned work itself.
     if reason is Reason.OVERLOADED:
         return replace(refusal(reason), cause=cause_of_delay(end, now))
     return refusal(reason)

@@ -137,10 +137,8 @@ class Admissions:
         end, record, epoch = self._end, order.record, self._epochs.current
         reason = record.failure or (record.verdict and record.verdict.reason)
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
-        is_calm = (
-            epoch and record.opened >> STAMP_BITS == epoch.number and not troubles.of_link(end, now)
-        )
-        if not (is_plain and is_calm and record.chance):
+        is_of_this_epoch = epoch and record.opened >> STAMP_BITS == epoch.number
+        if not (is_plain and is_of_this_epoch and record.chance) or troubles.of_link(end, now):
             return
         if reason == Reason.DEADLINE:
             by_the_link = record.committed < record.ticket.terms.pairs

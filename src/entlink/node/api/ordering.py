@@ -82,9 +82,8 @@ class Ordering:
             self._clients.config.name, connection.app, f"?{self._quotes}"
         )  # not a valid ID
         ticket = self._ticket(name, connection, request.terms, "", ())
-        if quote := troubles.objection(link.end, ticket.terms, now) or link.end.ration.objection(
-            ticket, now
-        ):
+        quote = troubles.objection(link.end, ticket.terms, now)
+        if quote := quote or link.end.ration.objection(ticket, now):
             connection.send(client.Quoted(request.ref, quote))
         else:
             deadline = request.now + request.terms.deadline_ns

@@ -214,10 +214,8 @@ class Warden:
             log.warning("the lease of %s has lapsed", ", ".join(sorted(new)))
             self._lapsed_at_s = time.monotonic()
         self._lapsed = lapsed
-        silence_s, is_silent = (
-            self._board.settings.lease_s - ASK_AHEAD_S,
-            self._probes.has_been_silent,
-        )
+        silence_s = self._board.settings.lease_s - ASK_AHEAD_S
+        is_silent = self._probes.has_been_silent
         missing = lapsed | {host for host in notices.leased if is_silent(host, silence_s)}
         if new or missing - known.missing:
             self._hurry_until_s = time.monotonic() + HURRY_FOR_S
