@@ -205,6 +205,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [`backup` replaced another network's backup](backup-replaces-other-networks.md)
 - [A node that started during its backup tore it](backup-torn-by-start.md)
 - [Two restored ends told a receiver `failed` of a fulfilled order](backups-fail-fulfilled-order.md)
+- [A neighbour with a damaged archive vouched for a link](damaged-archive-vouches.md)
 - [Two disks that were replaced at different times failed a key order](disks-replaced-in-turn-fail-key-order.md)
 - [Pair IDs went back after a new client and two old disks](doubted-ids-out-of-order.md)
 - [A doubted order ran for ever](doubted-order-never-ends.md)

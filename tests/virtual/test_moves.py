@@ -40,6 +40,12 @@ def end_report(cluster, node, peer):
     return next(each for each in cluster.inspect(node).links if each.peer == peer)
 
 
+def copy_of_files(cluster, node):
+    """Unlike a snapshot, this has the unsynced mark of a clean stop."""
+    disk = cluster.nodes[node].disk
+    return {name: disk.read(name) for name in disk.names()}
+
+
 def waits(cluster):
     cluster.run(1)
     ends = end_report(cluster, "a", "b"), end_report(cluster, "b", "a")
@@ -249,7 +255,7 @@ def test_an_end_that_has_only_restarted_cleanly_still_vouches(stays, moves, faul
     cluster.nodes[moves].kill()
     for fault in faults:
         cluster.inject(fault.split()[0], stays, for_s=0.1)
-        disks.append(cluster.nodes[stays].disk.snapshot())
+        disks.append(copy_of_files(cluster, stays))
         if "disk" in fault:
             cluster.nodes[stays].disk.restore(disks[0])
         cluster.run(0.7)
@@ -257,3 +263,25 @@ def test_an_end_that_has_only_restarted_cleanly_still_vouches(stays, moves, faul
     assert waits(cluster) != is_sure
     if is_sure:
         assert cluster.operator(moves).ask(wire.LookUp, order=order.name).state == "fulfilled"
+
+
+@pytest.mark.parametrize(("stays", "moves"), ["ab", "ba"])
+@pytest.mark.parametrize("damage", ["none", "deleted", "flipped"])
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_an_end_that_restarts_with_a_damaged_archive_does_not_vouch(stays, moves, damage, restarts):
+    cluster = without_operator()
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
+    cluster.run(100)
+    cluster.nodes[moves].kill()
+    cluster.inject("restart", stays, for_s=0.1)
+    files = copy_of_files(cluster, stays)
+    archive = bytearray(files.pop(name := "archive-0000000000000000"))
+    archive[60] ^= damage == "flipped"
+    cluster.nodes[stays].disk.restore(files if damage == "deleted" else files | {name: archive})
+    cluster.run(0.7)
+    for _ in range(restarts - 1):
+        cluster.run(100)
+        cluster.inject("restart", stays, for_s=0.1)
+        cluster.run(0.7)
+    move(cluster, moves)
+    assert waits(cluster) == (damage != "none")

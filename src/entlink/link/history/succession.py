@@ -18,8 +18,13 @@ class Succession:
         return Bequeathed(mark, self.config.parties.own.number)
 
     def inherit(self, mark: str) -> None:
-        """Call at the start, with the mark of the process just before this one."""
-        self._has_inherited = self._book.bequeathed == self.bequest(mark)
+        """Call at the start, with the mark of the process just before this one.
+
+        The mark shows only that the log is the right one. The other files must be sound too.
+        """
+        book = self._book
+        is_damaged = book.link in book.lacking or book.link in book.unread_links
+        self._has_inherited = book.bequeathed == self.bequest(mark) and not is_damaged
 
     @property
     def has_missed_nothing(self) -> bool:
