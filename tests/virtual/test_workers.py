@@ -12,6 +12,7 @@ from entlink.lab.virtual.search.sweep import sweep
 from entlink.lab.virtual.timing import Timing
 from entlink.link.load import Load
 from entlink.node.workers import routes, switchboard
+from entlink.node.workers.board import SharedIncoming
 from entlink.node.workers.division import Division
 from entlink.wire import channel
 from entlink.wire import client_messages as wire
@@ -173,6 +174,15 @@ def test_max_open_counts_the_orders_of_all_links(cluster, max_open, home):
             receiver.send("ack", order=ended["order"], through=ended.get("through", 0))
         receiver.close()
         cluster.run(0.1)
+
+
+@pytest.mark.xfail(reason="each gives way to the others", raises=AssertionError, strict=True)
+def test_one_of_the_workers_that_ask_at_once_gets_the_last_place():
+    counts, max_open = memoryview(bytearray(12)).cast("i"), 1
+    workers = [SharedIncoming(counts, worker, []) for worker in range(3)]
+    for worker in workers:
+        worker.publish(reserved=1)  # All have reserved a place before any adds up the counts.
+    assert sum(worker.elsewhere() < max_open for worker in workers) == max_open
 
 
 @HOMES
