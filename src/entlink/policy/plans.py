@@ -388,9 +388,6 @@ def _plan(
     is_batched = worth > TIGHT or delays.is_cpu_short
     patience_ns = max(min(BATCH_WAIT_NS, spare_ns) * is_batched, least_patience_ns(source))
     patience_ns = life_ns if is_set else min(patience_ns, usable_ns // 2)
-    if delays.is_cpu_short and not is_set:
-        patience_ns = max(patience_ns, min(spare_ns, 4 * usable_ns // 5, 2 * BATCH_WAIT_NS))
-        batch = terms.pairs if terms.pairs <= 3 * link.qubits // 4 else batch
     fresh_ns = 0 if worth == EASY else usable_ns
     grace_ns = delays.grace_ns
     # An order with a short use shares the plain orders' cut-off. Rounds can share none.
