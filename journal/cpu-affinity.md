@@ -88,6 +88,8 @@ These are single runs of `tidewater` for 4 s on 32 cores, whose host withheld up
 | 2 station processes against 8 on 2 cores, and 5 against 8 on 32 | We saw no difference, so the default stays. |
 | `SCHED_BATCH`, or slices of 0.2 ms at equal priority | Both were worse. The second starved the generators. |
 
+Later, each node of a large busy machine was [kept to four CPUs](metro-under-overload.md#what-changed).
+
 ## A calm metro on fewer CPUs
 
 An order seemed to cost the nodes a fifth less on three cores than on 32, so we expected much from packing a calm network together. These are runs of `tidewater` for 6 s on 32 cores,

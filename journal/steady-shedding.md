@@ -83,5 +83,5 @@ The targets are missed. These runs on 32 cores are from before the changes for s
 - **A turn is dearer on a full machine.** The same load took the nodes 4.0 to 5.3 cores, by what the machine's other cores were doing.
 - **The last fifth of the cores cannot be used.** A process already waits for a CPU for as long as it then runs, and no way of scheduling changed that.
 - **The disk costs a third of the goodput**, though it can do 11,000 syncs a second. About half of that is CPU time, by our estimate. The rest is lateness, as a node that syncs on its own thread keeps its heralds waiting.
-- **Every order counts the same.** The gap thins frequent flows, so it spares measured orders, which are the dearest. We estimate that counting by cost would gain 5%.
+- **Every order counts the same.** The gap thins frequent flows, so it spares measured orders, which are the dearest. We estimate that counting by cost would gain 5%. That was [done later](metro-under-overload.md).
 - The first second of a flood still serves a fifth to a half fewer orders than later ones.
