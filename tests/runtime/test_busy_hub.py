@@ -5,7 +5,7 @@ import socket
 from contextlib import ExitStack, closing
 
 from entlink.runtime.io.loop import Loop
-from entlink.runtime.parts.control import PartOptions
+from entlink.runtime.parts.control import Baton, PartOptions
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervision import fleet
 from entlink.runtime.workers.start import start_node
@@ -22,7 +22,7 @@ def test_only_its_neighbours_lose_their_priority(tmp_path, monkeypatch):
         parts = fleet.Fleet(loop, layout, None, PartOptions(), pin=False)
         for node in ("hub", "s0"):
             patch.setattr(os, "nice", lambda _, node=node: lowered.append(node))
-            parts._become(node, reports)
+            parts._become(node, Baton(), reports)
     assert lowered == ["s0"]
 
 
