@@ -101,6 +101,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Five leads about removed links](leads-of-removed-links.md)
 - [Trying to break the outcomes and voids of 0.4.0](checks-of-outcomes.md)
 - [Checks of moves, programs and overload](checks-of-moves-and-programs.md)
+- [The suite's time, and two cores](suite-time.md)
 - [A review of the tests that changed after 0.3.0](changed-tests.md)
 
 ## Designs that have been replaced
