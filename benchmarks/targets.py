@@ -1,10 +1,11 @@
 """Measures every reference scenario on real processes, and prints each figure beside its target.
 
-python -m benchmarks.targets [RUN ...] [--seeds 1 2 3] [--seconds 30] [--reference CHECKOUT]
+python -m benchmarks.targets [RUN ...] [--seeds 1 2 3] [--seconds S] [--reference CHECKOUT]
 
 The targets are for an idle machine of 32 cores, and for the median of the seeds. Those for CPU and
 latency are ratios to release 0.3.0, so they need a built checkout of it, which runs in turn with
-this one. The exit status is 1 if a target is missed.
+this one. Each run has its own length, unless --seconds gives one for all.
+The exit status is 1 if a target is missed.
 """
 
 import argparse
@@ -16,6 +17,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.replays import THIS_CHECKOUT, Report, replay
+from benchmarks.storms import keys_going_on, untouched_share
+from entlink.lab.audit.evidence.files import read_history
+from entlink.lab.audit.records import HISTORY
 from entlink.lab.scenario import write_scenario
 from entlink.lab.scenario.builtin import build
 
@@ -35,12 +39,17 @@ class Target(NamedTuple):
 
 class Run(NamedTuple):
     scenario: str
+    seconds: float
     targets: Sequence[Target]
     load: float = 1
+    scale: float = 1
+    calm: str = ""
+    """This scenario has the same orders without the faults, and runs too."""
 
     @property
     def name(self) -> str:
-        return self.scenario if self.load == 1 else f"{self.scenario}-x{self.load:g}"
+        load = f"-x{self.load:g}" * (self.load != 1)
+        return self.scenario + f"-scale{self.scale:g}" * (self.scale != 1) + load
 
 
 def capacity(least: float) -> Target:
@@ -99,29 +108,32 @@ METRO = (
 )
 COUNTER_OFFERS = share_of("hopeless", 1, "refused_with_counter_offer")
 GOOD_LINKS = Target("sets a second on a good link", sets_a_good_link, 63)
-RECOVERY = Target("slowest recovery, ms", slowest_recovery_ms, most=300)
+STORM = (
+    Target("slowest recovery, ms", slowest_recovery_ms, most=300),
+    Target("qubits left held", lambda r: r["leftovers"]["held_qubits"], most=0, over_seeds=max),
+    Target("untouched links, against no faults", lambda r: r["untouched_share"], 0.95),
+    Target("key orders that go on", lambda r: r["keys_going_on"], 1, over_seeds=min),
+)
 BRIGHT_KINDS = [share_of(kind, 0.98) for kind in ("sense", "block", "stream", "rekey")]
 RUNS = (
-    Run("overload", [capacity(0.96), kept(0.985)]),
-    Run("overload", [capacity(0.98), kept(0.975)], load=2),
-    Run("rough", [capacity(0.94), kept(0.985)]),
-    Run("uneven", [capacity(0.93), kept(0.985)]),
-    Run("fleeting", [stored(0.85), kept(0.98)]),
-    Run("crowded", [share_of("key", 1), share_of("modest", 0.95), capacity(0.8), kept(0.985)]),
-    Run("tunable", [GOOD_LINKS, share_of("weak", 0.85), kept(0.985)]),
-    Run("bright", [*BRIGHT_KINDS, kept(0.995)]),
-    Run("pulse", [stored(0.98), kept(0.99)]),
-    Run("exchange", [stored(0.98), stored_rate(), kept(0.995)]),
-    Run("exchange", [stored_rate(1, "exchange"), kept(0.985)], load=3),
-    Run("tidewater", METRO),
-    Run("tidewater-serial", [stored(0.99), kept(0.995), KEYS_ON_PACE, COUNTER_OFFERS, CORES]),
-    Run(
-        "storm",
-        [RECOVERY, Target("qubits left held", lambda r: r["leftovers"]["held_qubits"], most=0)],
-    ),
-    Run("tidewater", [stored_rate(3400), kept(0.99), at_most("handover_p99_ms", 10)], load=10),
-    Run("tidewater", [stored_rate(5000), kept(0.985)], load=20),
-    Run("tidewater", [stored_rate(0.8, "tidewater-x20"), kept(-math.inf)], load=40),
+    Run("overload", 30, [capacity(0.96), kept(0.985)]),
+    Run("overload", 30, [capacity(0.98), kept(0.975)], load=2),
+    Run("rough", 12, [capacity(0.94), kept(0.985)]),
+    Run("uneven", 30, [capacity(0.93), kept(0.985)]),
+    Run("fleeting", 8, [stored(0.85), kept(0.98)]),
+    Run("crowded", 30, [share_of("key", 1), share_of("modest", 0.95), capacity(0.8), kept(0.985)]),
+    Run("tunable", 12, [GOOD_LINKS, share_of("weak", 0.85), kept(0.985)]),
+    Run("bright", 8, [*BRIGHT_KINDS, kept(0.995)]),
+    Run("pulse", 10, [stored(0.98), kept(0.99)]),
+    Run("exchange", 10, [stored(0.98), stored_rate(), kept(0.995)]),
+    Run("exchange", 8, [stored_rate(1, "exchange"), kept(0.985)], load=3),
+    Run("tidewater", 8, METRO),
+    Run("tidewater-serial", 20, [stored(0.99), kept(0.995), KEYS_ON_PACE, COUNTER_OFFERS, CORES]),
+    Run("storm", 12, STORM, calm="tidewater"),
+    Run("tidewater", 8, [stored_rate(3400), kept(0.99), at_most("handover_p99_ms", 10)], load=10),
+    Run("tidewater", 8, [stored_rate(5000), kept(0.985)], load=20),
+    Run("tidewater", 8, [stored_rate(0.8, "tidewater-x20"), kept(-math.inf)], load=40),
+    Run("tidewater", 8, [stored(-math.inf), stored_rate(), kept(-math.inf)], load=4, scale=2.5),
 )
 
 
@@ -148,8 +160,16 @@ def judge(target: Target, reports: Sequence[Report], others: Sequence[Report]) -
 
 def measure(run: Run, checkout: Path, seed: int, seconds: float) -> Report:
     with tempfile.TemporaryDirectory() as work:
-        write_scenario(build(run.scenario, seed, seconds, run.load), Path(work, "scenario"))
-        return replay(checkout, Path(work, "scenario"), Path(work, "out"))
+        folder, out = Path(work, "scenario"), Path(work, "out")
+        write_scenario(build(run.scenario, seed, seconds, run.load, run.scale), folder)
+        report = replay(checkout, folder, out)
+        if run.calm:
+            calm = measure(run._replace(scenario=run.calm, calm=""), checkout, seed, seconds)
+            report["keys_going_on"] = keys_going_on(read_history(out / HISTORY))
+            report["untouched_share"] = untouched_share(report, calm)
+            report["violations"] += calm["violations"]
+            report["violation_details"] += [f"{run.calm}: {v}" for v in calm["violation_details"]]
+    return report
 
 
 def main() -> int:
@@ -157,7 +177,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("runs", nargs="*", metavar="RUN", help=f"any of {', '.join(runs)}")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
-    parser.add_argument("--seconds", type=float, default=30)
+    parser.add_argument("--seconds", type=float)
     parser.add_argument("--reference", type=Path, metavar="CHECKOUT")
     args = parser.parse_args()
     if unknown := set(args.runs) - set(runs):
@@ -166,12 +186,13 @@ def main() -> int:
     verdicts = []
     for run in (runs[name] for name in args.runs or runs):
         reports[run.name], reports[REFERENCE] = [], []
+        seconds = args.seconds or run.seconds
         for seed in args.seeds:
             if args.reference and any(t.relative_to == REFERENCE for t in run.targets):
-                reports[REFERENCE].append(measure(run, args.reference, seed, args.seconds))
-            reports[run.name].append(measure(run, THIS_CHECKOUT, seed, args.seconds))
-        broken = {kind for report in reports[run.name] for kind in report["violation_kinds"]}
-        print(run.name, *sorted(broken))
+                reports[REFERENCE].append(measure(run, args.reference, seed, seconds))
+            reports[run.name].append(measure(run, THIS_CHECKOUT, seed, seconds))
+        broken = (text for report in reports[run.name] for text in report["violation_details"][:1])
+        print(run.name, *broken, sep="\n  ")
         for target in (*run.targets, NO_VIOLATION):
             verdict, line = judge(target, reports[run.name], reports.get(target.relative_to, []))
             verdicts.append(verdict)
