@@ -52,6 +52,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 
 - [One node in several workers](workers.md)
 - [A hub that restarts at its peak](hub-restarts.md)
+- [Where a hub's orders were lost](hub-losses.md)
 - [The baseline](baseline.md)
 - [The event loop, and what a wake-up costs](event-loop.md)
 - [Why the channel is in C](native.md)
