@@ -63,6 +63,14 @@ So it applies only above 12 CPUs, and its gain is small and unsure.
 Load 40 now gives 0.75 of load 10, and gave 0.74 in the first table, where load 10 lost more to its host. We have no undisturbed run at load 20, so these runs do not show whether load 40 reaches 0.8 of that.
 The thousand nodes had 2,032 on the first table's machine, so they have not clearly gained.
 
+These runs of 8 s took turns on 7 cores of a shared machine, at `--scale 0.22`, with three new seeds. The later commit has other changes too. Every audit was clean, and at least 99.2% were kept.
+
+| Stored orders a second | 6f97a34e | 1d6d49b0 |
+|---|---|---|
+| Load 20 | 383, 400, 444 | 402, 455, 547 |
+| Load 40 | 271, 323, 321 | 335, 409, 454 |
+| Their ratio, whose target is 0.8 | 0.71, 0.81, 0.72 | 0.83, 0.90, 0.83 |
+
 ## What gained nothing
 
 | Limit of lateness, with the first share raised to match | Load | Stored orders a second | Kept | p99, ms | Idle | Withheld |
