@@ -2,7 +2,7 @@
 
 ## The problem
 
-The metro took 5.5 GB, and its target is 4. [An earlier look](compact-heap.md#a-second-look-at-memory) had found no single change that gets there. Several together do.
+The metro took 5.5 GB, and its target is 4. [An earlier look](compact-heap.md#a-second-look-at-memory) had found no single change that gets there. Several together do, for a short run.
 
 We compared each private page of a running node with its parent's, and named the object behind each word that differed. A node had 12.0 MB of its own, of which 5.7 were its compact heap.
 
@@ -50,6 +50,22 @@ Two guesses were wrong. Python's own allocator made a poor annex, as it sorts bl
 
 The whole metro, at 0.4 of its load for 39 s, then took 4.01 GB. Three small changes together took that to **3.83 GB**. The parent replaces msgspec's cached keys, which lay all over its copy of the network file.
 It empties the method cache just before it fills the file. And a node drops its copies once more at its first collection.
+
+## The result
+
+These runs of `tidewater` lasted 20 s, and took turns on a machine of 32 cores, with seeds 81201 to 81203. The second commit also has other changes. The host withheld 5 s during its second run, and at most 1 s in the others.
+
+| | 285b9423 | 4de893c3 |
+|---|---|---|
+| Memory, GB | 5.60, 5.63, 5.59 | **3.80, 3.81, 3.81** |
+| Nodes' cores | 2.86, 2.68, 2.77 | 2.84, 3.04, 2.79 |
+| Stations' cores | 0.67, 0.65, 0.67 | 0.71, 0.78, 0.71 |
+| Hand-over p50, ms | 0.58, 0.56, 0.59 | 0.58, 0.63, 0.57 |
+| Hand-over p99, ms | 4.66, 2.03, 2.17 | 2.11, 2.56, 2.07 |
+
+We do not know why the stations took 6% more. Side by side, the changes up to the annex had left them at 1.00.
+
+**The target holds only for short runs.** Sixteen nodes had 8.5 MB each in their first minute, 9.2 in the second and 9.7 in the eleventh. Two thirds of that rise are further pages that they copy. The metro would so take about 4.3 GB after ten minutes.
 
 ## Why it is safe
 
