@@ -89,8 +89,10 @@ class StandingOrder(LiveOrder, eq=False):
         """Voids count as saved once the application comes back from a later block."""
         stream = self.stream
         self.voids.blocks_saved(stream.reported)
-        if self.void and is_long(reaching(self.void, stream.settled)) and not self.is_over:
-            self._send_ack(max(stream.acknowledged - 1, 0), now)  # The link may be waiting for it.
+        voids = self.void and reaching(self.void, stream.settled)
+        if voids and (is_long(voids) or is_long(stream.lost)) and not self.is_over:
+            # Neither end's list can be settled past a void until the node hears that it is saved.
+            self._send_ack(max(stream.acknowledged - 1, 0), now)
         self._catch_up(now)
         self._report_losses(now)
         self.voids.block_given(stream.reported)
