@@ -680,3 +680,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A follower that missed an archiving lost an outcome or a void](follower-misses-archiving.md)
 - [A hub's other workers believed a false clock](hub-believes-false-clock.md)
 - [Many flows that were a little over their shares all passed as lucky](lasting-luck.md)
+- [One void stalled a standing order for good](one-void-stalls-standing-order.md)
+- [An heir was told `unconfirmed` before its node had looked for proof](heir-told-before-the-proof.md)

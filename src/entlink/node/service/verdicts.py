@@ -102,10 +102,14 @@ class Verdicts:
             self._speak(order, now, has_heir=True)
 
     def speak_for_reading_heir(self, order: LinkOrder, now: int) -> None:
-        """The order's reader had every pair, so it could not take over from the lost holder."""
+        """The order's reader could not take over from the lost holder, and awaits the outcome."""
         reader = self._readers.connection_of(order)
         is_heir = reader and reader.client != order.holder and self._end.replica.is_safe(order)
-        if is_heir and _awaits_verdict(order) and stages.knowledge(order) is not stages.FAILURE:
+        if not (is_heir and _awaits_verdict(order)):
+            return
+        if order.record.failure:  # Housekeeping may have yet to look for the proof.
+            self._end.old_disks.review_failure(order, now)
+        if stages.knowledge(order) is not stages.FAILURE:
             self._speak(order, now, has_heir=True)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
