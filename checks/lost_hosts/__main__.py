@@ -1,0 +1,83 @@
+"""python -m checks.lost_hosts --out DIR [--seed N] [--rounds N] [--split] [FAULT...]
+
+It needs etcd and about four cores. On a folder that exists, it only judges the records again.
+"""
+
+import argparse
+import json
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, closing
+from pathlib import Path
+from random import Random
+
+import entlink
+from checks.independent.checker import files
+from checks.independent.recorder.network import command
+from checks.independent.recorder.record import Record
+
+from .faults import KINDS, Faults
+from .judge import Judge
+from .site import APPS, NODES, Site, comes_true
+
+
+def record_run(site: Site, record: Record, seed: int, kinds: list[str]) -> None:
+    if not comes_true(site.is_whole):
+        sys.exit(command(site.first, "status").stdout)
+    shutil.copytree(site.first / "credentials", site.out / "credentials")  # Nobody rewrites these.
+    with ExitStack() as stack:
+        log, apps = stack.enter_context((site.out / "apps.log").open("w")), []
+        for app in APPS:
+            words = [sys.executable, "-m", f"{__package__}.apps", site.out, app, str(seed)]
+            apps.append(subprocess.Popen(words, stderr=log))
+            stack.callback(apps[-1].kill)
+        faults = Faults(site, record, rng := Random(seed))
+        for kind in rng.sample(kinds, len(kinds)):
+            time.sleep(3)
+            if not faults.strike(kind):
+                break
+        (site.out / "stop").touch()
+        comes_true(lambda: None not in [app.poll() for app in apps], 150)
+        for app in apps:
+            record.observe("H0 nothing crashes or hangs", app.poll() == 0, app.args)
+
+
+def ask_both_ends(site: Site, record: Record) -> None:
+    entries = (entry for part in files.read([site.out / "records"]).parts for entry in part)
+    ends = {
+        each["order"]: (each["node"], each["peer"])
+        for each in entries
+        if "order" in each and "peer" in each
+    }
+    for node in NODES:
+        with entlink.Client(site.first / "credentials" / node / "operator.json") as client:
+            for name in (name for name in ends if node in ends[name]):
+                record.write("look_up", node=node, order=name, state=client.look_up(name).state)
+        bill = command(site.first, "usage", "--at", node, "--per", "total", "--json")
+        record.write("usage", node=node, rows=json.loads(bill.stdout)["rows"])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("faults", nargs="*", default=KINDS, help=", ".join(sorted({*KINDS})))
+    parser.add_argument("--out", type=Path, required=True)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
+    parser.add_argument("--split", action="store_true", help="give every node workers, not only m")
+    args = parser.parse_args()
+    if not (out := args.out.resolve()).exists():
+        record = Record(out / "records", "the-operator")
+        with closing(Site(out)) as site:
+            site.create(NODES if args.split else "m")
+            record_run(site, record, args.seed, [*args.faults] * args.rounds)
+            ask_both_ends(site, record)
+        for log in (*out.glob("*.log"), *out.glob("*/logs/*")):
+            record.observe("H0 nothing crashes or hangs", "Traceback" not in log.read_text(), log)
+    print(findings := Judge(files.read([out])).run())
+    return int(bool(findings.broken))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

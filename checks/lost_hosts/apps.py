@@ -1,0 +1,229 @@
+"""One application at every node, which records all that it sends and gets."""
+
+import asyncio
+import itertools
+import math
+import sys
+from collections.abc import Coroutine
+from contextlib import AsyncExitStack, suppress
+from functools import partial
+from pathlib import Path
+from random import Random
+
+import entlink
+from checks.independent.recorder.record import Record, now
+from entlink import GroupFailed, NodeBusy, NodeUnreachable, QubitGone, Refused, Unanswered
+from entlink.client import events
+
+from .site import NODES, peers
+
+NOT_PLACED, NOT_DONE = (Refused, Unanswered), (NodeBusy, NodeUnreachable)
+STALL_NS, LINGER_S = 2_000_000, 5
+
+
+class Application:
+    def __init__(self, out: Path, app: str, seed: int):
+        self.out, self.app, self.rng = out, app, Random(f"{seed}{app}")
+        self.record = Record(out / "records", app)
+        self.clients: dict[str, entlink.AsyncClient] = {}
+        self.ids, self.tasks = map(str, itertools.count()), set()
+
+    async def run(self) -> None:
+        async with AsyncExitStack() as stack:
+            for node in NODES:
+                credential = self.out / "credentials" / node / f"{self.app}.json"
+                client = entlink.AsyncClient(credential, on_event=partial(self.note, node))
+                self.clients[node] = await stack.enter_async_context(client)
+                await client.accept(f"*/{self.app}", bases=[entlink.Z])
+                if self.app != "gates":
+                    self.spawn(self.receive(node))
+            self.spawn(self.note_stalls())
+            await asyncio.gather(*map(self.repeat, self.jobs()))
+            await asyncio.sleep(LINGER_S)
+            for task in self.tasks:
+                task.cancel()
+
+    def jobs(self) -> list[partial]:
+        ways = [(node, peer) for node in NODES for peer in peers(node)]
+        return {
+            "key": [partial(self.key, *way) for way in ways[::2]],
+            "sensor": [partial(self.sense, *way) for way in ways]
+            + [partial(self.stand, *way) for way in ("ma", "zb")],
+            "group": [partial(self.group, node) for node in "bm"],
+            "gates": [partial(self.swap), *(partial(self.turn, node) for node in NODES)],
+        }[self.app]
+
+    async def repeat(self, job: partial) -> None:
+        while not (self.out / "stop").exists():
+            with suppress(*NOT_PLACED):
+                await job()
+            await asyncio.sleep(self.rng.uniform(0, 0.4))
+
+    def spawn(self, steps: Coroutine) -> None:
+        self.tasks.add(task := asyncio.create_task(steps))
+        task.add_done_callback(self.tasks.discard)
+
+    async def note_stalls(self) -> None:
+        while True:
+            before = now()
+            await asyncio.sleep(0.002)
+            if now() - before > 3_000_000 + STALL_NS:
+                self.record.write("stall", since=before)
+
+    def note(self, node: str, event: events.Event) -> None:
+        if not (order := getattr(event, "order", None)):
+            return
+        write = partial(self.record.write, node=node, peer=order.peer, order=order.name)
+        match event:
+            case events.OrderAcknowledged():
+                write("acknowledged", pairs=order.terms.pairs, periods=order.terms.periods)
+            case events.OrderRefused():
+                write("refused", reason=event.quote.reason)
+            case events.OrderEnded(outcome=outcome):
+                write("outcome", state=outcome.state, reason=outcome.reason)
+            case events.PairsVoided():
+                write("void", positions=[*event.positions], in_doubt=event.in_doubt)
+            case events.PairsReported(block=block):
+                pairs = {"ids": [*block.ids], "bells": [*block.bells], "at": block.at_ns}
+                pairs["bits"] = [*getattr(block, "outcomes", ())]
+                write("pairs", position=block.position, lost=block.lost, **pairs)
+
+    async def receive(self, node: str) -> None:
+        client = self.clients[node]
+        while True:
+            if self.app == "group":
+                self.spawn(self.use_group(node, await client.receive_group()))
+            else:
+                self.spawn(self.read(node, await client.receive()))
+
+    async def read(self, node: str, order) -> None:
+        periods = []
+        async for block in order:
+            if order.terms.mode == "keep":
+                periods += [block.period] * (block.period is not None)
+                self.spawn(self.measure(node, block))
+        await order.outcome()
+        if order.terms.periods:
+            self.record.write("periods", node=node, order=order.name, periods=periods)
+
+    async def measure(self, node: str, block) -> None:
+        with suppress(*NOT_DONE):
+            if not block.lost:
+                bits = await self.clients[node].measure(block)
+                self.record.write("bits", node=node, ids=[*block.ids], bits=[*bits])
+
+    async def place(self, node: str, peer: str, terms: entlink.Terms):
+        own_id = next(self.ids)
+        name = f"{node}/{self.app}/{own_id}"
+        self.record.write("submit", order=name, node=node, peer=peer, ms=terms.deadline_ms)
+        return await self.clients[node].create(peer, self.app, terms, id=own_id, bases=[entlink.Z])
+
+    async def key(self, node: str, peer: str) -> None:
+        terms = entlink.Terms("measure", self.rng.choice([20, 300]), 0.9, 120_000)
+        await self.read(node, await self.place(node, peer, terms))
+
+    async def sense(self, node: str, peer: str) -> None:
+        pairs, deadline_ms = self.rng.choice([1, 4]), self.rng.choice([200, 1000, 8000])
+        terms = entlink.Terms("keep", pairs, 0.9, deadline_ms, self.rng.random() < 0.5, 50)
+        await self.read(node, await self.place(node, peer, terms))
+
+    async def stand(self, node: str, peer: str) -> None:
+        terms = entlink.Terms.standing(1, 0.9, 250, 40, deadline_ms=90_000)
+        await self.read(node, await self.place(node, peer, terms))
+
+    async def group(self, node: str) -> None:
+        terms = {"pairs": self.rng.choice([2, 8]), "min_fidelity": self.rng.choice([0.9, 0.96])}
+        terms["deadline_ms"] = self.rng.choice([300, 1000, 6000])
+        receivers, asked, group = [(peer, self.app) for peer in peers(node)], now(), None
+        try:
+            group = await self.clients[node].create_group(receivers, confidence=0.3, **terms)
+            name, result = group.name, "Group"
+        except (GroupFailed, *NOT_PLACED) as error:
+            name, result = getattr(error, "group", None) or error.order, type(error).__name__
+        self.record.write("call", node=node, name=name, asked=asked, result=result, **terms)
+        if group:
+            await self.use_group(node, group)
+
+    async def use_group(self, node: str, group: entlink.Group) -> None:
+        sets = {block.order: [*block.ids] for block in group.blocks}
+        fields = {"name": group.name, "round": group.round, "until": group.good_until_ns}
+        self.record.write("group", node=node, sets=sets, **fields)
+        await asyncio.gather(*(self.measure(node, block) for block in group.blocks))
+
+    async def turn(self, node: str) -> None:
+        """A qubit's state must show each rotation once, unless the client was told otherwise."""
+        client, angles, errors = self.clients[node], [], []
+
+        async def rotate(angle: float) -> None:
+            try:
+                async with client.program() as program:
+                    program.rotate(qubit, "y", angle)
+                angles.append(angle)
+            except NodeBusy:
+                pass
+            except (QubitGone, NodeUnreachable) as error:
+                errors.append(error)
+
+        try:
+            async with client.program() as program:
+                qubit = program.new()
+            for _ in range(20):
+                if not errors:
+                    await asyncio.gather(*(rotate(self.rng.uniform(0.1, 3)) for _ in range(3)))
+                    await asyncio.sleep(0.02)
+            async with client.program() as program:
+                rows = program.state(qubit)
+                program.release(qubit)
+        except (QubitGone, entlink.OverLimit, *NOT_DONE) as error:
+            return self.record.write("gone", error=type(error).__name__)
+        z, x = (rows[0][0] - rows[1][1]).real, 2 * rows[0][1].real
+        miss = math.hypot(z - math.cos(sum(angles)), x - math.sin(sum(angles)))
+        self.record.observe("P1 each rotation is done once", miss < 1e-4, (node, miss, errors))
+        return self.record.observe("P2 a gone qubit stays gone", not errors, (node, errors))
+
+    async def pair_with(self, peer: str) -> list:
+        """Both halves of a pair between the hub and the peer, or fewer."""
+        order = await self.place("m", peer, entlink.Terms("keep", 1, 0.9, 1000, True, 1500))
+        halves = [half async for block in self.first(order) for half in block]
+        with suppress(entlink.NoOrder):
+            while (theirs := await self.clients[peer].receive(timeout_s=1)).name != order.name:
+                self.spawn(self.read(peer, theirs))
+            halves += [half async for block in self.first(theirs) for half in block]
+        return halves
+
+    async def first(self, order):
+        if (block := await anext(order, None)) and not block.lost:
+            yield block
+
+    async def swap(self) -> None:
+        """After a swap of two perfect pairs, the outer nodes' bits must agree along Z and X."""
+        halves = [*await self.pair_with("a"), *await self.pair_with("z")]
+        if len(halves) < 4:
+            return
+        (left, at_a, right, at_z), basis = halves, self.rng.choice([entlink.Z, entlink.X])
+        try:
+            await asyncio.sleep(self.rng.uniform(0, 0.1))
+            async with self.clients["m"].program() as program:
+                first, second = (program.move(half, phi_plus=True) for half in (left, right))
+                program.cnot(first, second)
+                program.h(first)
+                bits = program.measure(first, second)
+            await asyncio.sleep(self.rng.uniform(0, 0.1))
+            async with self.clients["z"].program() as program:
+                qubit = program.move(at_z)
+                for gate in itertools.compress((program.z, program.x), bits):
+                    gate(qubit)
+                found = program.measure(qubit, basis=basis)
+            await asyncio.sleep(self.rng.uniform(0, 0.1))
+            (bit,) = await self.clients["a"].measure(at_a, basis)
+        except (QubitGone, entlink.OverLimit, *NOT_DONE) as error:
+            self.record.write("gone", error=type(error).__name__)
+        else:
+            if bit is None:
+                self.record.write("gone", error="no bit")
+            else:
+                self.record.observe("P3 a swap is right or gone", [bit] == found, (at_a, at_z))
+
+
+if __name__ == "__main__":
+    asyncio.run(Application(Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])).run())

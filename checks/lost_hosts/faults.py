@@ -1,0 +1,150 @@
+"""Each fault returns once it has been undone, so no link ever loses both of its disks for good."""
+
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from checks.independent.recorder.network import command
+from checks.independent.recorder.record import Record
+
+from .site import NODES, SPARE, Site, comes_true, link_of, peers, send
+
+KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
+KINDS += "parts", "parts", "workers", "etcd"
+
+
+class Faults:
+    def __init__(self, site: Site, record: Record, rng: Random):
+        self._site, self._record, self._rng = site, record, rng
+        self._paused: set[str] = set()
+
+    def strike(self, kind: str) -> bool:
+        """Returns whether the network is whole again."""
+        node = self._rng.choice(NODES)
+        peer = self._rng.choice(peers(node))
+        self._record.write("fault", what=kind, node=node, peer=peer)
+        getattr(self, f"_{kind}")(node, peer)
+        if is_whole := self._await_health(kind):
+            for part in [part for part, host in self._site.hosts().items() if host == SPARE]:
+                moved = command(self._site.first, "move", part)
+                self._record.observe("H3 a part moves back", not moved.returncode, moved)
+                is_whole = self._await_health(f"the move of {part}")
+        return is_whole
+
+    def _await_health(self, after: str) -> bool:
+        is_whole = comes_true(self._site.is_whole)
+        status = is_whole or command(self._site.first, "status").stdout
+        self._record.observe("H2 links serve with no operator", is_whole, (after, status))
+        return is_whole
+
+    def _lose(self, node: str) -> str:
+        host, is_paused = self._site.hosts()[node], self._rng.random() < 0.4
+        self._record.write("lost", host=host, paused=is_paused)
+        if is_paused:
+            self._paused.add(host)
+            self._site.signal(host, signal.SIGSTOP)
+        else:
+            self._site.kill(host)
+        return host
+
+    def _await_take_over(self, node: str, within_s: float = 20) -> None:
+        is_taken = comes_true(lambda: self._site.hosts()[node] == SPARE, within_s)
+        self._record.observe("H1 a lost host is taken over", is_taken, node)
+        time.sleep(self._rng.choice([0, 0.3, 2]))
+
+    def _bring_back(self, host: str) -> None:
+        self._record.write("back", host=host)
+        if host in self._paused:
+            self._paused.remove(host)
+            self._site.signal(host, signal.SIGCONT)
+        else:
+            self._site.start(host)
+        time.sleep(3)
+
+    def _host(self, node: str, _: str) -> None:
+        host = self._lose(node)
+        self._await_take_over(node)
+        self._await_health("a take-over")
+        if host not in self._paused and self._rng.random() < 0.5:
+            shutil.rmtree(self._site.out / host / "data" / node)
+        self._bring_back(host)
+
+    def _host_and_restart(self, node: str, peer: str) -> None:
+        command(self._site.folder(peer), "stop", peer, "--now")
+        host = self._lose(node)
+        command(self._site.folder(peer), "start", peer, "--timeout", "1")
+        self._await_take_over(node)
+        self._await_health("a take-over beside a restart")
+        self._bring_back(host)
+
+    def _host_and_old_disk(self, node: str, peer: str) -> None:
+        """Only the lost host has the link's last orders, so the link must wait for it."""
+        folder, old = self._site.folder(peer), self._site.out / "old-disk"
+        disk = folder / "data" / peer
+        command(folder, "stop", peer, "--now")
+        shutil.copytree(disk, old)
+        command(folder, "start", peer)
+        time.sleep(2)
+        host = self._lose(node)
+        command(folder, "stop", peer, "--now")
+        if self._site.hosts()[node] != SPARE:
+            if self._rng.random() < 0.5:  # Otherwise the old files land among the new ones.
+                shutil.rmtree(disk)
+            shutil.copytree(old, disk, dirs_exist_ok=True)
+            self._record.write("old_disk", link=link_of(node, peer))
+        shutil.rmtree(old)
+        command(folder, "start", peer, "--timeout", "1")
+        self._await_take_over(node)
+        time.sleep(2)
+        self._bring_back(host)
+
+    def _host_in_upgrade(self, node: str, _: str) -> None:
+        log = self._site.out / f"{SPARE}.log"
+        switches = log.read_text().count("Switching")
+        with ThreadPoolExecutor() as pool:
+            pool.submit(command, self._site.first, "upgrade", "--timeout", "15")
+            before = self._site.processes(node)
+            comes_true(lambda: self._site.processes(node) != before, 20)
+            time.sleep(self._rng.choice([0, 0, 0.5, 1.5]))
+            host = self._lose(node)
+            self._await_take_over(node)
+            has_switched = log.read_text().count("Switching") > switches
+            self._record.observe("H4 the other hosts upgrade", has_switched, node)
+            self._await_health("a take-over in an upgrade")
+            self._bring_back(host)
+
+    def _two_hosts(self, node: str, peer: str) -> None:
+        """Their link waits, until they are back and the nodes have returned to their disks."""
+        hosts = self._lose(node), self._lose(peer)
+        self._await_take_over(node)
+        self._await_take_over(peer)
+        for host in hosts:
+            self._bring_back(host)
+
+    def _workers(self, node: str, _: str) -> None:
+        command(self._site.first, "workers", self._rng.choice("124"), node)
+        command(self._site.folder(node), "restart", node)
+
+    def _parts(self, *_: str) -> None:
+        """Kills and pauses of nodes, single workers, stations and the processor."""
+        for _round in range(6):
+            part = self._rng.choice([*self._site.hosts(), "m", "processor.0", "processor.0"])
+            pids = self._site.processes(part)
+            pids = self._rng.choice([pids, pids[-1:]])
+            pause_s = self._rng.choice([0, 0, 0, 0.1, 1, 1.9, 2.1, 3])
+            self._record.write("part", part=part, pause_s=pause_s, processes=len(pids))
+            send(pids, signal.SIGSTOP if pause_s else signal.SIGKILL)
+            if pause_s:
+                time.sleep(pause_s)
+                send(pids, signal.SIGCONT)
+            time.sleep(self._rng.uniform(0, 1.5))
+
+    def _etcd(self, *_: str) -> None:
+        before = self._site.hosts()
+        self._site.etcd.kill()
+        time.sleep(4)
+        self._site.etcd.start()
+        time.sleep(3)
+        self._record.observe("H5 etcd's loss moves nothing", self._site.hosts() == before, before)

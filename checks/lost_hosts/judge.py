@@ -1,0 +1,192 @@
+"""Checks the records against the promises. It asks entlink nothing."""
+
+import itertools
+from collections import Counter, defaultdict
+
+from checks.independent.checker.files import Records
+from checks.independent.checker.findings import Findings
+from checks.independent.checker.truth import Truth
+
+from .site import DECAY_MS, PERFECT, link_of, peers
+
+MS, ROUNDING = 1_000_000, 1e-9
+
+
+class Judge:
+    def __init__(self, records: Records):
+        self.findings, self.truth = Findings(), Truth(records.truth)
+        self.expect = self.findings.expect
+        self.all, self.orders = defaultdict(list), defaultdict(lambda: defaultdict(list))
+        for header, *entries in records.parts:
+            for entry in entries:
+                entry["app"] = header["name"]
+                self.all[entry["kind"]].append(entry)
+                if "order" in entry:
+                    self.orders[entry["order"]][entry["node"], entry["kind"]].append(entry)
+        self.owners: dict[str, str] = {}
+        self.states: dict[str, str] = {}
+
+    def run(self) -> Findings:
+        for seen in self.all["observation"]:
+            self.expect(seen["check"], seen["holds"], seen["detail"])
+        self.expect("O1 no pair ID is reused", not self.truth.reused, self.truth.reused)
+        for name, story in self.orders.items():
+            first = next(iter(story.values()))[0]
+            ends = name[0], next(n for n in (first["node"], first["peer"]) if n != name[0])
+            self.outcome(name, story, ends, self.pairs(name, story, ends))
+        self.bits()
+        self.groups()
+        self.waits()
+        self.usage()
+        self.findings.figures = {
+            "faults": dict(Counter(fault["what"] for fault in self.all["fault"])),
+            "orders": dict(Counter(self.states.values())),
+            "groups": dict(Counter(call["result"] for call in self.all["call"])),
+            "programs not done": dict(Counter(gone["error"] for gone in self.all["gone"])),
+        }
+        return self.findings
+
+    def pairs(self, name: str, story: dict, ends: tuple) -> int:
+        """Returns how many pairs both ends keep."""
+        told, got, void, sure = {}, {}, {}, {}
+        for end in ends:
+            rows = [
+                (block["position"] + i, pair, block["bells"][i], block)
+                for block in story[end, "pairs"]
+                for i, pair in enumerate(block["ids"])
+            ]
+            rises = all(a[0] < b[0] and a[1] < b[1] for a, b in itertools.pairwise(rows))
+            self.expect("O2 pairs come in order, once", rises, (name, end))
+            told[end] = {position: (pair, bell) for position, pair, bell, _ in rows}
+            got[end] = {position for position, *_, block in rows if not block["lost"]}
+            void[end] = {p for run in story[end, "void"] for p in run["positions"]}
+            sure[end] = {p for r in story[end, "void"] if not r["in_doubt"] for p in r["positions"]}
+            for _, pair, bell, block in rows:
+                is_own = self.owners.setdefault(pair, name) == name
+                self.expect("O1 no pair ID is reused", is_own, pair)
+                if not block["lost"]:
+                    self.good("O3 true label and fidelity", pair, block["at"], 0.9, bell)
+        for end, other in itertools.permutations(ends):
+            for at in got[end]:
+                evidence = name, end, at
+                self.expect(
+                    "O4 both ends report it", told[other].get(at) == told[end][at], evidence
+                )
+                if at not in got[other]:
+                    self.expect("O5 a lone half is void", at in void[end], evidence)
+            for at in sure[end]:
+                self.expect("O6 a sure void is true", at not in got[other], (name, end, at))
+        kept = [got[end] - void[end] for end in ends]
+        return len(kept[0]) if kept[0] == kept[1] else -1
+
+    def good(self, check: str, pair: str, at: int, least: float, bell: int | None = None) -> None:
+        if not (true := self.truth.pairs.get(pair)):  # A killed station's last lines are lost.
+            return self.findings.cannot_decide(check)
+        calibration = {"fidelity": 1, "decay_ms": DECAY_MS[pair[:3]]}
+        fidelity = true.fidelity_at(0 if true.readings else at - true.born, calibration)
+        holds = fidelity + ROUNDING >= least and bell in (None, true.bell)
+        if bell is not None and not true.readings:
+            endings = filter(None, (self.truth.ending(pair, node) for node in pair[:3:2]))
+            holds &= all(by_application or t > at for t, by_application in endings)
+        return self.expect(check, holds, (pair, fidelity))
+
+    def on_time(self, check: str, entry: dict, due: int) -> None:
+        late = entry["t"] - due
+        stalls = (stall for stall in self.all["stall"] if stall["app"] == entry["app"])
+        stood_still = late > 0 and any(
+            s["since"] < due and entry["t"] < s["t"] + MS for s in stalls
+        )
+        self.expect(check, late <= 0, (f"{late / MS:.1f} ms late", entry), stood_still)
+
+    def outcome(self, name: str, story: dict, ends: tuple, kept: int) -> None:
+        here, there = ends
+        outcomes, acknowledged = story[here, "outcome"], story[here, "acknowledged"]
+        looked_up = [each["state"] for end in ends for each in story[end, "look_up"]]
+        heard = [each["state"] for each in story[there, "outcome"]]
+        for submit in story[here, "submit"]:
+            answers = outcomes + story[here, "refused"]
+            for answer in answers:
+                self.on_time(
+                    "O7 an answer by the deadline", answer, submit["t"] + submit["ms"] * MS
+                )
+        if not acknowledged:
+            holds = all(block["lost"] for block in story[here, "pairs"])
+            holds &= not {"fulfilled", "running"} & {*looked_up, *heard}
+            return self.expect("O8 no acknowledgement, no pairs", holds, (name, looked_up, heard))
+        self.expect("O9 exactly one outcome", len(outcomes) == 1, name)
+        state = self.states[name] = outcomes[0]["state"] if outcomes else "none"
+        agree = looked_up == [state] * 2 and heard in ([state], [] if state == "failed" else None)
+        self.expect("O10 all give that outcome", agree, (name, state, heard, looked_up))
+        terms = acknowledged[0]
+        if "/key/" in name or terms["periods"]:
+            self.expect("O11 long orders carry on", state == "fulfilled", outcomes)
+        for end in ends if terms["periods"] else ():
+            periods = [each["periods"] for each in story[end, "periods"]]
+            self.expect(
+                "O12 each period once", periods == [[*range(terms["periods"])]], (name, end)
+            )
+        if state == "fulfilled" and not terms["periods"]:
+            self.expect("O13 fulfilled means all pairs", kept == terms["pairs"], (name, kept))
+        return None
+
+    def bits(self) -> None:
+        """All bits are along Z, so on a perfect link they differ just for the labels 2 and 3."""
+        found, bells = defaultdict(dict), {}
+        for block in self.all["pairs"]:
+            bells.update(zip(block["ids"], block["bells"], strict=True))
+        for block in self.all["pairs"] + self.all["bits"]:
+            for pair, bit in zip(block["ids"], block["bits"], strict=False):
+                if bit is not None and DECAY_MS[pair[:3]] == PERFECT:
+                    found[pair][block["node"]] = bit
+        for pair, bits in found.items():
+            if len(bits) == 2:
+                holds = sum(bits.values()) % 2 == bells[pair] // 2
+                self.expect("O14 bits fit the label", holds, pair)
+
+    def groups(self) -> None:
+        views, fulfilled = defaultdict(list), defaultdict(set)
+        for view in self.all["group"]:
+            views[view["name"]].append(view)
+        for name, state in self.states.items():
+            if state == "fulfilled":
+                fulfilled[name.rpartition(".")[0]].add(name)
+        for call in self.all["call"]:
+            name, hub = call["name"], call["node"]
+            self.on_time("G1 a group ends in time", call, call["asked"] + call["deadline_ms"] * MS)
+            if call["result"] != "Group":
+                self.expect("G2 no group, at any end", not (views[name] or fulfilled[name]), call)
+                continue
+            whole = next(view for view in views[name] if view["node"] == hub)
+            others = [view for view in views[name] if view is not whole]
+            holds = sorted(view["node"] for view in others) == sorted(peers(hub))
+            holds &= {k: v for view in others for k, v in view["sets"].items()} == whole["sets"]
+            holds &= {view["round"] for view in others} == {whole["round"]}
+            holds &= {*map(len, whole["sets"].values())} == {call["pairs"]}
+            self.expect("G3 one group, at every end", holds, views[name])
+            self.expect("G4 only its legs are fulfilled", fulfilled[name] == {*whole["sets"]}, name)
+            for pair in itertools.chain(*whole["sets"].values()):
+                self.good("G5 good until it says", pair, whole["until"], call["min_fidelity"])
+
+    def waits(self) -> None:
+        for swap in self.all["old_disk"]:
+            back = min(each["t"] for each in self.all["back"] if each["t"] > swap["t"])
+            served = [
+                each["order"]
+                for each in self.all["acknowledged"]
+                if swap["t"] < each["t"] < back
+                if link_of(each["node"], each["peer"]) == swap["link"]
+            ]
+            self.expect("H6 an old disk's link waits", not served, served)
+
+    def usage(self) -> None:
+        """Each end's bill has every fulfilled order once."""
+        due = Counter(
+            (link_of(each["node"], each["peer"]), each["node"], each["app"])
+            for each in self.all["acknowledged"]
+            if self.states[each["order"]] == "fulfilled"
+        )
+        for bill in self.all["usage"]:
+            rows = {(row["link"], row["node"], row["app"]): row for row in bill["rows"]}
+            for key in rows.keys() | {key for key in due if bill["node"] in key[0]}:
+                holds = rows.get(key, {}).get("fulfilled") == due[key]
+                self.expect("U1 usage counts each order once", holds, (due[key], rows.get(key)))

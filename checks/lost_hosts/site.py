@@ -1,0 +1,117 @@
+"""Four nodes on four loopback hosts and a spare, run with the commands that an operator uses."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from checks.independent.recorder.network import ENTLINK, command
+from checks.independent.recorder.network import Layout as Described
+from entlink.lab.bench.etcd import LocalEtcd
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.parts import locks
+
+*HOSTS, SPARE = (f"127.0.3.{number}" for number in range(1, 6))
+NODES, APPS = "abmz", ("key", "sensor", "group", "gates")
+PERFECT, REST_S = 1e12, 8
+DECAY_MS = {"a:m": PERFECT, "m:z": PERFECT, "a:b": 500, "b:m": 500, "b:z": 500}
+
+
+def peers(node: str) -> list[str]:
+    return [link.replace(node, "").strip(":") for link in DECAY_MS if node in link]
+
+
+def link_of(node: str, peer: str) -> str:
+    return ":".join(sorted((node, peer)))
+
+
+def comes_true(condition: Callable[[], object], within_s: float = 40) -> bool:
+    give_up = time.monotonic() + within_s
+    while not (holds := condition()) and time.monotonic() < give_up:
+        time.sleep(0.1)
+    return bool(holds)
+
+
+def family(pid: int) -> list[int]:
+    """The process and all its descendants, parents first."""
+    try:
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except OSError:
+        return []
+    return [pid, *(each for child in children for each in family(int(child)))]
+
+
+def send(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+class Site:
+    def __init__(self, out: Path):
+        self.out, self.first = out, out / "first"
+        self.etcd = LocalEtcd(out / "etcd")
+        self._ups: dict[str, subprocess.Popen] = {}
+
+    def create(self, hubs: str) -> None:
+        rows = (f"{a},{b},20,20,10,100000,0.0003,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
+        header = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
+        (self.out / "links.csv").write_text(header + "".join(rows))
+        hosts = "--hosts", ",".join(HOSTS), "--standby", SPARE, "--etcd", self.etcd.url
+        apps = (f"--app={app}" for app in APPS)
+        self._edit("init", str(self.out / "links.csv"), "--tls", *hosts, *apps)
+        with Described(self.first).editing() as network:
+            network["takeover"]["rest_s"] = REST_S
+        self._edit("workers", "3", *hubs)
+        self._edit("processor", "set", "--decay-ms", "none", "--show-states")
+        for host in (*HOSTS, SPARE):
+            self._edit("export", host, str(self.out / host))
+        for host in (*HOSTS, SPARE):
+            self.start(host)
+
+    def _edit(self, *words: str) -> None:
+        if (result := command(self.first, *words)).returncode:
+            raise SystemExit(result.stdout + result.stderr)
+
+    def close(self) -> None:
+        for host in self._ups:
+            self.signal(host, signal.SIGCONT)
+            self._ups[host].terminate()
+        for up in self._ups.values():
+            up.wait()
+        self.etcd.kill()
+
+    def start(self, host: str) -> None:
+        with (self.out / f"{host}.log").open("ab") as log:
+            words = [ENTLINK, "up", "--host", host, "--truth", "--no-pin", "-d", self.out / host]
+            self._ups[host] = subprocess.Popen(words, stdout=log, stderr=log)
+
+    def signal(self, host: str, number: int) -> None:
+        send(family(self._ups[host].pid), number)
+
+    def kill(self, host: str) -> None:
+        self.signal(host, signal.SIGSTOP)
+        self.signal(host, signal.SIGKILL)
+        self._ups.pop(host).wait()
+
+    def hosts(self) -> dict[str, str]:
+        """Each part's host, as the spare has it."""
+        network = json.loads((self.out / SPARE / "network.json").read_text())
+        parts = network["nodes"] | network["stations"] | network["processors"]
+        return {name: part["host"] for name, part in parts.items()}
+
+    def folder(self, part: str) -> Path:
+        return self.out / self.hosts()[part]
+
+    def processes(self, part: str) -> list[int]:
+        pid = locks.holder(Layout(self.folder(part)), part)
+        return family(pid) if pid else []
+
+    def is_whole(self) -> bool:
+        """Whether every link serves, and both of its ends have all its orders."""
+        status = command(self.first, "status")
+        return not status.returncode and "copying" not in status.stdout
