@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import rules
 from entlink.link.history.entries import Entry
+from entlink.storage.disk import FORMAT_VERSION
 from entlink.upgrade import conversion, released
 from entlink.wire.records import Seat
 from tests.fixtures import write_entries
@@ -63,6 +64,13 @@ def test_every_field_reaches_todays_entry():
     for record in RECORDS:
         converted = conversion.log_records([record])[0]
         assert_kept(released_entry(record), msgpack.decode(converted, type=tuple[str, Entry]))
+
+
+def test_no_stored_type_has_changed_without_a_new_format():
+    records = msgpack.decode(SAMPLE.with_name(f"entries-{FORMAT_VERSION}.msgpack").read_bytes())
+    entries = [msgpack.decode(record, type=tuple[str, Entry]) for record in records]
+    assert {type(entry) for _, entry in entries} == set(Entry.__args__)
+    assert msgpack.decode(msgpack.encode(entries)) == [*map(msgpack.decode, records)]
 
 
 def test_the_script_still_samples_entries():

@@ -218,8 +218,8 @@ def test_the_release_before_refuses_a_ledger_that_this_one_has_opened(tmp_path, 
         open_ledger(ledger, 3600)
 
 
-def test_every_earlier_format_has_a_kept_ledger():
-    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, FORMAT_VERSION))
+def test_every_format_has_a_kept_ledger():
+    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, FORMAT_VERSION + 1))
 
 
 def test_the_script_still_writes_one(tmp_path):
