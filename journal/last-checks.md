@@ -7,13 +7,13 @@ The last change to the source is d89cb3d. The [independent check](independent-ch
 
 | Script | Result |
 |---|---|
-| `k6-short-lived-pairs`, `two-links-one-name` | Show their bugs each time. Both are known issues. |
-| `k9-modest-app-beside-flood` | 84% once, against a bar of 85%. |
+| `short-lived-pairs`, `two-links-one-name` | Show their bugs each time. Both are known issues. |
+| `modest-app-beside-flood` | 84% once, against a bar of 85%. |
 | `second-fall-noticed-late` | Once, 11.1 s against a bar of 10 s. |
 | `spares-never-shown` | Cannot set up, as its field is gone. |
 | `station-kill-resets-delivered-half` | Twice its pause never met a herald. |
 | `orphaned-halves-stay-held` | Often cannot set up, as an idle simulator records a timer's reset only when it next runs. In a copy that then places an order, the halves had gone within 0.5 s. |
-| `k13-reserve-unusable-beside-standing-order` | Once its first order was refused for `cpu`. |
+| `reserve-unusable-beside-standing-order` | Once its first order was refused for `cpu`. |
 | The controls of `key-order-stands-behind-stored-order` and `unloaded-link-no-event` | The first cannot set up, as its order is refused for the reserve. The second failed to once. |
 
 **The seed search** ran 115,000 fresh seeds over all eight draws, from 56b4a3c on, and 12 failed. None had a lost or poor pair, or two outcomes.

@@ -36,12 +36,12 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [A warm memory served only one fidelity](warm-memory-serves-one-fidelity.md)
 - [An earlier order's set timer filled a warm memory with stale halves](stale-set-timer.md)
 - [Large one-by-one orders stalled the lead](large-orders-stall-the-lead.md)
-- [A measured order was refused beside two small ones](k10-measured-order-refused-beside-two.md)
-- [A short measured order's chance was wrong on a slow disk, both ways](k12-chances-too-low-on-slow-disk.md)
-- [The reserve was of no use beside a standing order](k13-reserve-unusable-beside-standing-order.md)
-- [The first orders of each slow spell failed](k21-first-orders-after-slowdown.md)
-- [A late reader made another application's orders fail](k21-late-reader-fails-others.md)
-- [A modest application lost half of its orders beside a flood](k9-modest-app-beside-flood.md)
+- [A measured order was refused beside two small ones](measured-order-refused-beside-two.md)
+- [A short measured order's chance was wrong on a slow disk, both ways](chances-too-low-on-slow-disk.md)
+- [The reserve was of no use beside a standing order](reserve-unusable-beside-standing-order.md)
+- [The first orders of each slow spell failed](first-orders-after-slowdown.md)
+- [A late reader made another application's orders fail](late-reader-fails-others.md)
+- [A modest application lost half of its orders beside a flood](modest-app-beside-flood.md)
 - [A key order locked out every long hold](key-order-locks-out-every-hold.md)
 - [A key order stood still behind a stored order](key-order-stands-behind-stored-order.md)
 - [Key orders were overbooked beside held qubits](key-orders-overbooked-beside-holds.md)
@@ -569,7 +569,7 @@ Starting and stopping, signals, name servers and limits of the system.
 - [Deleted logs went unnoticed](deleted-logs-unnoticed.md)
 - [One failed fork ended every part](failed-fork-ends-network.md)
 - [An inherited SIGCHLD setting ended every part](ignored-sigchld-ends-network.md)
-- [Open: a node's memory rises in the soak](k14-node-memory-rises.md)
+- [Open: a node's memory rises in the soak](node-memory-rises.md)
 - [`start` refused a node whose disk's folder was gone](lost-disk-folder-blocks-start.md)
 - [A name that did not resolve kept its neighbours from starting](lost-name-stops-neighbours.md)
 - [A backup stopped a whole hub while one worker was paused](paused-worker-freezes-backup.md)

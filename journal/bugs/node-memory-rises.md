@@ -16,7 +16,7 @@ tables of refusals. A link still keeps the lag of each removed application until
 
 **Cost.** A call for each order. That took one kind to 45,013 bytecodes, so its budget rose from 45,000 to 45,100.
 
-**Test.** tests/virtual/test_removed_applications.py. checks/open_bugs/k14-node-memory-rises.py shows the rise.
+**Test.** tests/virtual/test_removed_applications.py. checks/open_bugs/node-memory-rises.py shows the rise.
 
 ## The second attempt
 
