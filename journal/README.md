@@ -97,6 +97,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The independent check](independent-check.md)
 - [Folding the record's checker into the independent check](one-independent-check.md)
 - [Replaying across machines](replay-across-machines.md)
+- [The region on separate machines](region.md)
 - [The checks of 0.3.0](last-checks.md)
 - [Leads that are not settled](leads.md)
 - [Five leads about removed links](leads-of-removed-links.md)
