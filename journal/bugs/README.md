@@ -682,3 +682,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Many flows that were a little over their shares all passed as lucky](lasting-luck.md)
 - [One void stalled a standing order for good](one-void-stalls-standing-order.md)
 - [An heir was told `unconfirmed` before its node had looked for proof](heir-told-before-the-proof.md)
+- [An order failed on a removed link, and was then fulfilled](request-outlives-removal.md)

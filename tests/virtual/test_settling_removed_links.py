@@ -419,3 +419,18 @@ def test_a_restarted_receivers_end_gives_an_outcome_soon_after_the_deadline(requ
     cluster.run(20)
     outcomes = recorded(cluster, records.Outcome, receiver, order)
     assert [(told.state, told.reason) for told in outcomes] == [("unconfirmed", None)]
+
+
+def test_a_request_that_a_lone_lead_has_failed_is_not_put_again_once_the_link_is_back():
+    cluster = Cluster([link()], seed=1)
+    cluster.inject("cut", "a>b", for_s=0.05)
+    order = cluster.app("b").order("a", key(100))
+    cluster.run(0.01)
+    remove(cluster, "a", with_peer=1, for_s=0.2)
+    cluster.run(0.1)
+    assert [each.state for each in recorded(cluster, records.Outcome, "a")] == ["failed"]
+    cluster.inject("wipe", "a", for_s=0.01)
+    cluster.run(3)
+    assert order.declined and order.declined.reason == "no_such_link"
+    assert "fulfilled" not in states(cluster, order)
+    assert run_to_end(cluster, cluster.app("b").order("a", key(100))) == ["fulfilled"]

@@ -38,6 +38,8 @@ class _Asked:
     """The client's reference, for a quote."""
     deadline: int
     """The deadline is on the client's clock."""
+    removals: int
+    """How often the link had been removed when the request first came."""
     refusal: Quote = _LINK_DOWN
     """What the client was told for want of an answer."""
     is_in_line: bool = False
@@ -67,7 +69,8 @@ class Placing:
         deadline: int,
         now: int,
     ) -> None:
-        end, ticket, asked = self._end, request.ticket, _Asked(request, connection, ref, deadline)
+        end, ticket = self._end, request.ticket
+        asked = _Asked(request, connection, ref, deadline, end.config.removals)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
@@ -84,7 +87,7 @@ class Placing:
             self._by_flow[flow] += not earlier
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
-                asked.is_in_line = earlier.is_in_line
+                asked.is_in_line, asked.removals = earlier.is_in_line, earlier.removals
             elif ticket.terms.start_ms is not None and self._has_stale_clock(now):
                 asked.is_in_line = True
                 self._read_clock(request, now)
@@ -150,7 +153,10 @@ class Placing:
             self._tell(self._close(name), quote, now)
 
     def ask_again(self, now: int) -> None:
-        """A new session has caught up, so what is still unknown was never admitted."""
+        """A new session has caught up, so what is still unknown was never acknowledged.
+
+        Only on a removed link can the lead have reported such an order, from a disk that is lost.
+        """
         for name, asked in list(self.asked.items()):
             if order := self._end.book.open.get(name):
                 self.admitted(order, now)
@@ -158,6 +164,8 @@ class Placing:
                 self._close(name)
             elif self._end.replica.lent_through and self._end.book.has(name):
                 self.answered(name, refusal(Reason.ID_IN_USE), now)  # The lead may not know that.
+            elif asked.removals < self._end.config.removals:
+                self.answered(name, refusal(Reason.NO_SUCH_LINK), now)
             elif not asked.is_in_line:
                 self._end.role.tell(asked.request, now)
 
