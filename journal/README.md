@@ -99,6 +99,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Replaying across machines](replay-across-machines.md)
 - [The region on separate machines](region.md)
 - [The checks of 0.3.0](last-checks.md)
+- [The seeds of 0.4.0](seeds-of-0.4.0.md)
 - [Checking the upgrade to 0.4.0](upgrading-to-0.4.0.md)
 - [Leads that are not settled](leads.md)
 - [Five leads about removed links](leads-of-removed-links.md)

@@ -7,19 +7,26 @@ from entlink.lab.virtual.search.sweep import case_of, run_seed
 from entlink.lab.virtual.search.trial import run_case
 
 SEEDS = {
-    ("turmoil", 140000011): "two histories have each counted an order, and usage leaves it out",
+    ("turmoil", 140000011, False): "usage leaves out an order that two histories have counted",
+    ("turmoil", 400001723, True): "a late reader's set outlasts its standing order's rest",
+    ("programs", 400021071, True): "usage takes a spare qubit for one of a later grant",
+    ("standing", 400040374, False): "an heir that was told `unknown` hastens `unconfirmed`",
+    ("turmoil", 400038458, False): "a link refuses orders while it changes its stated fidelity",
+    ("programs", 400058901, True): "the audit forgets a restart whose news a cut holds up",
+    ("overdue", 400045261, True): "the audit awaits pairs of an order that has them all",
+    ("mixed", 400037913, False): "the audit allows a short booking too little time to wait",
 }
 
 
 @pytest.mark.parametrize(
-    ("draw", "seed"),
+    ("draw", "seed", "split"),
     [
         pytest.param(*case, marks=pytest.mark.xfail(reason=why, raises=AssertionError))
         for case, why in SEEDS.items()
     ],
 )
-def test_a_seed_breaks_no_promise(draw, seed):
-    assert run_seed(seed, draw).failures == []
+def test_a_seed_breaks_no_promise(draw, seed, split):
+    assert run_seed(seed, draw, split=split).failures == []
 
 
 def test_a_void_that_two_old_disks_forget_breaks_no_promise():
@@ -42,6 +49,8 @@ def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():
         *[("turmoil", 12022686), ("moves", 121044132), ("mixed", 122033268)],
         *[("archives", 74004378), ("mixed", 7400286), ("mixed", 7200272)],
         *[("forgetful", 17006839), ("turmoil", 83300954), ("turmoil", 122002097)],
+        *[("mixed", 382263), ("attrition", 142000438)],
+        *[("removal", 400042391), ("archives", 400098356)],
     ],
 )
 def test_a_seed_that_once_failed_breaks_no_promise(draw, seed):

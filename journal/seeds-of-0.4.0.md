@@ -1,0 +1,49 @@
+# The seeds of 0.4.0
+
+**Question.** Does the frozen source break a promise on seeds that nobody has tried?
+
+The search ran seeds 400,000,000 to 400,100,015 on an exported copy of commit bbc246f4, in 28 minutes on 11 cores. Each of 14 draws had 7,144 seeds, half of them with `--split`.
+The draws took turns in eight rounds, with batches of 447 seeds in the first four and 446 in the rest. The draws `drains` and `starts` were not part of it.
+
+**Of the 100,016 seeds, 13 failed.** Two gave a wrong answer, with one cause, which is mended. None lost data. The seeds fulfilled 360,741 orders, and delivered 24 million pairs.
+
+| Draw | Failed of 3,572 | Failed of 3,572 with `--split` |
+|---|---|---|
+| `turmoil` | 2 | 1 |
+| `overdue`, `programs` | 0 each | 2 each |
+| `mixed`, `standing`, `removal`, `archives` | 1 each | 0 each |
+| `forgetful`, `moves` | 0 each | 1 each |
+| `attrition`, `lifecycle`, `closing`, `hosts`, `groups` | 0 each | 0 each |
+
+## The wrong answer
+
+`removal` 400042391 and `archives` 400098356 failed with `contradiction`. In both, [a request outlived its link's removal](bugs/request-outlives-removal.md), and was fulfilled after its receiver had been told `failed`.
+
+Commit 1ec4f41c mends that. The 100,016 seeds were not run again on it. Those two pass, and so do 1,500 fresh seeds of `removal` from 401,000,000, and 300 of `drains` from 401,100,000.
+A script also tried 216 variants in which the requester or its node is killed, paused or disconnected meanwhile, and found no contradiction.
+
+## The others
+
+All of these are open. Each cause has a row in the [known issues](../docs/known-issues.md), and an expected failure in tests/virtual/test_open_seeds.py. A star marks `--split`.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| `turmoil` 400001723* | `fresh_order_failed` | A standing order's late reader kept the link's only qubit for 182 ms, with a period of 95 ms. The lead [makes such an order rest](bugs/late-reader-keeps-only-qubit.md) in its next period, but that period passed while the qubit was still held. So two admitted orders got nothing for 10 s, which breaks promise 5 with no fault. The rest should begin once the qubit is free. |
+| `turmoil` 400038458 and 400038778, `moves` 400047154*, `overdue` 400057782*, `forgetful` 400081058* | `slow_recovery` | The station had a new clock, and both ends had restarted. The probe came within 7 ms of the epoch that called the link sound again, and was refused as `link_noisy`. That was already a known issue. |
+| `standing` 400040374 | `needless_unconfirmed` | An heir was told `unknown`, and an old disk then brought the order back, as in [a mended bug](bugs/heir-told-before-the-proof.md). Here the last period had passed, so nothing could prove the failure. The answer is true, but comes before the deadline. |
+| `programs` 400021071* | `wrong_usage` | The follower kept a spare qubit of a withdrawn grant across a new session. A later grant used the same position, so the spare was subtracted as if it were the order's. `qubits_untimed` came to -1, which the command shows as 0. |
+| `programs` 400058901* | `reset_within_hold` | The audit is wrong. It excuses orphaned qubits for 2 s after a restart, but a cut kept the news from the neighbour for 2.8 s. |
+| `overdue` 400045261* | `standstill` | The audit is wrong. Both ends had all 120 pairs, and the heir had been told `unconfirmed`, yet the audit waited for more. |
+| `mixed` 400037913 | `starved` | A booking of 6 s waited 1.6 s behind a short order, and its first batch took 1.2 s more. The audit allows 2.4 s. The order was fulfilled with 1.9 s to spare. |
+
+## Three earlier seeds
+
+`mixed` 382263 and `attrition` 142000438 were mended before the freeze: [an heir's early answer](bugs/heir-told-before-the-proof.md) and [a stalled standing order](bugs/one-void-stalls-standing-order.md).
+
+`turmoil` 140000011 is still open. One history archived and counted an order. Another restated, in a later epoch, that its row lacked the order. When their disks meet,
+`rules._join_counts` assumes that the order is in the row, since either row may prevail. Here the row without it prevailed, so the order is missing from a row that says `presumed`.
+
+| Option | Why it was not built |
+|---|---|
+| Count the order if its row is empty. | That passes this seed, but no case with a second order in the row. |
+| Decide during the catch-up, which knows both disks' epochs. | That is the likely mend. But it must cover every path on which two records merge, and a mistake would bill an order twice. There was no time to test it before the freeze. |
