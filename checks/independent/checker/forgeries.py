@@ -361,6 +361,15 @@ def a_flood_that_keeps_out_most_modest_orders(f: Forger):
             f.remove(order.requester["outcome"])
 
 
+@forgery("5.5")
+def a_link_that_refuses_the_flood_and_its_victim_alike(f: Forger):
+    f.forget_faults()
+    for order in f.history.orders:
+        if order.client.app in (MODEST_APP, FLOOD_APP) and order.answer == "acknowledged":
+            f.edit(order.placing, state="refused", reason="overloaded", cause="queue")
+            f.remove(order.requester["outcome"])
+
+
 @forgery("5.6")
 def an_easy_order_called_hopeless(f: Forger):
     for order in f.history.orders:

@@ -22,6 +22,7 @@ OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
 HOLDS_END_MS = 1000  # by then, every qubit that was held is back
 MODEST_APP, FLOOD_APP = "modest", "flood"
 MODEST_SHARE_FULFILLED = 0.85
+MOST_LOST_IN_A_CROWD = 1 / 3  # The known issues allow a sixth for a flood, and as much for others.
 
 
 def check(history: History, truth: Truth, findings: Findings) -> None:
@@ -63,6 +64,8 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         judged = [order for order in modest if not _kept_out_by_others(order, history)]
         risks = [1 - MODEST_SHARE_FULFILLED] * len(judged)
         _rare("5.5 modest beside a flood", MODEST_APP, judged, risks, findings)
+        risks = [MOST_LOST_IN_A_CROWD] * len(modest)
+        _rare("5.5 modest in a crowd", MODEST_APP, modest, risks, findings)
         findings.figures["5.5 kept out, but not by the flood"] = len(modest) - len(judged)
         _answered_promptly(modest, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
