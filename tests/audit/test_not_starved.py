@@ -313,3 +313,25 @@ def calls_to_audit(orders):
 
 def test_the_audit_s_work_is_in_proportion_to_a_run_s_length():
     assert calls_to_audit(400) < 4.4 * calls_to_audit(100)
+
+
+@pytest.mark.parametrize(
+    ("stopped_s", "is_cut", "was_offered", "is_excused"),
+    [
+        (3, True, False, True),
+        (1, True, False, False),
+        (3, False, False, False),
+        (3, True, True, False),
+    ],
+)
+def test_an_order_is_turned_away_only_if_a_cut_hid_it_during_a_long_stop(
+    run, stopped_s, is_cut, was_offered, is_excused
+):
+    name = run.submit(SECOND, structs.replace(KEY, deadline_ms=50_000))
+    run.end(4 * SECOND, name, "failed", "not_accepting")
+    if not was_offered:
+        run.history[:] = [each for each in run.history if getattr(each, "node", "") != "b"]
+    run.fault("stop_accepting", "b", 1.1, 1.1 + stopped_s)
+    if is_cut:
+        run.fault("cut", "a:b", 1, 3)
+    assert (run.found() == set()) == is_excused
