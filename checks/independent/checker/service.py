@@ -22,6 +22,7 @@ OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
 HOLDS_END_MS = 1000  # by then, every qubit that was held is back
 MODEST_APP, FLOOD_APP = "modest", "flood"
 MODEST_SHARE_FULFILLED = 0.85
+FLOOD_WAKE = 500 * MS  # For so long, orders that the flood has delayed can be in the way.
 MOST_LOST_IN_A_CROWD = 1 / 3  # The known issues allow a sixth for a flood, and as much for others.
 
 
@@ -73,9 +74,9 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
         findings.figures["5.5 refusals, by their cause"] = dict(refusals.most_common())
 
 
-def rivals_of(order: Order, history: History) -> set[str]:
-    """The applications whose admitted orders had the link or its qubits while this one waited."""
-    asked, answered = order.submit["t"], order.requester["answer"][0]["t"]
+def rivals_of(order: Order, history: History, before: int = 0) -> set[str]:
+    """The applications that had the link or its qubits while this order waited, or just before."""
+    asked, answered = order.submit["t"] - before, order.requester["answer"][0]["t"]
     return {
         other.client.app
         for other in history.orders
@@ -93,7 +94,8 @@ def _kept_out_by_others(order: Order, history: History) -> bool:
     if order.answer != "refused" or len({client.clock for client in history.clients}) > 1:
         return False
     rivals, cause = rivals_of(order, history), order.requester["answer"][0].get("cause")
-    return cause in ("queue", "qubits") and bool(rivals) and FLOOD_APP not in rivals
+    is_in_wake = FLOOD_APP in rivals_of(order, history, FLOOD_WAKE)
+    return cause in ("queue", "qubits") and bool(rivals) and not is_in_wake
 
 
 def _answered_promptly(modest: list[Order], findings: Findings) -> None:
