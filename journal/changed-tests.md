@@ -173,3 +173,31 @@ For each new allowance of the audit, a true violation was planted beside it. No 
 | Mix 9028 is an expected failure again. | It had passed only because one of its orders was admitted, which showed the audit the disks' speed. A copy with a few easy orders is an ordinary test. |
 | test_room_for_others.py takes 96 seeds for its narrow margin, where it took the first 32. | The checker made this one too, and kept the floor of 0.88. Over 128 seeds the share is 0.905 ± 0.011, and was 0.916 ± 0.010 when the floor was set. One block of 32 seeds in four fell below it then as well. |
 | The pairs of the real-process tests' links last twenty times as long. | The checker accepted it. On starved cores a new link's first order was rightly refused for `delay`, which failed tests of other things, also at 26d6da29. Loose checks of fidelity in those tests now hardly exercise decay. |
+
+## The last changes for 0.4.0
+
+Someone who had written none of them read every change from 6f97a34e to bbc246f4. One limit on size was raised, by a byte. No budget of CPU was raised, and no floor of goodput was lowered.
+
+| Change | Finding |
+|---|---|
+| A station's restart excuses pairs in doubt [for 2 s more](bugs/grant-names-stations-last-run.md). | **Tightened.** The excuse now ends once the link has made a pair, as both ends then know the new run. The seed that needed it still passes. With the old choice of run planted, the bug's own test fails. |
+| The usage check lets a failed order count as `failed_or_refused` after any fault. | **Tightened.** With every failure counted so, none of 100 seeds failed, and 54 do now. The order's own node must have restarted, lost the link, or given the order up. |
+| The search accepts usage that is only `presumed`. | **Tightened.** With that state after every catch-up, none of 100 seeds failed, and 45 do now. Both ends must have restarted. With these three changes, 8,500 fresh seeds of all draws pass. |
+| tests/bench/test_usage.py accepts `presumed` too. | Accepted. Two neighbours restart a second apart there, and a slow machine can make that overlap. The figures are still compared, and virtual tests pin each state. |
+| Each failure that an outcome [waited behind](bugs/outcomes-queue-after-a-freeze.md) leaves 0.2 ms in doubt. | Accepted. That is six times the slowest measured cost, but it never exceeds the freezes' length, and the outcome is undecided and not passed. Its test plants a short freeze, none, and a short queue. A lower figure was not tried on starved machines. |
+| Orders with a risk over 0.1 that fail together count as one event. | Accepted. One slow order can fail all those behind it, so one such burst proves nothing at p < 1e-6. Its test plants three bursts, failures in a row, and a lower risk, and each is found. |
+| An order may fail as `not_accepting` if a fault hid it from a receiver that [had stopped accepting](bugs/brief-stop-fails-an-order.md). | Sound, but nothing tested its limits. A new test shows that a brief stop, no cut, or an order that had been offered is still a violation. With the bug planted again, its own test fails. |
+| The independent check 5.5 [leaves out some refusals](bugs/small-standing-orders-keep-sets-out.md). | **Tightened, and still looser than it was.** With every flow counted as modest, four runs of 30 s all broke it, but 49 refusals were left out. It now counts those within 0.5 s after one of the flood's orders, which leaves out 16. Ten full runs of the shipped code pass. So do four short ones on four cores, one of them only just. The drill `rival-flood` keeps the old bar: 66 of 75 orders pass it, and the planted fault's 21 break it. |
+| The script `modest-app-beside-mixed-flood` left checks/open_bugs. | Accepted, after one more run on nine cores. With nothing left out, 176 of 207 orders were fulfilled, which is just the old bar of 85%. |
+| Five seeds left test_open_seeds.py. | Accepted. All five pass now, so they tested nothing. One's bug is mended. The three causes of the others remain, and each has a known issue and a strict expected failure, in test_vouching.py or test_unforeseen.py. |
+| The mixes 261900 and 9100177 left test_open_mixes.py. | Accepted. They are not mended, but fail in only one life of 16, and could never fail the suite. Their known issue stays. Three other mixes are now strict, over up to 16 lives. |
+| test_doubtful_chances.py lets a burst's ninth order be refused. | Looser, and accepted. The test is of stated chances, which are now lower, and it still compares all nine places. It now says outright that eight must get in. |
+| test_reservations.py allows 18 bytes, where it did 17. | Accepted. A reservation has one more delay, of one byte. |
+| `benchmarks.growth` allows three tables to grow. | Accepted, as the code caps each. That benchmark might not notice if a cap went, so the one of `FailedOrders` now has a test. |
+| The `cluster` fixture waits until its links are quick, and two client tests retry a refusal. | Accepted. Those tests are not about a new link's first order, though they now say nothing of it. |
+| test_interrupts.py tests the client's own lock, and test_lifetime.py interrupts another call. | The first is stricter, as it now strikes every line. The second fails if `connect` does not close the client. |
+| test_compact_heap.py allows 0.5 MB of names in the heap before any module loads. | It follows the design. The limit on the whole heap fell from 6 to 5 MB, and now holds on Python 3.14 too. |
+| test_short_measured_orders.py gives an order 1.2 times its usual time, where it gave 1.3. | It is stricter. |
+| tests/takeover/test_open_cases.py is gone, and a hub of 256 links expects 12 workers. | Both cases are mended, and are ordinary tests now. The number follows a tuned constant. |
+
+A new test of Ctrl-C in `receive_group` found [a bug](bugs/interrupted-receiver-gets-released-set.md) at once.

@@ -670,6 +670,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Opening pings outweighed an application's first hand-overs](pings-outweigh-hand-overs.md)
 - [Ctrl-C lost a blocking client's verdict](interrupt-loses-verdict.md)
 - [Ctrl-C left the blocking client's lock, or a group's sets, held](interrupt-leaves-lock-or-set.md)
+- [After Ctrl-C, `receive_group` returned a set that it had released](interrupted-receiver-gets-released-set.md)
 - [A holder forgot which request had made an order](put-away-forgets-request.md)
 - [`fulfilled` hid pairs that a measured order had replaced](fulfilled-hides-replaced-pairs.md)
 - [A dead receiver took its successor's outcome with it](dead-receiver-takes-outcome.md)
