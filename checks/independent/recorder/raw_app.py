@@ -330,7 +330,8 @@ class RawApplication(Application):
                 order.lose(position, pair_id)
             elif kind == "stored_pairs":
                 decay = math.exp(-(at - event["born"][i]) / (event["decay_ms"] * MS))
-                pair |= {"delivered": at, "bound": 0.25 + (event["fidelity"] - 0.25) * decay}
+                when_new = event["fidelities"][i] if event.get("fidelities") else event["fidelity"]
+                pair |= {"delivered": at, "bound": 0.25 + (when_new - 0.25) * decay}
             else:
                 pair |= {"basis": order.bases[event["bases"][i]][:2], "bit": event["outcomes"][i]}
             pairs.append(pair)

@@ -36,7 +36,9 @@ def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
         earliest = now() + SILENT
         stage.start(stage.b)
         latest = now() + SILENT
-    for node, (state, at) in _next_states(stage, holder.name, latest + LATE, *undecided).items():
+    awake = holder if how == "is silent" else None
+    changes = _next_states(stage, holder.name, latest + LATE, *undecided, awake=awake)
+    for node, (state, at) in changes.items():
         holds = state == "unconfirmed" and at >= earliest - EARLY
         said = f"{node} said {state} {(at - earliest) / SECOND:+.2f} s from its time"
         stage.record.observe(WAITS, holds, f"the holder {how}: {said}")
@@ -47,11 +49,15 @@ def lost_holder(stage: Stage, how: str, deadline_ms: int = 1000) -> None:
         stage.record.observe(WAITS, state == "fulfilled", f"after the verdict, {node} said {state}")
 
 
-def _next_states(stage: Stage, name: str, give_up: int, *states: str) -> dict[str, tuple[str, int]]:
+def _next_states(
+    stage: Stage, name: str, give_up: int, *states: str, awake: Holder | None = None
+) -> dict[str, tuple[str, int]]:
     """What each end first says instead of those, and when. The operator is not the holder."""
     lines = {node: stage.connect(node, "operator") for node in (stage.a, stage.b)}
     changed = {}
     while len(changed) < len(lines):
+        if awake:  # It goes on answering pings.
+            awake.line.ask("get_links")
         for node in lines.keys() - changed.keys():
             said = lines[node].ask("look_up", order=name)["state"]
             if said not in states or now() > give_up:
