@@ -1,0 +1,13 @@
+"""An order that only the lead's disk ever had comes back with that disk, and is not `failed`.
+
+With this seed, that happens in the eleventh round of the independent check's drill `rollbacks`.
+"""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+with tempfile.TemporaryDirectory() as folder:
+    words = "-m", "checks.independent", "drills", "rollbacks", "--seed=94301", f"--out={folder}/out"
+    sys.exit(subprocess.call([sys.executable, *words], cwd=Path(__file__).parents[2]))
