@@ -105,6 +105,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Five leads about removed links](leads-of-removed-links.md)
 - [Trying to break the outcomes and voids of 0.4.0](checks-of-outcomes.md)
 - [Checks of moves, programs and overload](checks-of-moves-and-programs.md)
+- [The independent check of 0.4.0](checks-of-0.4.0.md)
 - [The suite's time, and two cores](suite-time.md)
 - [A review of the tests that changed after 0.3.0](changed-tests.md)
 - [The scripts of earlier bugs, on 0.4.0](bug-scripts-of-0.4.0.md)

@@ -1,6 +1,7 @@
 """An order that only the lead's disk ever had comes back with that disk, and is not `failed`.
 
 With this seed, that happens in the eleventh round of the independent check's drill `rollbacks`.
+It has no control.
 """
 
 import subprocess
