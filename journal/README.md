@@ -79,6 +79,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Draining one link](link-drains.md)
 - [What cheaper orders have gained so far](gains-against-0.3.0.md)
 - [The scenarios' figures for 0.2.0 and 0.3.0](figures-of-0.2.0-and-0.3.0.md)
+- [Every run behind the figures of 0.4.0](figures-of-0.4.0.md)
 
 ## Programs on stored pairs
 

@@ -26,7 +26,7 @@ which inflates its cost for each one that it fulfils. Compare with it only where
 
 ## Every run of the later measurement
 
-These runs are behind docs/performance.md, which gives their lengths. Each length was fixed beforehand, and no result was dropped. The three commits have the same `src/`.
+These runs came before [those of the release](figures-of-0.4.0.md), and had the same lengths. Each length was fixed beforehand, and no result was dropped. The three commits have the same `src/`.
 Each had a fresh virtual machine of 32 cores, and Debian's CPython 3.11.2. "Withheld" is the steal time of `/proc/stat` over a whole replay, with its start and its audit.
 
 | Run | Figure | Kept, % | Withheld, s |
