@@ -47,3 +47,23 @@ All of these are open. Each cause has a row in the [known issues](../docs/known-
 |---|---|
 | Count the order if its row is empty. | That passes this seed, but no case with a second order in the row. |
 | Decide during the catch-up, which knows both disks' epochs. | That is the likely mend. But it must cover every path on which two records merge, and a mistake would bill an order twice. There was no time to test it before the freeze. |
+
+## A second run
+
+Commit 42358440 ran 42,288 seeds from 500,000,000: 7,144 each of `drains` and `starts`, and 2,000 of each other draw, half of them with `--split`. **Nine failed.** One gave a wrong answer, which is mended.
+
+In `overdue` 500033273, usage had negative figures. An order was counted as `unconfirmed`, and rightly taken out again when news of its refusal came. `rules._join_counts` mistook that
+empty count for one that an old disk had restated, and restored the earlier amount, which was then subtracted again. Now the later count stands if the order was refused, as a refused
+order cannot count twice. That seed passes, and so do 2,000 from 501,000,000: 500 each of `overdue`, `removal`, `turmoil` and `archives`. The 42,288 were not run again.
+
+The others are open. Each cause has a known issue and an expected failure.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| `starts` 500008534 | `wrong_period` | A standing order's phase was corrected by 0.85 ms just after its admission. Its grant kept the old phase until a new session, at period 38. That period's set was bound 0.1 ms before the corrected period's end, but the audit allows only one timetable. Whether this also explains the older issue of a first set outside its period is not known. |
+| `drains` 500000425 | `wrong_usage` | The receiver declined an order, and its link was then removed, so it failed the order alone. That verdict kept the refusal from being recorded. Usage says `failed_or_refused`, as documented, but the check does not allow that here. |
+| `hosts` 500039739* | `usage_incomplete` | All three hosts failed, and both ends of a link moved twice, the second time within 62 ms of each other. Neither was sure of its history, so the link waited for `vouch`, and declared a gap. The check expects one only where both disks were lost. Whether the wait was needed was not traced. |
+| `programs` 500034741 | `needless_unconfirmed` | A paused holder lost its connection, ran for 0.3 ms, and was paused for 4.2 s more, past its deadline. So `unconfirmed` was right, and it became `fulfilled` on the holder's return. Why the audit does not excuse that was not traced. |
+| `drains` 500001400 and 500002432 | `chances_overstated` | The audit is wrong. A drain outlasted three measured orders' deadlines, and the guarantees say that chances do not allow for one. |
+| `mixed` 500018479 | `slow_recovery` | The link was serving other orders, and admitted the probe after 100.2 ms. The search allows 100. |
+| `overdue` 500033249 | `slow_recovery` | This is the known brief `link_noisy`, 8 ms after the epoch that called the link sound. |

@@ -15,6 +15,12 @@ SEEDS = {
     ("programs", 400058901, True): "the audit forgets a restart whose news a cut holds up",
     ("overdue", 400045261, True): "the audit awaits pairs of an order that has them all",
     ("mixed", 400037913, False): "the audit allows a short booking too little time to wait",
+    ("starts", 500008534, False): "a corrected phase takes effect only with the next grant",
+    ("hosts", 500039739, True): "a link needs vouching for after both ends have moved twice",
+    ("drains", 500000425, False): "the audit forbids `failed_or_refused` after a removal",
+    ("programs", 500034741, False): "the audit misses that a paused holder has no connection",
+    ("drains", 500001400, False): "the audit takes a drained link's orders for undisturbed",
+    ("mixed", 500018479, False): "the search takes a busy link's late admission for an outage",
 }
 
 
@@ -31,6 +37,10 @@ def test_a_seed_breaks_no_promise(draw, seed, split):
 
 def test_a_void_that_two_old_disks_forget_breaks_no_promise():
     assert run_seed(91501282, "turmoil", split=True).failures == []
+
+
+def test_an_order_whose_refusal_is_late_news_leaves_the_usage_only_once():
+    assert run_seed(500033273, "overdue").failures == []
 
 
 def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from entlink.model.limits import MAX_RECORDED_LOST_RUNS, WINDOW
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis
+from entlink.model.refusals import GIVEN_UP
 from entlink.model.runs import (
     Runs,
     Span,
@@ -198,6 +199,17 @@ def missing(record: Record) -> int:
     return record.ticket.terms.pairs - record.committed + lost_before(record, record.committed)
 
 
+def was_refused(record: Record) -> bool:
+    """Whether the requester's node refused the order, though the lead had admitted it."""
+    verdict = record.verdict
+    was_served = acknowledged(record) or not all(each.in_doubt for each in record.commits)
+    return bool(verdict and verdict.refused) or (is_given_up(record) and not was_served)
+
+
+def is_given_up(record: Record) -> bool:
+    return (record.verdict.reason if record.verdict else record.failure) in GIVEN_UP
+
+
 def has_had_every_period(record: Record) -> bool:
     """Whether both applications of a standing order have had every period."""
     return min(cursor.period for cursor in record.cursors) >= (record.ticket.terms.periods or 0)
@@ -365,6 +377,9 @@ def _join_counts(one: Record, other: Record) -> Counted | None:
     if one.counted is None or other.counted is None:
         return one.counted or other.counted
     earlier, later = sorted((one.counted, other.counted))
+    verdict = _join_verdicts(one.verdict, other.verdict)
+    if all(was_refused(replace(copy, verdict=verdict)) for copy in (one, other)):
+        return later  # A refused order adds nothing, and must not be taken out of its row twice.
     if (one.both_ends_restarted or other.both_ends_restarted) and not any(later.amount):
         return replace(later, amount=earlier.amount)
     return later

@@ -4,7 +4,6 @@ from operator import add, sub
 
 from entlink.link.history import rules
 from entlink.model.orders import Lost
-from entlink.model.refusals import GIVEN_UP
 from entlink.model.runs import Runs, count_between, uncovered, union
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 from entlink.wire.usage import NOTHING, Amount, Figures
@@ -26,7 +25,7 @@ def amount_of(record: Record, is_open: bool) -> Amount:
     is_whole = verdict and verdict.state == "fulfilled" and not terms.periods
     if is_whole and record.committed <= (pairs := terms.pairs):
         return 1, 0, 0, 0, 0, pairs, 0, 0, pairs * pair_us, 0, halves * pairs
-    if _was_refused(record):
+    if rules.was_refused(record):
         return NOTHING
     state: str = verdict.state if verdict else "running" if is_open else "failed"
     if state == "failed" and _may_have_been_refused(record):
@@ -46,22 +45,13 @@ def amount_of(record: Record, is_open: bool) -> Amount:
     return tuple(figures._replace(**{state: 1}))
 
 
-def _was_refused(record: Record) -> bool:
-    """Whether the requester's node refused the order, though the lead had admitted it."""
-    verdict = record.verdict
-    was_served = rules.acknowledged(record) or not all(each.in_doubt for each in record.commits)
-    return bool(verdict and verdict.refused) or (_is_given_up(record) and not was_served)
-
-
 def _may_have_been_refused(record: Record) -> bool:
     """A node that gets no answer refuses at once, so a fault can keep that from every disk."""
     verdict, cursor = record.verdict, record.cursors[REQUESTER]
     has_had_pairs = cursor.through > count_between(cursor.lost, 0, cursor.through)
-    return not has_had_pairs and (not verdict or verdict.may_be_refused or _is_given_up(record))
-
-
-def _is_given_up(record: Record) -> bool:
-    return (record.verdict.reason if record.verdict else record.failure) in GIVEN_UP
+    return not has_had_pairs and (
+        not verdict or verdict.may_be_refused or rules.is_given_up(record)
+    )
 
 
 def _surely_lost(record: Record, before: int) -> int:
