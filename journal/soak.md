@@ -338,3 +338,15 @@ and each new peak is a little higher. The policy's plans, which are forgotten ev
 
 `benchmarks.growth` failed on four capped tables. One was the cache of pair IDs' prefixes, which kept those of dead epochs, and is now emptied with the plans.
 The benchmark now allows each of the other three to grow up to a stated bound.
+
+## The release of 0.4.0
+
+Both runs were of `tidewater --scale 0.06` with `--retention 60`, on two cores of a busy machine. Neither had a violation, and the disks levelled off in both.
+
+| Commit | Minutes | Orders | Kept | Nodes' rise in each third, kB a node a minute | Stations' |
+|---|---|---|---|---|---|
+| 6f97a34e | 40 | 72,247 | 99.4% | 28, 47, 3.1 | 14, 4.5, 2.8 |
+| bbc246f4, with [shared pages](shared-pages.md) | 60 | 108,494 | 99.6% | 34, 6.8, 8.1 | 10, 3.9, 4.5 |
+
+**Memory fails the soak's test, and in the second run its rise had not begun to slow again.** The 24 nodes went from 258 to 284 MB. Pages that stop being shared would
+look like this, but so would a leak, and these runs cannot tell them apart.
