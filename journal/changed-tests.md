@@ -201,3 +201,10 @@ Someone who had written none of them read every change from 6f97a34e to bbc246f4
 | tests/takeover/test_open_cases.py is gone, and a hub of 256 links expects 12 workers. | Both cases are mended, and are ordinary tests now. The number follows a tuned constant. |
 
 A new test of Ctrl-C in `receive_group` found [a bug](bugs/interrupted-receiver-gets-released-set.md) at once.
+
+## After the review
+
+| Change | How it was checked |
+|---|---|
+| The JSON recorder reads a tunable link's `fidelities`, and the silent holder's drill goes on answering pings (03341293). | A second reader found that no bound had changed. The seeds that had failed then passed. |
+| `test_every_target_can_be_read_from_a_report` supplies two new figures of `storm`. | Its assertion is the same, and each figure has a new test. Only its author checked this. |

@@ -62,3 +62,8 @@ Release 0.3.0 (8817f4e) took turns with it. Time allowed three seeds of 0.3.0 fo
 - **`jump` has had no quiet run with twelve workers.** That the host caused its refusals is inferred.
 - **A standing order beside a key order is refused in `benchmarks.policy.standing`**, with a chance of 0.46, where 0.3.0 admits it. The virtual cluster now models longer delays, so the order needs 0.66 of the link, and the key order leaves 0.64. Real processes admitted it.
 - **Groups and `benchmarks.lost_hosts` were not measured again.**
+
+## The hub's jump, on a quieter machine
+
+The runs of `jump` above could not rule out a regression. So 255bbd16 ran seeds 71, 72 and 73 on another machine of 32 cores, whose host withheld 2, 4 and 12 CPU-seconds.
+Each run fulfilled 99.9% of the orders, kept over 99.9%, and passed the audit.
