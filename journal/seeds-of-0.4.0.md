@@ -67,3 +67,18 @@ The others are open. Each cause has a known issue and an expected failure.
 | `drains` 500001400 and 500002432 | `chances_overstated` | The audit is wrong. A drain outlasted three measured orders' deadlines, and the guarantees say that chances do not allow for one. |
 | `mixed` 500018479 | `slow_recovery` | The link was serving other orders, and admitted the probe after 100.2 ms. The search allows 100. |
 | `overdue` 500033249 | `slow_recovery` | This is the known brief `link_noisy`, 8 ms after the epoch that called the link sound. |
+
+## After the last change to the source
+
+255bbd16 ran 100,032 fresh seeds from 600,000,000, evenly over all 16 draws, and half of them with `--split`. Nine failed. None was traced to its cause, so some may be false alarms.
+
+| Seed | Failure |
+|---|---|
+| `overdue --split` 600001717 | `order_forgotten`: one end of a removed link calls an order unknown that the other acknowledged and then failed. |
+| `starts --split` 600099517 | `unreported_pair`: the receiver's node was paused for 67 s and killed, with a retention time of 0.2 s. |
+| `archives --split` 600008944 | `wrong_usage`: a row has four orders, and should have five or six. |
+| `drains` 600045007 | `holder_not_heard`, after both ends and the station moved at once. |
+| `standing` 600070014 | `chances_overstated`: 5 of 18 orders failed, against 0.2 stated. |
+| `hosts --split` 600039414 | `fresh_order_failed`: the probe missed its hand-over. |
+| `mixed --split` 600011213 | `slow_recovery`, which is the known brief `link_noisy`. |
+| `drains` 600045246, `hosts` 600088128 | `chances_overstated` and `usage_incomplete`. These were not replayed, but the same draws failed in the same ways above. |
