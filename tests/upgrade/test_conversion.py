@@ -1,19 +1,23 @@
 """The frozen types read all that a release wrote, and the conversion keeps it."""
 
 from pathlib import Path
+from typing import get_args
 
+import pytest
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
+from msgspec.structs import fields, replace
 
 from entlink.link.history import rules
 from entlink.link.history.entries import Entry
 from entlink.storage.disk import FORMAT_VERSION
-from entlink.upgrade import conversion, released
+from entlink.upgrade import conversion, conversion_4, released, released_4
 from entlink.wire.records import Seat
 from tests.fixtures import write_entries
+from tests.upgrade.test_old_ledgers import RELEASED_FORMAT
 
 SAMPLE = Path(write_entries.__file__).with_name("entries-3.msgpack")
 RECORDS = msgpack.decode(SAMPLE.read_bytes())
+RECORDS_4 = msgpack.decode(SAMPLE.with_name("entries-4.msgpack").read_bytes())
 
 RETIRED = {"Commit.unused", "Decided.hurry", "Notes.forgetful", "Removed.unused"}
 RETIRED |= {"Granted.behind_ns", "Record.behind_ns", "Record.allotted"}
@@ -46,6 +50,8 @@ def assert_kept(old, new):
     elif isinstance(old, list | tuple):
         for items in zip(old, new, strict=True):
             assert_kept(*items)
+    elif isinstance(old, dict):
+        assert_kept([*old.items()], [*new.items()])
     else:
         assert old == new
 
@@ -66,6 +72,30 @@ def test_every_field_reaches_todays_entry():
         assert_kept(released_entry(record), msgpack.decode(converted, type=tuple[str, Entry]))
 
 
+def test_every_field_of_format_4_is_frozen_and_reaches_todays_entry():
+    entries = [msgpack.decode(record, type=tuple[str, released_4.Entry]) for record in RECORDS_4]
+    assert {type(entry) for _, entry in entries} == set(released_4.Entry.__args__)
+    assert msgpack.decode(msgpack.encode(entries)) == [*map(msgpack.decode, RECORDS_4)]
+    converted = conversion_4.log_records(RECORDS_4)
+    assert_kept(entries, [msgpack.decode(each, type=tuple[str, Entry]) for each in converted])
+
+
+def structs_in(annotation):
+    is_struct = hasattr(annotation, "__struct_fields__")
+    inner = [field.type for field in fields(annotation)] if is_struct else get_args(annotation)
+    return set().union([annotation] * is_struct, *map(structs_in, inner))
+
+
+def test_the_types_in_an_archive_or_on_a_shelf_of_format_4_have_only_gained_defaults():
+    for old in structs_in(released_4.Record | released_4.Sheet):
+        new = conversion_4.MAKERS[old]
+        new = new if isinstance(new, type) else new.__annotations__["return"]
+        count = len(old.__struct_fields__)
+        assert new.__struct_fields__[:count] == old.__struct_fields__
+        assert not any(field.required for field in fields(new)[count:])
+
+
+@pytest.mark.skipif(FORMAT_VERSION > RELEASED_FORMAT, reason="no release has today's format")
 def test_no_stored_type_has_changed_without_a_new_format():
     records = msgpack.decode(SAMPLE.with_name(f"entries-{FORMAT_VERSION}.msgpack").read_bytes())
     entries = [msgpack.decode(record, type=tuple[str, Entry]) for record in records]

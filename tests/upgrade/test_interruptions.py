@@ -40,7 +40,7 @@ def hub(tmp_path):
 
 
 @pytest.mark.parametrize("fault", [PowerCut(), DiskError("I/O error")], ids=["power", "error"])
-@pytest.mark.parametrize("name", ["ledger-1/a", "ledger-1.2/a", "ledger-2.1/a", HUB])
+@pytest.mark.parametrize("name", ["ledger-1/a", "ledger-1.2/a", "ledger-2.1/a", "ledger-4/a", HUB])
 def test_it_can_stop_at_any_step_and_again_at_the_next_start(name, fault, tmp_path, monkeypatch):
     folder = shutil.copytree(FIXTURES / name, tmp_path / "old")
     expected = converted(shutil.copytree(folder, tmp_path / "undisturbed"))

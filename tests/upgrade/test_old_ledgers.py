@@ -6,6 +6,7 @@ import logging
 import shutil
 import sqlite3
 from contextlib import closing, suppress
+from importlib.metadata import version
 from pathlib import Path
 from random import Random
 
@@ -15,6 +16,7 @@ from entlink.storage import directory, log
 from entlink.storage.disk import FORMAT_VERSION
 from entlink.storage.interface import DiskError
 from entlink.storage.ledger import open_ledger
+from entlink.storage.stub import declared_version
 from entlink.upgrade.folder import convert_folder
 from tests.fixtures import write_ledger as fixture
 from tests.fixtures import write_standing_orders as standing
@@ -24,6 +26,8 @@ from tests.support.ledgers import flip_bits
 from tests.support.raw_client import RawClient
 
 FIXTURES = Path(fixture.__file__).parent
+RELEASED_DISK = FIXTURES / f"network-{version('entlink')}" / "network" / "data" / "a"
+RELEASED_FORMAT = declared_version((RELEASED_DISK / directory.DATABASE).read_bytes())
 
 
 def assert_opens_whole(ledgers, kept, folder):
@@ -210,16 +214,17 @@ def test_a_flipped_bit_in_format_1_is_healed_from_the_peer(killed, tmp_path, see
     fixture.shut_down(cluster)
 
 
-def test_the_release_before_refuses_a_ledger_that_this_one_has_opened(tmp_path, monkeypatch):
-    ledger = shutil.copytree(FIXTURES / "ledger-3.4" / "a", tmp_path / "a")
+@pytest.mark.parametrize("name", ["ledger-3.4", "ledger-4"])
+def test_the_release_before_refuses_a_ledger_that_this_one_has_opened(name, tmp_path, monkeypatch):
+    ledger = shutil.copytree(FIXTURES / name / "a", tmp_path / "a")
     convert_folder(ledger)
-    monkeypatch.setattr(log, "FORMAT_VERSION", 3)
-    with pytest.raises(DiskError, match="format 4"):
+    monkeypatch.setattr(log, "FORMAT_VERSION", FORMAT_VERSION - 1)
+    with pytest.raises(DiskError, match=f"format {FORMAT_VERSION}"):
         open_ledger(ledger, 3600)
 
 
 def test_every_format_has_a_kept_ledger():
-    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, FORMAT_VERSION + 1))
+    assert all((FIXTURES / f"ledger-{n}").is_dir() for n in range(1, RELEASED_FORMAT + 1))
 
 
 def test_the_script_still_writes_one(tmp_path):

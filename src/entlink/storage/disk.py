@@ -5,7 +5,7 @@ from typing import Protocol
 
 from entlink.storage.interface import DiskError
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 LOGS = ("log.0", "log.1")
 SEGMENT_PREFIX = "archive-"
 SHELF_PREFIX = "usage-"

@@ -37,6 +37,9 @@ def convert_folder(folder: Path, owner: str = "") -> None:
         _merge(folder, homes)
     else:
         convert_ledger(folder, owner)
+    for shares in matching(folder, "shares-*"):
+        for home in matching(shares, "[0-9a-f]" * 8):
+            convert_ledger(home, owner)
 
 
 def _has_marker(folder: Path) -> bool:

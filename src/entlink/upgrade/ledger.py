@@ -1,8 +1,8 @@
-"""Converts one ledger of disk format 1, 2 or 3 to today's, in place.
+"""Converts one ledger of an earlier disk format to today's, in place.
 
 The converted orders are added after the end of the old archive, where the old log does not reach.
 One checkpoint then moves the archive's start to them and replaces the log. Until that checkpoint is
-whole, a start finds the old ledger and begins again.
+whole, a start finds the old ledger and begins again. Of format 4, only the log is converted.
 """
 
 import logging
@@ -23,7 +23,7 @@ from entlink.storage.ledger import Head, read_checkpoint, set_aside
 from entlink.storage.log import declared_version
 from entlink.storage.log_pair import LogPair
 from entlink.storage.segments import Segments, scan
-from entlink.upgrade import conversion
+from entlink.upgrade import conversion, conversion_4
 from entlink.upgrade.sqlite_archive import read_archive
 
 _CONVERTED_AT_ONCE = 4096
@@ -40,8 +40,10 @@ def convert_ledger(folder: Path, owner: str = "") -> None:
         try:
             if logs.current.version == 1:
                 _from_sqlite(disk, logs, folder / DATABASE)
-            elif 1 < logs.current.version < FORMAT_VERSION:
+            elif logs.current.version in (2, 3):
                 _from_files(disk, logs, owner)
+            elif logs.current.version == 4:
+                _from_log(disk, logs, owner)
         except Corrupt as cause:
             set_aside(disk, cause)
         except DecodeError as error:
@@ -64,6 +66,16 @@ def _from_files(disk: Disk, logs: LogPair, owner: str) -> None:
     _write(disk, logs, replace(head, extent=extent), records, _rows(disk, extent))
 
 
+def _from_log(disk: Disk, logs: LogPair, owner: str) -> None:
+    head, records = read_checkpoint(disk, logs, owner)
+    _announce(disk, logs)
+    logs.advance([msgpack.encode(head), *conversion_4.log_records(records)])
+
+
+def _announce(disk: Disk, logs: LogPair) -> None:
+    _log.info("%s: converting format %d to %d", disk, logs.current.version, FORMAT_VERSION)
+
+
 def _rows(disk: Disk, extent: Extent) -> Iterator[Row]:
     """A file that cannot be read raises, because its orders could not be converted later."""
     segments = Segments(disk, extent.end)
@@ -76,7 +88,7 @@ def _rows(disk: Disk, extent: Extent) -> Iterator[Row]:
 
 
 def _write(disk: Disk, logs: LogPair, old: Head, records: list[bytes], rows: Iterator[Row]) -> None:
-    _log.info("%s: converting format %d to %d", disk, logs.current.version, FORMAT_VERSION)
+    _announce(disk, logs)
     records = conversion.log_records(records)
     archive = Archive(disk, replace(old.extent, floor=old.extent.end, holes=[]))
     while batch := list(islice(rows, _CONVERTED_AT_ONCE)):

@@ -3,7 +3,7 @@
 import struct
 from hashlib import sha256
 
-VERSION = 4
+VERSION = 5
 ID_BYTES = 8
 TAG_BYTES = 4
 TAGS = 1 << 8 * TAG_BYTES
