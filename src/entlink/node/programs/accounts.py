@@ -36,6 +36,8 @@ class ProgramRun:
     """It allocates or moves, and so may need room."""
     is_in_doubt: bool = False
     """It may have been done before, and so its qubits are to be gone."""
+    held_elsewhere: dict[int, set[str] | None] = field(default_factory=dict)
+    """Which of its halves each other worker says are its application's. None awaits the answer."""
     qubits: dict[str, ProcessorQubit] = field(default_factory=dict)
     """Once it has started, each name has a slot. That of a qubit which is gone stays empty."""
     room: int = 0

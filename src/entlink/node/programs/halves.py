@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 
+from entlink.model.names import link_of
 from entlink.node.links import NodeLinks
+from entlink.node.programs.accounts import ProgramRun
 from entlink.node.programs.steps import actions_for
 from entlink.wire.program_messages import MoveQubit
 
@@ -14,8 +16,15 @@ class Halves:
     def __init__(self, links: NodeLinks) -> None:
         self._links = links
 
-    def may_be_held(self, link: str, app: str, pair: str) -> bool:
-        served = self._links.get(link)
+    def has_found(self, program: ProgramRun, then: Callable[[int], None]) -> bool:
+        """Whether `may_move` can answer for the program. If not, `then` is called when it may."""
+        return True
+
+    def may_move(self, program: ProgramRun, pair: str) -> bool:
+        return self.is_held(program.app, pair)
+
+    def is_held(self, app: str, pair: str) -> bool:
+        served = self._links.get(link_of(pair))
         return bool(served and served.end.qubits.hold_of(app, pair))
 
     def has_room(self, link: str, app: str) -> bool:

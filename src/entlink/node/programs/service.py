@@ -38,6 +38,7 @@ PROGRAM_PRICE_NS, OPERATION_PRICE_NS = 100 * US, 40 * US
 """A long program costs the node far less than its price, and a short one about half of it."""
 _CREDIT_NS = 4 * MS
 _SILENT = "no processor answers"
+_STALLED = "the worker that has one of its halves does not answer"
 
 _Moves = dict[str, list[MoveQubit]]  # by link
 
@@ -114,7 +115,8 @@ class Programs:
         for program in list(account.waiting):
             if len(account.started) >= MAX_STARTED:
                 return
-            if (has_room or not program.brings_in) and named.isdisjoint(program.names):
+            is_next = (has_room or not program.brings_in) and named.isdisjoint(program.names)
+            if is_next and self.halves.has_found(program, partial(self._start_waiting, account)):
                 if account.paid_until > now:
                     self._processor.tick_by(account.paid_until)
                     return
@@ -135,7 +137,10 @@ class Programs:
     def _refuse_overdue(self, account: Account, now: int) -> None:
         why = "earlier programs have yet to end" if self._processor.ready else _SILENT
         for program in [each for each in account.waiting if now - each.asked.at >= PATIENCE_NS]:
-            self._refuse(program, client.Error("busy", why, program.ref))
+            is_stalled = None in program.held_elsewhere.values()
+            self._refuse(
+                program, client.Error("busy", _STALLED if is_stalled else why, program.ref)
+            )
 
     def _try_to_start(
         self, program: ProgramRun, config: ProcessorEnd, ready: Ready, now: int
@@ -178,10 +183,12 @@ class Programs:
         """Returns its moves of halves that the application still has in a link."""
         moves: _Moves = {}
         for each in program.operations:
-            if isinstance(each, MoveQubit) and each.qubit not in held:
-                link = link_of(each.qubit)
-                if self.halves.may_be_held(link, program.app, each.qubit):
-                    moves.setdefault(link, []).append(each)
+            if (
+                isinstance(each, MoveQubit)
+                and each.qubit not in held
+                and self.halves.may_move(program, each.qubit)
+            ):
+                moves.setdefault(link_of(each.qubit), []).append(each)
         return moves
 
     def _objection(

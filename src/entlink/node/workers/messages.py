@@ -97,6 +97,17 @@ class NameChecked(_Message):
     is_taken: bool
 
 
+class FindHalves(_Message):
+    app: str
+    pairs: list[str]
+
+
+class HalvesFound(_Message):
+    app: str
+    pairs: list[str]
+    """Those that the application holds."""
+
+
 class MoveHalves(_Message):
     number: int
     link: str
@@ -130,7 +141,7 @@ class StepsRun(_Message):
 
 Message = (
     Lane | Greeting | CheckName | NameChecked | MoveHalves | HalvesMoved | ReleaseHalves
-    | Bulletin | Noted | WantLane | RunSteps | StepsRun
+    | Bulletin | Noted | WantLane | RunSteps | StepsRun | FindHalves | HalvesFound
 )  # fmt: skip
 Tell = Callable[[int, Message], None]
 """Sends a message to a worker. Those for one worker arrive in order."""

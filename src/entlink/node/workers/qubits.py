@@ -1,20 +1,24 @@
 """Joins the node's one processor to the links of all workers.
 
-One worker has the processor's channel, and runs every program. It asks the others to move their
-halves. They ask it to measure a simulated half whose partner has been moved.
+One worker has the processor's channel, and runs every program. It asks the others to find and move
+their halves. They ask it to measure a simulated half whose partner has been moved.
 """
 
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from entlink.hardware.processor import Executed, Step
 from entlink.link.hardware.operations import MAX_WAITING
 from entlink.link.hardware.processor import Processor, Then
 from entlink.model.counts import count_down
+from entlink.model.names import link_of
 from entlink.node.links import NodeLinks
+from entlink.node.programs.accounts import ProgramRun
 from entlink.node.programs.halves import Halves, Moved
 from entlink.node.workers.messages import (
+    FindHalves,
+    HalvesFound,
     HalvesMoved,
     MoveHalves,
     ReleaseHalves,
@@ -23,6 +27,8 @@ from entlink.node.workers.messages import (
     Tell,
 )
 from entlink.wire.program_messages import MoveQubit
+
+_Asked = dict[ProgramRun, Callable[[int], None]]
 
 
 class SharedHalves(Halves):
@@ -36,10 +42,36 @@ class SharedHalves(Halves):
         self._numbers = itertools.count()
         self._awaited: dict[int, Moved] = {}
         self._moving: Counter[str] = Counter()  # for other workers, by `link/application`
+        self._asked: defaultdict[tuple[int, str], _Asked] = defaultdict(dict)
+        """By worker and application, the programs whose `FindHalves` are unanswered, in order."""
 
-    def may_be_held(self, link: str, app: str, pair: str) -> bool:
-        """If another worker's half has gone, its move says so."""
-        return self._worker_of(link) != self._worker or super().may_be_held(link, app, pair)
+    def has_found(self, program: ProgramRun, then: Callable[[int], None]) -> bool:
+        """The processor must not hear of a pair before its worker has said whose it is."""
+        if program.brings_in and not program.held_elsewhere:
+            owners = sorted({*map(self._owner_of, _moved_by(program))} - {self._worker})
+            program.held_elsewhere = dict.fromkeys(owners)
+        for owner, held in program.held_elsewhere.items():
+            asked = self._asked[owner, program.app]
+            if held is None and program not in asked and len(asked) < MAX_WAITING:
+                asked[program] = then
+                pairs = [pair for pair in _moved_by(program) if self._owner_of(pair) == owner]
+                self._tell(owner, FindHalves(program.app, pairs))
+        return None not in program.held_elsewhere.values()
+
+    def may_move(self, program: ProgramRun, pair: str) -> bool:
+        """If another worker's half has gone since it was found, its move says so."""
+        held = program.held_elsewhere.get(self._owner_of(pair))
+        return super().may_move(program, pair) if held is None else pair in held
+
+    def find_for(self, asker: int, request: FindHalves, now: int) -> None:
+        held = [pair for pair in request.pairs if self.is_held(request.app, pair)]
+        self._tell(asker, HalvesFound(request.app, held))
+
+    def found(self, owner: int, answer: HalvesFound, now: int) -> None:
+        asked = self._asked[owner, answer.app]
+        program = next(iter(asked))
+        program.held_elsewhere[owner] = {*answer.pairs}
+        asked.pop(program)(now)
 
     def is_removed(self, link: str) -> bool:
         return link not in self.present
@@ -76,7 +108,7 @@ class SharedHalves(Halves):
         self._moving[f"{link}/{app}"] += 1
         # Only a device that has long been silent lets so many moves pile up.
         can_move = self._moving[f"{link}/{app}"] <= MAX_WAITING and not self.is_removed(link)
-        if can_move and any(self.may_be_held(link, app, half.qubit) for half in halves):
+        if can_move and any(self.is_held(app, half.qubit) for half in halves):
             self.move(link, app, halves, request.run, request.slots, answer, now)
         else:
             self.release(link, app, halves, now)
@@ -87,6 +119,13 @@ class SharedHalves(Halves):
 
     def release_for(self, _worker: int, request: ReleaseHalves, now: int) -> None:
         self.release(request.link, request.app, request.halves, now)
+
+    def _owner_of(self, pair: str) -> int:
+        return self._worker_of(link_of(pair))
+
+
+def _moved_by(program: ProgramRun) -> list[str]:
+    return [each.qubit for each in program.operations if type(each) is MoveQubit]
 
 
 class SharedProcessor:

@@ -101,6 +101,8 @@ class Worker(Node):
             messages.WantLane: self._open_wanted_lane,
             messages.CheckName: names.check,
             messages.NameChecked: names.checked,
+            messages.FindHalves: halves.find_for,
+            messages.HalvesFound: halves.found,
             messages.MoveHalves: halves.move_for,
             messages.HalvesMoved: halves.moved,
             messages.ReleaseHalves: halves.release_for,

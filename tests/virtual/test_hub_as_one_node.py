@@ -1,0 +1,35 @@
+"""A hub answers as a node of one process would."""
+
+import pytest
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
+from tests.support.processors import PERFECT, Programmer, op
+from tests.support.virtual import link
+from tests.virtual.test_programs import stored
+from tests.virtual.test_workers import HUB
+
+ANY_NODE = pytest.mark.parametrize("workers", [1, 3])
+
+
+def node_of(workers, seed=1):
+    """With three workers, each link has its own, and so has the processor."""
+    links = [link(*sorted((HUB, peer)), fidelity=1.0, decay_ms=1e12) for peer in "az"]
+    timing = Timing(workers=workers)
+    return Cluster(links, ("app", "raw"), seed=seed, timing=timing, processor=PERFECT)
+
+
+@ANY_NODE
+def test_a_program_learns_nothing_of_another_applications_pair(workers):
+    def joined_to(pair):
+        new = [f"q{number}" for number in range(9)]
+        operations = [op("move", pair), *(op("new", name) for name in new)]
+        operations += [op("cz", pair, name) for name in new]
+        return spy.run(*operations, *(op("release", name) for name in (pair, *new)))
+
+    cluster = node_of(workers)
+    spy, far = Programmer(cluster, HUB, "raw"), Programmer(cluster, "a")
+    ((pair, _),) = stored(cluster, HUB, "a")
+    joins = [each for name in "xyz" for each in (op("new", name), op("cnot", pair, name))]
+    assert far.run(op("move", pair), *joins) == [0] * 7
+    assert joined_to(pair) == joined_to(pair[:-12] + "f" * 12)
