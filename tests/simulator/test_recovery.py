@@ -46,6 +46,22 @@ def test_halves_outlive_a_kill_with_their_rotations_and_go_on_decaying():
     assert 2 * fmean(flipped) - 1 == pytest.approx(math.exp(-0.5), abs=0.06)
 
 
+@pytest.mark.parametrize(
+    "change", [{"fidelity": 0.6}, {"fidelity": 1}, {"decay_ms": 10}, {"decay_ms": 1e9}], ids=str
+)
+def test_a_new_calibration_leaves_stored_pairs_as_they_were_made(change):
+    rig = Rig(**FAST | {"fidelity": 0.85}, decay_ms=100)
+    herald = rig.fill(3000)
+    first = rig.operate(LEAD, [Measure(half, Z) for half in herald.halves])
+    for hardware in (change, change | {"km": 11}):
+        rig.config = link_config(**FAST | {"fidelity": 0.85, "decay_ms": 100} | hardware)
+        rig.now += 50 * MS
+        rig.start()
+    second = rig.operate(FOLLOWER, [Measure(half, Z) for half in herald.halves])
+    differ = [(bell >> 1) ^ a ^ b for bell, a, b in zip(herald.bells, first, second, strict=True)]
+    assert 1 - 2 * fmean(differ) == pytest.approx(0.8 * math.exp(-0.5), abs=0.06)
+
+
 def test_a_repeated_operation_is_answered_and_not_done_again_even_after_a_kill():
     rig = Rig(qubits=40, fidelity=1, decay_ms=1e12)
     herald = rig.fill(40)
@@ -208,7 +224,7 @@ def snapshot(number, qubits=8):
     """As large as any can be, with `number` throughout."""
     big = 2**62
     half = Half(big, UNROTATED, (0.1, 0.2, 0.3))
-    pairs = {big + n: Pair(big + number, 3, (half, half), 0.5) for n in range(2 * qubits)}
+    pairs = {big + n: Pair(big + number, 3, (half, half), 0.5, 0.5) for n in range(2 * qubits)}
     results = [None] * (MAX_RESULTS // MAX_OPERATIONS)
     operations = {(big + n, big): results for n in range(MAX_OPERATIONS)}
     clock, timers = LinkClock("b" * 64, big, big, big), dict.fromkeys(pairs, big)

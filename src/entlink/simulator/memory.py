@@ -34,6 +34,8 @@ class Pair(Struct, array_like=True, gc=False):
     halves: tuple[Half, Half]
     fidelity: float | None = None
     """When it was new, if that was not the calibration's."""
+    decay_ms: float | None = None
+    """That of its own calibration, if the link has had another since."""
 
 
 class Memory:
@@ -161,7 +163,7 @@ class Memory:
         elif other.ended_at is not None:
             name, pauli, stored_ns = None, pair.bell, stored_ns + other.ended_at - at
             fresh *= other.found_along is not None
-        decayed = fresh * math.exp(-stored_ns / (2 * link.decay_ms * MS))
+        decayed = fresh * math.exp(-stored_ns / (2 * (pair.decay_ms or link.decay_ms) * MS))
         parcel = Parcel(name, other.found_along, pauli, own.frame, decayed)
         self.release(end, [at], True, now)
         return parcel
@@ -174,5 +176,6 @@ class Memory:
             return 0.5
         mean_age_ns = ((now - at) + (partner.ended_at - at)) / 2
         link = self._calibration
-        fidelity = werner_fidelity(pair.fidelity or link.fidelity, link.decay_ms, mean_age_ns)
+        fresh, decay_ms = pair.fidelity or link.fidelity, pair.decay_ms or link.decay_ms
+        fidelity = werner_fidelity(fresh, decay_ms, mean_age_ns)
         return werner.agreement(pair.bell, werner.visibility(fidelity), partner.found_along, axis)

@@ -79,6 +79,7 @@ class Midpoint:
         start = FirstStart(config.calibration.fidelity, self._clock.name, self._now)
         first = start.unless(self._state.first_start, has_moved=config.has_moved)
         self._state.first_start = first
+        self._state.calibrate(config.calibration)
         store.save(self._state)
 
         stream = f"{seed}/{config.link}/{self._state.starts}"

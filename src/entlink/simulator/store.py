@@ -18,6 +18,7 @@ from msgspec import Struct
 
 from entlink.hardware.device import REMEMBERED_ACTIONS
 from entlink.model.config import StationConfig
+from entlink.model.physics import Calibration
 from entlink.simulator.clock import LinkClock
 from entlink.simulator.memory import Pair, Timers
 from entlink.station.trust import FirstStart
@@ -36,7 +37,7 @@ _CHECKSUM = struct.Struct("<I")
 _PREFIX = struct.Struct("<QI")  # generation, length
 # Upper bounds on the encoded sizes.
 _FIXED_BYTES = 512
-_PAIR_BYTES = 336
+_PAIR_BYTES = 352
 _OPERATION_BYTES = 24
 
 
@@ -56,6 +57,16 @@ class NatureSnapshot(Struct, array_like=True):
     timers: Timers = msgspec.field(default_factory=lambda: ({}, {}))
     first_start: FirstStart | None = None
     incarnation: int = 0
+    calibrated: tuple[float, float] | None = None
+    """The `fidelity` and `decay_ms` of the pairs that do not state their own."""
+
+    def calibrate(self, link: Calibration) -> None:
+        """A calibration describes the pairs to come. Stored ones keep what they were made with."""
+        former, self.calibrated = self.calibrated, (link.fidelity, link.decay_ms)
+        if former and former != self.calibrated:
+            fidelity, decay_ms = former
+            for pair in self.pairs.values():
+                pair.fidelity, pair.decay_ms = pair.fidelity or fidelity, pair.decay_ms or decay_ms
 
 
 _ENCODER = msgspec.msgpack.Encoder()
