@@ -265,3 +265,19 @@ def test_a_parcel_is_sealed():
     take = world.leave(0)
     damaged = take.parcel[:-1] + bytes([take.parcel[-1] ^ 1])
     assert world.do(0, Take((7,), damaged), Take((8,), b""), take) == [None, None, 0]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_whole_state_lists_the_others_by_node_and_arrival_whatever_was_touched_last(seed):
+    random, world = Random(seed), World([])
+    near, far = world.pair()
+    qubits = [(0, near), (0, world.number()), (1, far), (1, world.number())]
+    for (end, old), (_, new) in qubits[:2], qubits[2:]:
+        world.do(end, New((new,)), Control((old, new), flips=True))
+    for end, slot in qubits:
+        world.do(end, Turn((slot,), Basis(1.1, 0.7), slot))
+    for end, slot in random.choices(qubits, k=6):
+        world.state(end, slot)
+    shown = shared_state(world, *qubits[3])
+    places = [(world.runs[end], slot) for end, slot in (qubits[3], *qubits[:3])]
+    assert shown == [pytest.approx(row) for row in world.register.states.density(places)]

@@ -35,7 +35,7 @@ class World:
         self.register = Register(self.draw)
         self.register.parcel_secrets = {"a:b": (SECRET,)}
         self.runs = self.number(), self.number()
-        self.processors = [SimulatedProcessor(self.register) for _ in self.runs]
+        self.processors = [SimulatedProcessor(self.register, node) for node in "ab"]
         for processor, run in zip(self.processors, self.runs, strict=True):
             processor.obey(Reset(run, self._settings), self.now)
             processor.replies()

@@ -34,7 +34,7 @@ def open_link(
 
 def open_processor(site: ProcessorSite, register: Register) -> SimulatedProcessor:
     _refuse_options(site)
-    return SimulatedProcessor(register)
+    return SimulatedProcessor(register, site.node)
 
 
 def _refuse_options(site: Site | ProcessorSite) -> None:

@@ -1,6 +1,7 @@
 """The shipped simulator of all nodes' processors in a virtual process."""
 
 from collections.abc import Mapping
+from functools import partial
 from random import Random
 
 from entlink.lab.virtual.loop import VirtualLoop
@@ -37,7 +38,7 @@ class ProcessorProcess(Process):
     def _boot(self) -> None:
         self.register = register = Register.seeded(self.rng.randbytes(16))
         register.parcel_secrets = self._parcel_secrets
-        self._processors = Processors(lambda _: SimulatedProcessor(register), self.rng.randbytes)
+        self._processors = Processors(partial(SimulatedProcessor, register), self.rng.randbytes)
         self._processors.configure(self._nodes)
 
     def _die(self) -> None:

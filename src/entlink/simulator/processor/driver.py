@@ -48,8 +48,9 @@ class _Job:
 
 
 class SimulatedProcessor:
-    def __init__(self, register: Register) -> None:
+    def __init__(self, register: Register, node: str) -> None:
         self._register = register
+        self._node = node
         self._states = register.states
         self._run = 0
         self._settings = ProcessorSettings()
@@ -67,7 +68,7 @@ class SimulatedProcessor:
             self.close()
             self._register.drop_unclaimed(now)
             self._run, self._settings = command.run, command.settings
-            self._register.begin(command.run)
+            self._register.begin(command.run, self._node)
             self._replies.append(Ready(command.run, MAX_ENTANGLED, shows_states=True))
             return
         places = {(self._run, slot) for step in command.steps for slot in step.slots}
@@ -217,7 +218,8 @@ class SimulatedProcessor:
 
     def _show(self, places: Sequence[Place], *, whole: bool) -> Matrix:
         others = [each for place in places for each in self._states.beside(place) if whole]
-        rows = self._states.density([*dict.fromkeys([*places, *others])])
+        shown = dict.fromkeys([*places, *sorted(others, key=self._register.rank)])
+        rows = self._states.density([*shown])
         return [[(float(entry.real), float(entry.imag)) for entry in row] for row in rows]
 
     def _discard(self, places: Sequence[Place]) -> None:

@@ -7,7 +7,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from random import Random
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, cast
 
 from entlink.model.orders import MAX_HOLD_MS
 from entlink.model.physics import Basis
@@ -48,6 +48,8 @@ class Register:
         self._unclaimed = OrderedDict[Place, tuple[int, str]]()
         """It has the time at which each pair was created, and its ID, oldest first."""
         self._unclaimed_by_id: dict[str, _OtherHalf] = {}
+        self._nodes: dict[int, str] = {}
+        """It has the node of each run that goes on."""
         self._dropped_through: dict[int, int] = {}
         """For each run that goes on, no pair with a higher slot has lost its unclaimed half."""
 
@@ -56,11 +58,19 @@ class Register:
         choices = Random(seed).choices
         return cls(lambda chances: choices(range(len(chances)), chances)[0])
 
-    def begin(self, run: int) -> None:
-        self._dropped_through[run] = 0
+    def begin(self, run: int, node: str) -> None:
+        self._dropped_through[run], self._nodes[run] = 0, node
 
     def end(self, run: int) -> None:
         self._dropped_through.pop(run, None)
+        self._nodes.pop(run, None)
+
+    def rank(self, qubit: Hashable) -> tuple[bool, str, int]:
+        """It sorts qubits by their nodes and slots, and then halves in links by their pairs."""
+        if isinstance(qubit, _OtherHalf):
+            return True, self._unclaimed[qubit.pair][1], 0
+        run, slot = cast(Place, qubit)
+        return False, self._nodes[run], slot
 
     def beside_half_of(self, pair_id: str) -> Sequence[Hashable]:
         """Returns the state of a half that is still in its link, if its partner has come here."""
