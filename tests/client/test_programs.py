@@ -168,6 +168,53 @@ def test_the_qubits_of_a_program_without_an_answer_count_as_gone(perfect):
                 p.measure(handle)
 
 
+def test_a_program_that_names_a_qubit_in_doubt_still_runs_the_rest(perfect):
+    with client_at(perfect, "a") as client:
+        with client.program() as p:
+            doubted, sound, joined = p.new(), p.new(), p.new()
+        perfect.supervisor.pause("a")
+        client.timeout_s = 0.05
+        with pytest.raises(entlink.NodeUnreachable), client.program() as p:
+            p.x(doubted)
+        client.timeout_s = 30
+        perfect.supervisor.resume("a")
+        with pytest.raises(entlink.QubitGone) as gone, client.program() as p:
+            p.x(sound)
+            p.cnot(doubted, joined)
+            bits = p.measure(doubted, sound, joined)
+        assert (bits, gone.value.qubits) == ([None, 1, None], [doubted.name, joined.name])
+
+
+def test_programs_that_wait_behind_one_that_is_given_up_lose_its_qubits(perfect):
+    async def play():
+        async with entlink.AsyncClient(perfect.credential("a", "alice"), timeout_s=30) as client:
+
+            async def run(fill):
+                async with client.program() as p:
+                    return fill(p)
+
+            first, second, third = await run(lambda p: [p.new() for _ in range(3)])
+            perfect.supervisor.pause("a")
+            earlier, given_up, *later = [
+                asyncio.create_task(run(fill))
+                for fill in (
+                    lambda p: p.measure(first, keep=True),
+                    lambda p: p.x(first),
+                    lambda p: p.cnot(first, second),
+                    lambda p: p.cnot(entlink.Qubit(second.name), third),
+                )
+            ]
+            await asyncio.sleep(0.01)
+            given_up.cancel()
+            await asyncio.wait([given_up])
+            perfect.supervisor.resume("a")
+            assert await earlier == [0]
+            errors = await asyncio.gather(*later, return_exceptions=True)
+            assert [type(error) for error in errors] == [entlink.QubitGone] * 2
+
+    asyncio.run(play())
+
+
 def test_pairs_are_moved_in_every_phase_of_a_rotation_of_secrets(perfect):
     with client_at(perfect, "a") as a, client_at(perfect, "b") as b:
         for phase in rotation.Phase:

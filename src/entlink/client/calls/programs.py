@@ -50,6 +50,8 @@ class BaseProgram(Generic[T]):
         self._handles: dict[Qubit, None] = {}
         self._outputs: dict[int, list[Any]] = {}
         """It has the list that gets an operation's result, by the operation's place."""
+        self._spoilt: set[int] = set()
+        """These are the places of operations that follow one which may not have been done."""
         self._is_open = self._was_opened = False
 
     def move(self, pair: StoredPair, *, phi_plus: bool = False) -> Qubit:
@@ -109,7 +111,7 @@ class BaseProgram(Generic[T]):
     def release(self, *qubits: Qubit) -> None:
         """Free these qubits. It is no error if they are gone."""
         for qubit in qubits:
-            self._add(operations.ReleaseQubit(self._name(qubit, may_be_gone=True)))
+            self._add(operations.ReleaseQubit(self._name(qubit)))
 
     def state(self, *qubits: Qubit, whole: bool = False) -> list[list[complex]]:
         """The list gets the rows of their density matrix when the block ends.
@@ -123,12 +125,10 @@ class BaseProgram(Generic[T]):
     def _gate(self, qubit: Qubit, gate: operations.GateName) -> None:
         self._add(operations.ApplyGate(self._name(qubit), gate))
 
-    def _name(self, qubit: Qubit, *, may_be_gone: bool = False) -> str:
+    def _name(self, qubit: Qubit) -> str:
         if not isinstance(qubit, Qubit):
             hint = ": `move` it first" if isinstance(qubit, StoredPair) else ""
             raise InvalidRequest(f"expected a Qubit, not a {type(qubit).__name__}{hint}")
-        if qubit._is_in_doubt and not may_be_gone:
-            raise QubitGone([qubit.name])
         self._handles[qubit] = None
         return qubit.name
 
@@ -155,15 +155,22 @@ class BaseProgram(Generic[T]):
         if len(listed) > MAX_OPERATIONS:  # It might not even fit in a line.
             raise OverLimit(f"a program has at most {MAX_OPERATIONS} operations", "operations")
         ref = client.session.ask(wire.RunProgram, now_ns(), operations=listed)
+        client._programs.append(self._spoil)
         try:
+            in_doubt = {qubit.name for qubit in self._handles if qubit._is_in_doubt}
             answer = yield from answer_to(client, ref, wire.ProgramResults)
+            if in_doubt:
+                self._give_up(in_doubt)
         except (InvalidRequest, NodeBusy, Denied):
             raise
         except BaseException:
-            self._give_up()
+            self._give_up({qubit.name for qubit in self._handles})
             raise
+        finally:
+            client._programs.remove(self._spoil)
         gone: dict[str, None] = {}
-        for place, (operation, result) in enumerate(zip(listed, answer.results, strict=True)):
+        for place, (operation, answered) in enumerate(zip(listed, answer.results, strict=True)):
+            result = None if place in self._spoilt else answered
             if isinstance(result, list):
                 self._outputs[place] += [[complex(*entry) for entry in row] for row in result]
             elif isinstance(operation, operations.MeasureQubit):
@@ -173,14 +180,23 @@ class BaseProgram(Generic[T]):
         if gone:
             raise QubitGone([*gone])
 
-    def _give_up(self) -> None:
-        """Nobody knows whether the program was done, so its qubits are of no more use."""
-        for qubit in self._handles:
-            qubit._is_in_doubt = True
-        names = [*{qubit.name: None for qubit in self._handles}][:MAX_OPERATIONS]
-        releases = [operations.ReleaseQubit(name) for name in names]
+    def _give_up(self, names: set[str]) -> None:
+        """Nobody knows what was done to these qubits, so they are gone from this program on."""
+        programs = self._client._programs
+        for spoil in programs[programs.index(self._spoil) :]:
+            spoil(names)
+        releases = [operations.ReleaseQubit(name) for name in sorted(names)[:MAX_OPERATIONS]]
         with suppress(EntlinkError):
             self._client.session.ask(wire.RunProgram, now_ns(), operations=releases)
+
+    def _spoil(self, gone: set[str]) -> None:
+        """An operation on a qubit that is gone counts as skipped, and its others join `gone`."""
+        for place, operation in enumerate(self._operations):
+            if not gone.isdisjoint(names := qubits_of(operation)):
+                gone.update(names)
+                self._spoilt.add(place)
+        for qubit in self._handles:
+            qubit._is_in_doubt |= qubit.name in gone
 
 
 class Program(BaseProgram[None]):
