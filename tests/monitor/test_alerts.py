@@ -69,7 +69,8 @@ TROUBLES = {
 WORK = {
     "a drained node": {"b": report("b", link_report("a"), draining=True)},
     "a stopped node": {"b": STOPPED, "state": "down"},
-    "a stopped node elsewhere": {"b": GONE, "state": "down", "peer_leaves": True},
+    "a stopped node elsewhere": {"b": GONE, "state": "down", "peer_is_stopped": True},
+    "a node that restarts": {"b": GONE, "state": "down", "peer_leaves": True},
     "a stopped node, by etcd": {"b": GONE, "state": "down", "takeover": hosts(stopped=["b"])},
     "a link that is draining": {"drains": 1, "state": "busy"},
     "a drained fibre that is cut": {"drains": 1, "rests": True, "state": "dark"},
@@ -131,3 +132,17 @@ def test_a_node_that_fails_while_its_link_is_drained_still_fires(tmp_path):
     facts = {"b": GONE, "state": "down", "drains": 1, "peer_leaves": False}
     assert snapshot(**facts).overview.health == "degraded"
     assert_fired(tmp_path, [scrape(**facts)] * 10, ["NodeDown"])
+
+
+def test_a_stopped_node_that_fails_to_start_again_fires(tmp_path):
+    facts = {"b": NoAnswer("gone", is_expected=True), "state": "down", "peer_is_stopped": True}
+    assert snapshot(**facts, peer_leaves=False).overview.health == "degraded"
+    assert_fired(tmp_path, [scrape(**facts, peer_leaves=False)] * 10, ["NodeDown"])
+
+
+def test_a_network_whose_nodes_are_all_stopped_is_down_but_fires_none(tmp_path):
+    overview = assess(PAIR, readings := {"a": STOPPED, "b": STOPPED})
+    assert (overview.health, overview.around("a").health) == ("down", "maintenance")
+    assert assess(PAIR, {"a": STOPPED}).health == "maintenance"
+    metrics = exposition(NetworkSnapshot(0, 1, overview, {}, (), readings, (), {}), traffic=True)
+    assert_fired(tmp_path, WELL + [metrics.decode()] * 60, [])

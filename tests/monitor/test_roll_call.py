@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import pytest
 
@@ -46,17 +47,22 @@ def test_the_first_fresh_report_shows_an_idle_link_that_has_just_failed(action, 
 @pytest.mark.parametrize(("node", "witness"), ["ab", "ba"])
 def test_a_neighbour_remembers_whether_a_drained_node_left_or_crashed(node, witness):
     cluster = Cluster([link()])
-    for how, leaves in ("stop", True), ("crash", None), ("move", True), ("undrained", False):
+    cases = {"stop": True, "restart": True, "crash": None, "move": True, "undrained": False}
+    for how, leaves in cases.items():
         if how != "undrained":
             cluster.operator(node).ask(wire.Drain)
         if how == "move":
             cluster.operator(node).ask(wire.Drain, pause=True)
         elif how != "crash":
-            cluster.nodes[node].post(cluster.nodes[node].node.stop)
+            stop = cluster.nodes[node].node.stop
+            cluster.nodes[node].post(partial(stop, stays_away=how == "stop"))
         cluster.run(0.1)
         cluster.inject("kill", node, for_s=100)
-        cluster.run(90)
+        cluster.run(50)
         assert afresh(cluster, witness)[0].peer_leaves is leaves
+        cluster.run(40)
+        end = afresh(cluster, witness)[0]
+        assert not end.peer_leaves and end.peer_is_stopped == (how == "stop")
         cluster.run(30)
 
 

@@ -28,6 +28,10 @@ def connected():
     return network.connect()
 
 
+def mismatch(end):
+    return end.channel.mismatch(end.now)
+
+
 def greeting_of(end):
     out = []
     end.channel.reset()
@@ -87,10 +91,10 @@ def test_an_end_says_whose_files_lack_a_move_until_they_have_it(role):
     tell(moved := getattr(network, role), 1, 0)
     tell(stale := network.other(moved), 0, 0)
     network.run(SECOND)
-    assert (moved.channel.mismatch, stale.channel.mismatch) == (OtherFilesOld, OwnFilesOld)
+    assert (mismatch(moved), mismatch(stale)) == (OtherFilesOld, OwnFilesOld)
     tell(stale, 0, 1)
     network.connect()
-    assert [end.channel.mismatch for end in network.ends] == [None, None]
+    assert [mismatch(end) for end in network.ends] == [None, None]
 
 
 @either_end
@@ -140,6 +144,33 @@ def test_an_end_of_another_version_that_sends_no_greeting_is_not_taken_for_other
     upgraded.cut = True
     network.other(upgraded).channel.send(Note(1))
     network.run(SECOND)
-    assert issubclass(upgraded.channel.mismatch, OtherVersion)
+    assert issubclass(mismatch(upgraded), OtherVersion)
+    network.run(60 * SECOND)
+    assert issubclass(mismatch(upgraded), OtherVersion)
     assert f"speaks wire version {header.VERSION - 1}" in caplog.text
     assert "secrets" not in caplog.text
+
+
+@either_end
+def test_a_late_greeting_of_a_former_part_says_nothing_of_the_present_one(role):
+    tell(former := getattr(Network(), role), 1, 0)
+    network = connected()
+    end = network.other(present := getattr(network, role))
+    end.receive(greeting_of(former))
+    assert (end.channel.rejected, mismatch(end)) == (1, None)
+    network.run(SECOND)
+    present.cut = True
+    end.channel.send(Note(1))
+    network.run(2 * SECOND)
+    assert end.channel.is_silent(end.now) and mismatch(end) is None
+
+
+@either_end
+def test_a_garbled_version_is_a_hint_that_lapses(role):
+    network = Network()
+    end = network.other(dead := getattr(network, role))
+    greeting, dead.cut = greeting_of(dead), True
+    end.receive(bytes([greeting[0] ^ 1]) + greeting[1:])
+    assert issubclass(mismatch(end), OtherVersion)
+    network.run(25 * SECOND)
+    assert mismatch(end) is None

@@ -19,13 +19,15 @@ from entlink.link.history.replica import Replica
 from entlink.model.config import is_drained
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.slotted import Slotted
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Draining
 from entlink.wire.records import Drains, Epoch
 
 _log = logging.getLogger("entlink.link")
 _LOOK_EVERY_NS = 250 * MS
+_BACK_WITHIN_NS = 60 * SECOND
+"""A node that restarts or moves is missed after this long."""
 
 
 class LinkDrain(metaclass=Slotted):
@@ -48,8 +50,10 @@ class LinkDrain(metaclass=Slotted):
         """Whether the link has vouched for nothing since its rest."""
         self.peer_drains = False
         """Whether the peer's whole node was drained, when it was last heard."""
-        self.peer_leaves: bool | None = None
-        """Whether a silence of the peer would be planned. None if this end cannot tell."""
+        self.peer_is_stopped = False
+        """Whether its last word was that an operator keeps it stopped."""
+        self._peer_leaves: bool | None = None
+        self._peer_said_at = 0
         self._nonce = 1 + leads
         self._replica = replica
         self._peer = peer
@@ -83,7 +87,7 @@ class LinkDrain(metaclass=Slotted):
 
     def new_session(self, node_drains: bool, node_moves: bool) -> None:
         if self._peer.session:
-            self.peer_drains = self.peer_leaves = False
+            self.peer_drains = self.peer_is_stopped = self._peer_leaves = False
         if self.count:
             self._peer.send(Drains(self.count))
         if node_drains:
@@ -91,8 +95,13 @@ class LinkDrain(metaclass=Slotted):
 
     def peer_says(self, draining: Draining, now: int) -> None:
         """A drained peer may stop without this end hearing so, which leaves that unknown."""
-        self.peer_drains = draining.is_on
-        self.peer_leaves = draining.is_on and (draining.leaves or None)
+        self.peer_drains, self.peer_is_stopped = draining.is_on, draining.stays_away
+        self._peer_leaves, self._peer_said_at = draining.is_on and (draining.leaves or None), now
+
+    def peer_leaves(self, now: int) -> bool | None:
+        """Whether a restart or a move would explain the peer's silence. None if that is unknown."""
+        away_ns = now - max(self._peer_said_at, self._peer.heard_at)
+        return self._peer_leaves and away_ns < _BACK_WITHIN_NS
 
     def begin(self, epoch: Epoch) -> None:
         is_untested = bool(epoch.fidelity_loss) and epoch.measured is None

@@ -16,7 +16,9 @@ def planned_absences(
     last_words: defaultdict[str, set[bool]] = defaultdict(set)
     for reading in readings.values():
         for link in reading.links if isinstance(reading, Report) else ():
-            if link.peer_leaves is not None:
+            if link.peer_is_stopped and not _is_expected(readings.get(link.peer)):
+                last_words[link.peer].add(True)
+            elif link.peer_leaves is not None:
                 last_words[link.peer].add(link.peer_leaves)
     drained = (node for node, words in last_words.items() if words == {True})
     absences = dict.fromkeys(drained, "an operator has drained it, and stopped or moved it")
@@ -31,3 +33,7 @@ def planned_absences(
         elif isinstance(reading, Report):
             absences.pop(node, None)
     return absences
+
+
+def _is_expected(reading: Reading | None) -> bool:
+    return isinstance(reading, NoAnswer) and reading.is_expected

@@ -188,8 +188,9 @@ def assess(
         if report.replaced_heard_s is not None and report.replaced_heard_s < _LATELY_S
     }
     exposed, silent = exposed_links(network), (n.name for n in nodes if n.state in UNANSWERED)
+    health: Health = "down" if not unwatched and _are_dead(nodes) else _health(nodes, views)
     return Overview(
-        *(_health(nodes, views), nodes, views, unwatched, exposed, sorted(replaced_heard)),
+        *(health, nodes, views, unwatched, exposed, sorted(replaced_heard)),
         takeover=takeover,
         hosts=places.host_summaries(network, silent, exposed),
         moves=places.moves(network),
@@ -377,5 +378,8 @@ def _health(nodes: Collection[NodeView], links: Collection[LinkView]) -> Health:
     states = {node.state for node in nodes} | {link.state for link in links}
     if nodes and states.issubset((*SERVING, *PLANNED)):
         return "ok" if states.issubset(SERVING) else "maintenance"
-    is_dead = "other_release" not in states and all(node.state in UNANSWERED for node in nodes)
-    return "down" if is_dead else "degraded"
+    return "down" if "other_release" not in states and _are_dead(nodes) else "degraded"
+
+
+def _are_dead(nodes: Collection[NodeView]) -> bool:
+    return all(node.state in UNANSWERED and node.state != "other_release" for node in nodes)

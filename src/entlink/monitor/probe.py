@@ -29,6 +29,8 @@ class NoAnswer(Struct, frozen=True):
     """Whether an operator has stopped the node."""
     is_incompatible: bool = False
     """Whether the node runs, but with a release that cannot answer this one."""
+    is_expected: bool = False
+    """Whether it runs from this folder, which shows that no operator keeps it stopped."""
 
 
 Reading = Report | NoAnswer
@@ -42,6 +44,7 @@ class NodeProbe:
         self.node = node
         self._credential = layout.credential(node, OPERATOR)
         self._stopped = layout.hold(node, "stopped")
+        self._lock, self._successor = layout.lock(node), layout.successor(node)
         self._timeout_s = timeout_s
         self._client: AsyncClient | None = None
         self._turn = asyncio.Lock()
@@ -91,10 +94,17 @@ class NodeProbe:
                 return await question(self._client)
             except EntlinkError as error:
                 await self._hang_up()  # or the client would go on redialling a dead node
-                held = os.path.exists(self._stopped)
-                failure = NoAnswer(str(error), is_incompatible=isinstance(error, ProtocolError))
-                self._silence = STOPPED if held else failure
+                self._silence = self._no_answer(error)
                 return self._silence
+
+    def _no_answer(self, error: EntlinkError) -> NoAnswer:
+        if os.path.exists(self._stopped):
+            return STOPPED
+        return NoAnswer(
+            str(error),
+            is_incompatible=isinstance(error, ProtocolError),
+            is_expected=os.path.exists(self._lock) and not os.path.exists(self._successor),
+        )
 
 
 def credential_trouble(layout: Layout, network: Network, node: str) -> str | None:

@@ -217,7 +217,7 @@ class Node(metaclass=Slotted):
             link.note_old_disk()
         self._log.once_synced(noted)
 
-    def stop(self) -> None:
+    def stop(self, *, stays_away: bool = False) -> None:
         """Call before a planned exit. The next output then asks for a last sync."""
         self._clients.outbox.begin_round(NEVER)
         for link in self._links:
@@ -225,7 +225,7 @@ class Node(metaclass=Slotted):
                 link.end.hold_times.save(Pace.TWICE)
                 self._links.stirred[link] = None
             if self._host.draining:
-                link.end.peer.send(Draining(True, leaves=True), Pace.TWICE)
+                link.end.peer.send(Draining(True, True, stays_away), Pace.TWICE)
                 self._links.stirred[link] = None
         self._log.hurry()
 

@@ -43,6 +43,8 @@ __all__ = [
 
 _LONG_SILENCE_NS = 2 * SECOND
 _MISSED_KEEPALIVES = 3
+_MISMATCH_LASTS_NS = 2 * KEEPALIVE_NS + _LONG_SILENCE_NS
+"""An end that is truly at odds with this one is heard again by then, even in an idle session."""
 _UNLIMITED = RepeatBudget()
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -130,8 +132,7 @@ class Channel(SealedStream, metaclass=Slotted):
         """And its calibration, if it is hardware."""
         self.run_name = 0
         """What the other end calls this life of its process, if it is a station."""
-        self.mismatch: type[Mismatch] | None = None
-        """What keeps the other end from a session, if it is heard and has not been replaced."""
+        self._mismatch: tuple[type[Mismatch], int] | None = None
         self.on_upset: Callable[[], object] = tuple
         """This is called when the session may have changed, or the other end is silent."""
         self.tells_replaced = False
@@ -163,7 +164,7 @@ class Channel(SealedStream, metaclass=Slotted):
         if [each.number for each in former] != [each.number for each in parties]:
             if self.secrets:
                 self._announce_to[self.route] = None
-            self.mismatch = None
+            self._mismatch = None
             self.reset()
         self.route, self.secrets = self.route._replace(address=address), secrets
 
@@ -195,10 +196,21 @@ class Channel(SealedStream, metaclass=Slotted):
         """A station calls this, so that a grant can name the run that is to serve it."""
         self._handshake.run_name = name
 
-    def note_other_version(self, datagram: bytes) -> None:
+    def mismatch(self, now: int) -> type[Mismatch] | None:
+        """What keeps the other end from a session, if it is heard and has not been replaced.
+
+        Nothing shows that such a greeting is fresh, so it can only explain a silence, for a while.
+        """
+        if self._mismatch is None or (self.session and not self.is_silent(now)):
+            return None
+        kind, at = self._mismatch
+        is_latest = not self.session or at >= self.heard_at
+        return kind if is_latest and now - at < _MISMATCH_LASTS_NS else None
+
+    def note_other_version(self, datagram: bytes, now: int) -> None:
         """The datagram is of another wire version. It counts only if the other end signed it."""
         if self._handshake.secret_of(datagram) is not None:
-            self._failed(OtherVersion(datagram[0]))
+            self._refuse(OtherVersion(datagram[0]), now)
 
     def reset(self) -> None:
         """End the session. A new one follows."""
@@ -219,9 +231,13 @@ class Channel(SealedStream, metaclass=Slotted):
 
     def _greeted(self, datagram: bytes, now: int) -> None:
         was_greeting = self._handshake.wake_at != NEVER
-        agreement = self._handshake.receive(datagram, now)
+        try:
+            agreement = self._handshake.receive(datagram, now)
+        except Mismatch as error:
+            self._refuse(error, now)
+            return
         self._greet_at = self.wake_at = 0
-        self.mismatch = None
+        self._mismatch = None
         sealers, confirmed = self._sealers, self._handshake.confirmed
         if agreement:
             self._enter(agreement, now)
@@ -238,20 +254,20 @@ class Channel(SealedStream, metaclass=Slotted):
         if isinstance(error, msgspec.DecodeError):
             _log.error("%s: ending the session over an unreadable message: %s", self.name, error)
             self.reset()
-        elif isinstance(error, InvalidTag | Mismatch):
+        elif isinstance(error, InvalidTag):
             self.rejected += 1
-            if isinstance(error, Mismatch):
-                self._refuse(error)
         else:
             raise error
 
-    def _refuse(self, error: Mismatch) -> None:
+    def _refuse(self, error: Mismatch, now: int) -> None:
         """A session outlives its other end, so another version or a move is news even in one."""
         kind = type(error)
+        self.rejected += 1
         if self.session and kind not in (OtherVersion, OwnFilesOld, FromReplaced):
             return
         if kind not in (Mismatch, FromReplaced):
-            self.mismatch = kind
+            self._mismatch = kind, now
+            self.probe()
         if kind not in self._complaints:
             self._complaints.add(kind)
             level = logging.ERROR if kind is OtherVersion else logging.INFO

@@ -289,6 +289,8 @@ class Draining(Struct, frozen=True, array_like=True, tag=56):
     is_on: bool
     leaves: bool = False
     """Whether the drained node is stopping cleanly, or is about to be moved."""
+    stays_away: bool = False
+    """Whether an operator keeps it stopped from now on."""
 
 
 class DeadlinesMoved(Struct, frozen=True, array_like=True, tag=59):

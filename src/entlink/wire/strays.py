@@ -22,4 +22,4 @@ class Strays:
         self._paid_until = max(self._paid_until, now - _CREDIT_NS)
         for channel in channels:
             self._paid_until += _PRICE_NS
-            channel.note_other_version(datagram)
+            channel.note_other_version(datagram, now)

@@ -80,6 +80,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     stored = _stored_orders(link, now)
     rejected = sum(channel.rejected for channel in end.channels)
     channels = {"peer": end.peer, "station": end.hardware.station, "device": end.hardware.device}
+    mismatches = {name: channel.mismatch(now) for name, channel in channels.items()}
     report = LinkReport(
         end.config.peer,
         state(link, now),
@@ -97,7 +98,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         removals=end.config.removals,
         unreached=[name for name, to in channels.items() if not to.session or to.is_silent(now)],
         trouble=troubles.of_link(end, now) or (Reason.DRAINING if end.drain.peer_drains else None),
-        disagreements={n: _DISAGREEMENTS[to.mismatch] for n, to in channels.items() if to.mismatch},
+        disagreements={name: _DISAGREEMENTS[kind] for name, kind in mismatches.items() if kind},
         incarnation=end.config.parties.own.number,
         has_whole_history=end.replica.has_had_history and end.book.is_whole,
         is_copying_archive=end.book.lacks.uncopied is not None,
@@ -105,7 +106,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         drains=end.drain.count,
         rests=end.drain.rests and not end.grants.generation,
         retests=end.drain.retests,
-        peer_leaves=end.drain.peer_leaves,
+        peer_leaves=end.drain.peer_leaves(now),
+        peer_is_stopped=end.drain.peer_is_stopped,
         station_incarnation=link.lead.station_incarnation if link.lead else 0,
     )
     if link.replaced_heard_at is not None:

@@ -145,7 +145,8 @@ class NodeHost:
         ]
 
     def stop(self) -> None:
-        self._node.stop()
+        hold = self._layout.hold(self._settings.name, "stopped")
+        self._node.stop(stays_away=os.path.exists(hold))
         self.turn()
         while self._syncer.is_busy:
             self._syncer.finish()

@@ -99,7 +99,9 @@ class LinkReport(Struct):
     retests: bool = False
     """The link has rested for so long that it needs new test pairs."""
     peer_leaves: bool | None = None
-    """Whether the peer's node was drained, and then stopped or moved. None if that is not known."""
+    """Whether the peer's drained node has stopped or moved in the last minute. None if unknown."""
+    peer_is_stopped: bool = False
+    """The peer's last word was that an operator keeps it stopped."""
     station_incarnation: int = 0
     """At the lead: that of the station whose run is given. It grows with each of its moves."""
     hears_peer: bool = False
