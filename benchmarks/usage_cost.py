@@ -20,12 +20,11 @@ from entlink.link.usage import sheets
 from entlink.link.usage.meter import Meter
 from entlink.model.names import ends_of, link_name, links_at
 from entlink.model.physics import Calibration
-from entlink.monitor.usage import DAY_S
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
 from entlink.storage.ledger import open_ledger
 from entlink.wire.records import Marks
-from entlink.wire.usage import EVER, FOLLOWER_HOLDS, LEAD_HOLDS, ORDERS, Figures, UsageIndex
+from entlink.wire.usage import DAY_S, EVER, FOLLOWER_HOLDS, LEAD_HOLDS, ORDERS, Figures, UsageIndex
 
 LINK = Calibration(
     qubits=20, emitters=20, km=2, attempt_hz=1e5, success_prob=1e-3, fidelity=0.98, decay_ms=5000

@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.link.usage import sheets
-from entlink.monitor.usage import ALL_HOURS, DAY_S, LinkUsage
+from entlink.monitor.usage import ALL_HOURS, LinkUsage
 from entlink.monitor.usage_report import UsageReport
-from entlink.wire.usage import EVER, ORDERS, Figures, UsagePage
+from entlink.wire.usage import DAY_S, EVER, ORDERS, Figures, UsagePage
 
 JANUARY_30 = 19_752  # of 2024
 DAYS = range(JANUARY_30, JANUARY_30 + 4)
@@ -20,7 +20,7 @@ DAYS = range(JANUARY_30, JANUARY_30 + 4)
 def usage_of(flow="a/app", gaps=(), hours=ALL_HOURS):
     """One order in each hour of four days."""
     rng, gaps = Random(0), ((EVER, DAYS[0] * DAY_S), *gaps)
-    page = UsagePage(True, DAYS.stop * DAY_S, gaps, [*DAYS], None)
+    page = UsagePage(True, DAYS.stop * DAY_S, gaps, [*DAYS], ())
     for day in DAYS:
         rows = {
             (24 * day + hour, flow, "bob", ORDERS): (1, Figures(1, pairs=rng.randrange(9)))

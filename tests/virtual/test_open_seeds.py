@@ -7,7 +7,6 @@ from entlink.lab.virtual.search.sweep import case_of, run_seed
 from entlink.lab.virtual.search.trial import run_case
 
 SEEDS = {
-    ("turmoil", 140000011, False): "usage leaves out an order that two histories have counted",
     ("turmoil", 400001723, True): "a late reader's set outlasts its standing order's rest",
     ("programs", 400021071, True): "usage takes a spare qubit for one of a later grant",
     ("standing", 400040374, False): "an heir that was told `unknown` hastens `unconfirmed`",
@@ -23,7 +22,6 @@ SEEDS = {
     ("mixed", 500018479, False): "the search takes a busy link's late admission for an outage",
     ("overdue", 600001717, True): "one end of a removed link lacks an acknowledged order",
     ("starts", 600099517, True): "a receiver whose node was long paused never hears of some pairs",
-    ("archives", 600008944, True): "usage leaves out an order after moves there and back",
     ("drains", 600045007, False): "a holder's verdict is not heard after both ends move back",
     ("standing", 600070014, False): "orders beside standing orders fail more often than stated",
     ("hosts", 600039414, True): "the first order after three faults of a host misses its hand-over",
@@ -47,6 +45,11 @@ def test_a_void_that_two_old_disks_forget_breaks_no_promise():
 
 def test_an_order_whose_refusal_is_late_news_leaves_the_usage_only_once():
     assert run_seed(500033273, "overdue").failures == []
+
+
+@pytest.mark.parametrize("case", [(140000011, "turmoil", False), (600008944, "archives", True)])
+def test_usage_has_an_order_that_a_returning_disk_had_archived(case):
+    assert run_case(case_of(*case)).failures == []
 
 
 def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():

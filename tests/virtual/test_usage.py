@@ -20,7 +20,7 @@ from entlink.storage import shelf
 from entlink.wire import client_messages as wire
 from entlink.wire.channel import KEEPALIVE_NS
 from entlink.wire.records import Notes
-from entlink.wire.usage import HOUR_NS, Figures
+from entlink.wire.usage import DAY_S, HOUR_NS, Figures
 from tests.support.defects import wrap
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_archive_copy import end_of, filed
@@ -122,6 +122,39 @@ def test_an_emptied_end_gets_months_of_expired_orders_and_no_more_are_kept(node)
     assert len(hours) == total(cluster, node).fulfilled == meter.KEPT_DAYS >= 90
     assert usage.since_s // 86_400 == hours[0] // 24
     assert hours[-1] + 24 == usage_at(cluster, "a", "a:b").pages[0].wall_s // 3600
+
+
+def test_days_are_dropped_in_turn_although_an_order_has_run_through_several(monkeypatch):
+    monkeypatch.setattr(meter, "KEPT_DAYS", 6)
+    cluster = Cluster([link()])
+    first = end_of(cluster, "a").book.wall_s // DAY_S
+    long = cluster.app("a").order("b", key(100_000, 3_000_000))
+    for day in range(11):
+        if day == 4:
+            cluster.app("a").cancel(long)
+        order_daily(cluster, 1)
+        cluster.run(5)
+        usage = usage_at(cluster, "a", "a:b")
+        days = sorted({hour // 24 for hour, *_ in usage.amounts()})
+        assert days == [*range(usage.since_s // DAY_S, first + day + 1)]
+        assert len(days) >= min(6, day + 1) and usage.state == "complete"
+    restart(cluster, a={})
+    usage = usage_at(cluster, "a", "a:b")
+    assert usage.since_s == usage.pages[0].days[0] * DAY_S
+    usage.hours = range(24 * days[0] - 1, 24 * days[-1])
+    assert usage.state == "incomplete"
+
+
+def test_a_day_that_a_wrong_clock_has_dropped_out_of_turn_is_a_gap(monkeypatch):
+    monkeypatch.setattr(meter, "KEPT_DAYS", 4)
+    cluster = Cluster([link()])
+    first = end_of(cluster, "a").book.wall_s // DAY_S
+    for day in 0, 1, 2, 0, 3, 4, 5:
+        cluster.nodes["a"].skews_ns[:] = [day * DAY_NS]
+        fulfil(cluster)
+        cluster.run(5)
+    usage = usage_at(cluster, "a", "a:b")
+    assert usage.gaps == [((first + 1) * DAY_S, (first + 2) * DAY_S)]
 
 
 @pytest.mark.parametrize("years", [-60, 70])
@@ -317,6 +350,7 @@ def test_an_order_that_was_admitted_and_then_refused_is_not_counted():
     cluster.run(5)
     assert order.declined and end_of(cluster, "b").book.has(order.name)
     assert agreed(cluster).amounts() == {}
+    assert [usage_at(cluster, node, "a:b").pages[0].days for node in "ab"] == [[], []]
 
 
 @pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])

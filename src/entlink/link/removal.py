@@ -28,7 +28,6 @@ from entlink.model.time import MS, SECOND
 from entlink.wire.records import (
     RECEIVER,
     REQUESTER,
-    STAMP_BITS,
     Forgotten,
     Noted,
     Notes,
@@ -125,7 +124,7 @@ class Removal:
         if not end.replica.is_alone:
             self._peer_gone_ns, self._decided_at = 0, {}
             if so_far_ns >= retention_ns:  # Any order that this end lacks has expired.
-                self._note_removal(is_whole=True)
+                self._note_removal(has_outwaited=True)
             end.alarms.setdefault((self._look_for_peer, None), now + _PEER_PATIENCE_NS)
             return
         orders = list(end.book.open.values()) if end.config.is_peer_gone else []
@@ -138,8 +137,6 @@ class Removal:
         self._decided_at = {
             o: self._decided_at.get(o, so_far_ns) for o in orders if o.record.verdict
         }
-        if any(order.record.notes.waived >> order.side & 1 for order in self._decided_at):
-            self._count_alone()
         for order, since in self._decided_at.items():
             is_held = order.side == RECEIVER and now < deadlines.passed_at(order)  # over there
             notes = order.record.notes
@@ -183,10 +180,13 @@ class Removal:
         is_unheard = order.side == REQUESTER and not (is_decided or record.committed)
         return is_new and is_unheard and record.both_ends_restarted
 
-    def _note_removal(self, *, is_whole: bool = False) -> None:
+    def _note_removal(self, *, has_outwaited: bool = False) -> None:
         end, was, count = self._end, self._end.book.removed, self._end.config.removals
-        is_whole |= end.replica.has_merged or (was.is_whole and was.count == count)
+        was_whole = was.is_whole and was.count == count
+        is_proven = end.replica.has_merged or (was_whole and not was.is_outwaited)
+        is_whole = is_proven or was_whole or has_outwaited
         noted = replace(was, count=count, is_whole=is_whole, is_in_force=end.config.is_removed)
+        noted = replace(noted, is_outwaited=is_whole and not is_proven)
         if noted != was:
             end.replica.save(noted, urgent=True)
 
@@ -233,17 +233,6 @@ class Removal:
         if verdict := stages.verdict_without_holder(order, now):
             self._end.replica.decide(order, verdict)
 
-    def _count_alone(self) -> None:
-        """Put every open order into the link's usage, before some of them are forgotten.
-
-        The lead may have counted any of them unheard. So the rows that outrank its own need all.
-        """
-        book = self._end.book
-        stamp = book.epoch << STAMP_BITS | 1 << STAMP_BITS - 1
-        for record in [order.record for order in book.open.values()]:
-            if counted := book.meter.count(record, stamp, is_open=True):
-                self._end.replica.save(OrderOpened(replace(record, counted=counted)))
-
     def _forget(self, order: LinkOrder, now: int) -> None:
         """Drop the order for good. If the other node ever returns, its copy is dropped too.
 
@@ -256,5 +245,7 @@ class Removal:
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
         end.replica.save(replace(was, through=through, lineage=lineage))
         end.replica.save(Untold(order.record))
+        if use := end.book.meter.set_aside(order.record):
+            end.replica.save(use)
         end.replica.save(Forgotten(order.name))
         end.changed(order, now)

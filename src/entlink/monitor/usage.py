@@ -8,7 +8,10 @@ from msgspec import Struct
 
 from entlink.link.usage import sheets
 from entlink.link.usage.amounts import plus
+from entlink.link.usage.gaps import span_of
 from entlink.wire.usage import (
+    DAY_S,
+    EVER,
     HOUR_S,
     HOURS_A_DAY,
     Amount,
@@ -17,7 +20,6 @@ from entlink.wire.usage import (
     UsagePage,
 )
 
-DAY_S = HOURS_A_DAY * HOUR_S
 ALL_HOURS = range(-HOURS_A_DAY << 24, HOURS_A_DAY << 24)
 
 LinkState = Literal["complete", "presumed", "incomplete", "unverified", "unavailable"]
@@ -66,18 +68,19 @@ class LinkUsage(Struct):
         """When the link's records begin. It was new then, or nothing is known of earlier use."""
         if not self.pages or not (page := self.pages[-1]).gaps:
             return None
-        began_s = page.gaps[0][1]
-        if page.oldest_day is None:
-            return began_s
-        return max(began_s, page.oldest_day * DAY_S)
+        since_s = page.gaps[0][1]
+        for start_s, end_s in page.dropped:
+            if any(since_s // DAY_S <= day < start_s // DAY_S for day in page.days):
+                break
+            since_s = max(since_s, end_s)
+        return since_s
 
     @property
     def gaps(self) -> list[Gap]:
-        """The later times that were asked for, and whose orders may be missing."""
-        gaps = [gap for page in self.pages[-1:] for gap in page.gaps[1:]]
-        gaps += (
-            (day * DAY_S, (day + 1) * DAY_S) for page in self.pages for day in page.unreadable_days
-        )
+        """The times that were asked for, and whose orders may be missing."""
+        gaps = [span_of(day) for page in self.pages for day in page.unreadable_days]
+        for page in self.pages[-1:]:
+            gaps += *page.gaps[1:], *(gap for gap in page.dropped if gap[0] < page.wall_s)
         return self._asked_for(gaps)
 
     @property
@@ -86,19 +89,22 @@ class LinkUsage(Struct):
         return self._asked_for([gap for page in self.pages[-1:] for gap in page.restarts])
 
     def _asked_for(self, gaps: list[Gap]) -> list[Gap]:
+        """A question that names no first hour is about the time that the records cover."""
         if (since_s := self.since_s) is None:
             return []
-        earliest_s = min([since_s, *(day * DAY_S for day in self.pages[-1].days)])
-        gaps = [(max(start, earliest_s), end) for start, end in gaps]
-        first_s, end_s = self.hours.start * HOUR_S, self.hours.stop * HOUR_S
+        page, first_s, end_s = self.pages[-1], self.hours.start * HOUR_S, self.hours.stop * HOUR_S
+        earliest_s = min([since_s, *(day * DAY_S for day in page.days)])
+        if self.hours.start == ALL_HOURS.start and page.dropped:
+            first_s = earliest_s
+        gaps = [(earliest_s if start == EVER else start, end) for start, end in gaps]
         return sorted((a, b) for a, b in gaps if a <= b and first_s < b and a < end_s)
 
     @property
     def misdated_days(self) -> list[int]:
         """The days that were not asked for, and that only a wrong clock can have given orders."""
-        if (since_s := self.since_s) is None:
+        if self.since_s is None:
             return []
-        possible = range(since_s // DAY_S, int(time.time() + HOUR_S) // DAY_S + 1)
+        possible = range(self.pages[-1].gaps[0][1] // DAY_S, int(time.time() + HOUR_S) // DAY_S + 1)
         asked = Question(self.hours).days
         return [day for day in self.pages[-1].days if not (day in possible or day in asked)]
 

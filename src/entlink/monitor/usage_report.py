@@ -11,14 +11,14 @@ from typing import Literal, NamedTuple, TextIO
 import msgspec
 
 from entlink.monitor.columns import columns
-from entlink.monitor.usage import ALL_HOURS, DAY_S, LinkState, LinkUsage
+from entlink.monitor.usage import ALL_HOURS, LinkState, LinkUsage
 from entlink.runtime.errors import NetworkError
-from entlink.wire.usage import HOUR_S, HOURS_A_DAY, Figures, Gap
+from entlink.wire.usage import DAY_S, HOUR_S, HOURS_A_DAY, Figures, Gap
 
 VERSION = 1
 MAX_TABLE_ROWS = 100_000
 _MAX_NAMED = 8
-_LOST = "both ends may have lost orders of that time"
+_LOST = "both ends may have lost orders of that time, or no longer keep it"
 _WRONG_CLOCK_S = 300
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 _MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"

@@ -8,9 +8,10 @@ from collections.abc import Callable
 from typing import Any
 
 from msgspec import Struct, msgpack
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from entlink.link.history import entries
+from entlink.link.usage.meter import KEPT_DAYS
 from entlink.model import orders, physics
 from entlink.model.reservation import Reservation
 from entlink.upgrade import released
@@ -19,6 +20,16 @@ from entlink.wire import records as new
 from entlink.wire import usage
 
 _decode_entry = msgpack.Decoder(tuple[str, old.Entry]).decode
+
+
+def _usage_index(**fields: Any) -> usage.UsageIndex:
+    """Format 4 did not record what it dropped, but took that to end with its next day to go."""
+    index = usage.UsageIndex(**fields)
+    if len(labels := index.labels) < KEPT_DAYS or not index.gaps:
+        return index
+    began_s, end_s = index.gaps[0][1], min(labels, key=lambda day: labels[day].rank) * usage.DAY_S
+    return replace(index, dropped=((began_s, end_s),)) if began_s < end_s else index
+
 
 MAKERS: dict[type[Struct], Callable[..., Struct]] = {
     old.Acked: new.Acked,
@@ -50,7 +61,7 @@ MAKERS: dict[type[Struct], Callable[..., Struct]] = {
     old.Ticket: new.Ticket,
     old.Uncopied: new.Uncopied,
     old.Untold: entries.Untold,
-    old.UsageIndex: usage.UsageIndex,
+    old.UsageIndex: _usage_index,
     old.UsageRows: usage.UsageRows,
     old.Verdict: new.RecordedVerdict,
     released.Accepted: new.Accepted,

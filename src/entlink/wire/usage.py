@@ -9,9 +9,14 @@ from entlink.model.time import SECOND
 HOUR_S = 3600
 HOUR_NS = HOUR_S * SECOND
 HOURS_A_DAY = 24
+DAY_S = HOURS_A_DAY * HOUR_S
 
-ORDERS, LEAD_HOLDS, FOLLOWER_HOLDS = range(3)
-"""The parts of an hour's figures. Each has one writer, and a reader adds them up."""
+ORDERS, LEAD_HOLDS, FOLLOWER_HOLDS, ADMISSIONS = range(4)
+"""The parts of an hour's figures. Each has one writer, and a reader adds them up.
+
+The last has no figures, and its version is the stamp of an admission. A negative part is a single
+order that was `SetAside`.
+"""
 
 
 class Figures(NamedTuple):
@@ -64,7 +69,7 @@ class SheetLabel(Struct, frozen=True, array_like=True):
     version: int
     """The highest of the sheet's rows."""
     rank: int
-    """The highest version of its orders' rows. The sheet with the lowest is dropped first."""
+    """The stamp of its latest admission. The sheet with the lowest is dropped first."""
     last_hour: int
     digest: bytes
 
@@ -90,6 +95,20 @@ class UsageIndex(Struct, frozen=True, array_like=True, tag=72):
     gaps: tuple[Gap, ...]
     restarts: tuple[Gap, ...] = ()
     """Both ends restarted at the end of each. It is a gap if both came back with old disks."""
+    dropped: tuple[Gap, ...] = ()
+    """The days whose sheets have made room for later ones."""
+
+
+class SetAside(Struct, frozen=True, array_like=True, tag=73):
+    """The use of an order that one end has forgotten alone. Its peer may have counted it."""
+
+    key: RowKey
+    """The order gets this row of its own when the ends meet."""
+    amount: Amount
+    version: int
+    """That of the row which the order would have shared, as this end had it."""
+    held: Amount
+    """How much of the order that row held."""
 
 
 class UsageSummary(Struct, frozen=True, array_like=True):
@@ -106,6 +125,10 @@ class UsageSummary(Struct, frozen=True, array_like=True):
     restarts: tuple[Gap, ...] = ()
     whole_before_s: int = EVER
     """However old the end's disk is, it has all that the orders from before this time have used."""
+    dropped: tuple[Gap, ...] = ()
+    set_aside: list[SetAside] = []
+    is_backup: bool = False
+    """The end knows that its disk is old."""
 
 
 class UsagePage(Struct, array_like=True):
@@ -117,13 +140,12 @@ class UsagePage(Struct, array_like=True):
     gaps: tuple[Gap, ...]
     days: list[int]
     """Every day for which the link has figures, whether it was asked for or not."""
-    oldest_day: int | None
-    """The day that is dropped next, if the link has as many as it keeps."""
+    dropped: tuple[Gap, ...]
     sheets: list[Sheet] = []
     """A sheet that has no rows is not changed by `recent`, so its totals are the day's."""
     recent: list[Row] = []
     uncounted: list[tuple[int, str, str, Amount]] = []
-    """What open orders add to the rows: an hour, a requester, a receiver and an amount."""
+    """What orders add that no row holds: an hour, a requester, a receiver and an amount."""
     unreadable_days: list[int] = []
     next_day: int | None = None
     """Where the next page begins, if there is one."""

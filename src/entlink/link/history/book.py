@@ -43,7 +43,7 @@ from entlink.wire.records import (
     OrderOpened,
     Record,
 )
-from entlink.wire.usage import Sheet, UsageIndex, UsageRows
+from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows
 
 _MAX_ANCESTRY = 32
 _NOTHING = Lacks()
@@ -222,7 +222,7 @@ class Book(metaclass=Slotted):
                 return self._close(name)
             case Untold(record):
                 self.untold.add(record)
-            case UsageRows() | UsageIndex() | Sheet():
+            case UsageRows() | UsageIndex() | Sheet() | SetAside():
                 self.meter.apply(entry)
             case Lacks():
                 self.lacks = entry

@@ -82,7 +82,7 @@ class CatchUp:
         self._corrections: deque[OrderArchived | Forgotten | OrderOpened] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
-        self._usage = UsageExchange(book)
+        self._usage = UsageExchange(book, save)
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
         if book.link in book.unread_links:
@@ -231,6 +231,8 @@ class CatchUp:
             if entry.record.opened <= expired_through and not book.has(entry.name):
                 continue
             kept = self.left.give_way(entry.record)
+            if entry.name in book.open:
+                self._count_once(entry.record)
             if self._gives_way_to(entry.record) and (
                 entry.name in book.open or book.filed(entry.name) != entry
             ):
@@ -247,6 +249,7 @@ class CatchUp:
                 continue
             self.their_revisions.setdefault(name, record.revision)
             kept = self.left.give_way(record)
+            self._count_once(record)
             is_wanted, mine = self._gives_way_to(record), book.find(name)
             if mine is None:
                 self._take_unknown(record)
@@ -257,6 +260,11 @@ class CatchUp:
                 if is_wanted and not _adds_nothing(record, mine.record):
                     self._save(entry)
             self._keep(kept)
+
+    def _count_once(self, theirs: Record) -> None:
+        assert self._theirs is not None
+        if not _is_one_history(self._mine.marks, self._theirs.marks):
+            self._corrections += self._usage.count_once_across_histories(theirs)
 
     def _forget(self, forgotten: Forgotten) -> None:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
@@ -314,8 +322,7 @@ class CatchUp:
         assert self._theirs is not None
         self.left.finish()
         are_disks_old = self.cold and self._mine.is_restored and self._theirs.is_restored
-        if gaps := self._usage.new_gaps(have_both_restarted=self.cold, are_disks_old=are_disks_old):
-            self._save(gaps)
+        self._usage.finish(have_both_restarted=self.cold, are_disks_old=are_disks_old)
         if are_disks_old:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))

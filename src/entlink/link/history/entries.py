@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from entlink.model.time import NEVER
 from entlink.wire.records import Drains, Fact, Forgotten, Marks, Record, Uncopied
-from entlink.wire.usage import Sheet, UsageIndex, UsageRows
+from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows
 
 
 class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -68,6 +68,8 @@ class Removed(Struct, frozen=True, array_like=True, tag=23):
     """Whether this disk has every order from before that."""
     is_in_force: bool = False
     """Whether the link has stayed removed since."""
+    is_outwaited: bool = False
+    """The disk counts as whole only because any orders that it lacks have expired."""
 
 
 class Untold(Struct, frozen=True, array_like=True, tag=30):
@@ -78,6 +80,6 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet
+    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet | SetAside
 )  # fmt: skip
 """The log stores each entry with the name of its link."""

@@ -48,7 +48,6 @@ from entlink.wire.records import (
     Settled,
     TakenOver,
 )
-from entlink.wire.usage import Counted
 
 _VERDICT_RANK = {"unconfirmed": 0, "failed": 1, "fulfilled": 2}
 _UNREAD = AckCursor()
@@ -134,7 +133,7 @@ def merge(one: Record, other: Record) -> Record:
         settled=max(one.settled, other.settled),
         notes=_join_notes(one.notes, other.notes),
         hour=None if older.hour is None else newer.hour,
-        counted=_join_counts(one, other),
+        counted=max(filter(None, (one.counted, other.counted)), default=None),
         landmark=newer.landmark
         if one.revision != other.revision
         else max(one.landmark, other.landmark),
@@ -370,19 +369,6 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
     )
-
-
-def _join_counts(one: Record, other: Record) -> Counted | None:
-    """If both disks may be old, either copy's rows may prevail. No order may then count twice."""
-    if one.counted is None or other.counted is None:
-        return one.counted or other.counted
-    earlier, later = sorted((one.counted, other.counted))
-    verdict = _join_verdicts(one.verdict, other.verdict)
-    if all(was_refused(replace(copy, verdict=verdict)) for copy in (one, other)):
-        return later  # A refused order adds nothing, and must not be taken out of its row twice.
-    if (one.both_ends_restarted or other.both_ends_restarted) and not any(later.amount):
-        return replace(later, amount=earlier.amount)
-    return later
 
 
 def _join_doubts(one: tuple[Span, Span], other: tuple[Span, Span]) -> tuple[Span, Span]:

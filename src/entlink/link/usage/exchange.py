@@ -5,21 +5,37 @@ So it does not matter which disk is old, by how much, or whether the orders have
 """
 
 from collections import deque
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from entlink.link.history import rules
 from entlink.link.history.book import Book
-from entlink.link.usage.meter import joined
+from entlink.link.history.entries import Entry
+from entlink.link.usage.amounts import furthest, minus
+from entlink.link.usage.gaps import fused, joined
 from entlink.model.time import NEVER
-from entlink.wire.records import Record
-from entlink.wire.usage import EVER, HOUR_S, Gap, Sheet, UsageIndex, UsageSummary
+from entlink.wire.records import STAMP_BITS, OrderOpened, Record
+from entlink.wire.usage import (
+    EVER,
+    HOUR_S,
+    NOTHING,
+    Amount,
+    Gap,
+    SetAside,
+    Sheet,
+    UsageIndex,
+    UsageRows,
+    UsageSummary,
+)
 
 _BYTES_A_MESSAGE = 32 << 10
 
 
 class UsageExchange:
-    def __init__(self, book: Book) -> None:
+    def __init__(self, book: Book, save: Callable[[Entry], object]) -> None:
         self._book = book
+        self._save = save
         self._meter = meter = book.meter
         digests = meter.digests()
         unreadable = {day: label for day, label in meter.labels.items() if day not in digests}
@@ -27,6 +43,9 @@ class UsageExchange:
             *(digests, meter.gaps, book.counted_through, book.wall_s, unreadable),
             restarts=meter.restarts,
             whole_before_s=_whole_before_s(book),
+            dropped=meter.dropped,
+            set_aside=[_as_it_stands(each, book) for each in meter.aside.values()],
+            is_backup=book.lacks.is_restored,
         )
         self._theirs = UsageSummary()
         span = book.lacks.uncopied
@@ -37,6 +56,9 @@ class UsageExchange:
 
     def begin(self, theirs: UsageSummary) -> None:
         self._theirs, mine = theirs, self.summary.digests
+        if theirs.set_aside:
+            self._settle(theirs.set_aside)
+            mine = self._meter.digests()
         self.unsent_days += sorted(day for day in mine if mine[day] != theirs.digests.get(day))
 
     def next_sheets(self) -> list[Sheet]:
@@ -61,20 +83,72 @@ class UsageExchange:
             return replace(record, hour=None)
         return record
 
-    def new_gaps(self, *, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:
-        """What to save once the peer's sheets are here. Both ends go by the lead's wall clock."""
+    def count_once_across_histories(self, theirs: Record) -> list[OrderOpened]:
+        """Returns what the peer must save too, if it is not sure whose row of this order prevails.
+
+        One copy may say that its row lacks the order, which the other's row holds. The later word
+        is right, unless both disks were once old, so that the histories have used the same epochs.
+        """
+        order = self._book.find(theirs.ticket.name)
+        if order is None or (mine := order.record).opened != theirs.opened:
+            return []
+        for copy, other, reach in (mine, theirs, self._theirs), (theirs, mine, self.summary):
+            later, earlier = copy.counted, other.counted
+            if not (later and earlier and earlier < later) or rules.was_refused(copy):
+                continue
+            may_be_outranked = later.version >> STAMP_BITS <= reach.stamp >> STAMP_BITS
+            if may_be_outranked and any(earlier.amount) and not any(later.amount):
+                entry = OrderOpened(replace(copy, counted=replace(later, amount=earlier.amount)))
+                self._save(entry)
+                return [entry]
+        return []
+
+    def finish(self, *, have_both_restarted: bool, are_disks_old: bool) -> None:
+        """Call once the peer's sheets and open orders are here."""
+        if index := self._new_gaps(have_both_restarted, are_disks_old):
+            self._save(index)
+        if self._book.removed.count:
+            self._leave_settled_orders()
+
+    def _settle(self, theirs: list[SetAside]) -> None:
+        """Give each order that the peer has forgotten a row, before the ends' rows are merged."""
+        meter = self._meter
+        still_open = (meter.set_aside(order.record) for order in self._book.open.values())
+        mine = meter.aside | {each.key: each for each in still_open if each}
+        new = (each for each in theirs if not meter.version(each.key))
+        self._save(UsageRows([(e.key, (1, self._lacking(e, mine.get(e.key)))) for e in new]))
+        self._leave_settled_orders()
+
+    def _lacking(self, theirs: SetAside, mine: SetAside | None) -> Amount:
+        """How much of the order is not in the later of the ends' shared rows."""
+        is_mine_later = self._meter.shared_version(theirs.key) > theirs.version
+        if mine is None:
+            return NOTHING if is_mine_later else minus(theirs.amount, theirs.held)
+        return minus(furthest(mine.amount, theirs.amount), (mine if is_mine_later else theirs).held)
+
+    def _leave_settled_orders(self) -> None:
+        """An open order that has a row of its own is not counted again."""
+        for record in [order.record for order in self._book.open.values()]:
+            if (own := self._meter.set_aside(record)) and self._meter.version(own.key):
+                self._save(OrderOpened(replace(record, hour=None)))
+
+    def _new_gaps(self, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:
+        """Both ends go by the lead's wall clock."""
         meter, theirs = self._meter, self._theirs
         now_s = (self.summary if self._book.leads else theirs).wall_s
         gaps, restarts = joined(meter.gaps, theirs.gaps), joined(meter.restarts, theirs.restarts)
-        if not gaps:
-            gaps = ((EVER, now_s),)
-        elif are_disks_old and (self.summary.stamp or theirs.stamp):  # The link has served.
+        may_have_served = any(each.stamp or each.is_backup for each in (self.summary, theirs))
+        may_have_lost = are_disks_old and may_have_served
+        if not gaps:  # Backups that have no usage do not show how old they are.
+            gaps = ((EVER, now_s), (0, now_s)) if may_have_lost else ((EVER, now_s),)
+        elif may_have_lost:
             gaps = joined(gaps, (self._unwitnessed(gaps[0][1], now_s),))
         elif have_both_restarted:
             restarts = joined(restarts, (self._unwitnessed(gaps[0][1], now_s),))
         missing = {day: each for day, each in theirs.unreadable.items() if day not in meter.labels}
-        is_news = missing or (gaps, restarts) != (meter.gaps, meter.restarts)
-        return UsageIndex(missing, gaps, restarts) if is_news else None
+        times = gaps, restarts, fused(meter.dropped, theirs.dropped)
+        is_news = missing or times != (meter.gaps, meter.restarts, meter.dropped)
+        return UsageIndex(missing, *times) if is_news else None
 
     def _unwitnessed(self, began_s: int, now_s: int) -> Gap:
         """The time whose orders two old disks would lack, wholly or in part.
@@ -84,6 +158,12 @@ class UsageExchange:
         times = (each.whole_before_s for each in (self.summary, self._theirs))
         start_s = max((time for time in times if EVER < time <= now_s), default=began_s)
         return min(start_s, now_s), max(start_s, now_s)
+
+
+def _as_it_stands(order: SetAside, book: Book) -> SetAside:
+    """A catch-up that broke off may have brought a later row, which then counts as the peer's."""
+    is_overtaken = book.meter.shared_version(order.key) > order.version
+    return replace(order, version=-1) if is_overtaken else order
 
 
 def _whole_before_s(book: Book) -> int:

@@ -7,6 +7,9 @@ The lead counts an order as it archives it, and puts the row into the order's re
 the archived order therefore has its row. The record also says how much of the order the row holds,
 so an order that late news opens again adds only what has changed.
 
+An end that is alone adds to no such row, as its disk may be old. It sets the orders that it forgets
+aside, and its peer says in their next catch-up which of them the rows still lack.
+
 Recent rows are in memory and in the log. The others are in one sheet a day, on the ledger's shelf.
 """
 
@@ -18,11 +21,13 @@ from msgspec import msgpack
 from entlink.link.order import LinkOrder
 from entlink.link.usage import sheets
 from entlink.link.usage.amounts import amount_of, minus, plus
+from entlink.link.usage.gaps import fused, joined, span_of
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER
 from entlink.storage.interface import Ledger
 from entlink.wire.records import STAMP_BITS, Record
 from entlink.wire.usage import (
+    ADMISSIONS,
     EVER,
     HOUR_S,
     HOURS_A_DAY,
@@ -34,6 +39,7 @@ from entlink.wire.usage import (
     Row,
     RowKey,
     RowValue,
+    SetAside,
     Sheet,
     SheetLabel,
     UsageIndex,
@@ -41,8 +47,7 @@ from entlink.wire.usage import (
 )
 
 KEPT_DAYS = 128
-"""A link keeps the days on which it last had orders. No clock decides which those are."""
-MAX_GAPS = 64
+"""A link keeps the days on which it last admitted orders. No clock decides which those are."""
 _UNCOUNTED = Counted(0, ORDERS, NOTHING, NOTHING)
 _EMPTY: RowValue = 0, NOTHING
 
@@ -56,6 +61,8 @@ class Meter(metaclass=Slotted):
         self.labels: dict[int, SheetLabel] = {}  # by day
         self.gaps: tuple[Gap, ...] = ()
         self.restarts: tuple[Gap, ...] = ()
+        self.dropped: tuple[Gap, ...] = ()
+        self.aside: dict[RowKey, SetAside] = {}
         self.is_untidy = False
         """Whether the meter has had a new row or sheet since the last `tidy`."""
         self._unreadable: set[int] = set()  # These days' sheets wait for the next catch-up.
@@ -64,7 +71,7 @@ class Meter(metaclass=Slotted):
 
     # Counting
 
-    def count(self, record: Record, stamp: int, *, is_open: bool = False) -> Counted | None:
+    def count(self, record: Record, stamp: int) -> Counted | None:
         """What the order's record must say for its row to hold all that it has used so far."""
         if record.hour is None:
             return record.counted
@@ -72,9 +79,11 @@ class Meter(metaclass=Slotted):
         if (value := self._value(key)) is None:  # This epoch counts in a row of its own.
             key = *key[:3], stamp >> STAMP_BITS << STAMP_BITS
             value = self.recent.get(key, _EMPTY)
-        (version, total), amount = value, amount_of(record, is_open)
+        (version, total), amount = value, amount_of(record, False)
         if before := record.counted:
             version, total = max(version, before.version), minus(total, before.amount)
+        elif amount is NOTHING:  # A refused order gets no row, as it can name any receiver.
+            return None
         return Counted(max(stamp, version + 1), key[3], amount, plus(total, amount))
 
     def reaffirm(self, record: Record, stamp: int) -> Counted | None:
@@ -94,6 +103,22 @@ class Meter(metaclass=Slotted):
         if (counted := record.counted) and record.hour is not None:
             key = _key_of(record, record.hour, counted.part)
             self.put(key, (counted.version, counted.total))
+            self.put((record.hour, "", "", ADMISSIONS), (record.opened, NOTHING))
+
+    def set_aside(self, record: Record) -> SetAside | None:
+        """What this end knows of an open order's use."""
+        if record.hour is None:
+            return None
+        key, held = _key_of(record, record.hour, -record.opened), record.counted or _UNCOUNTED
+        return SetAside(key, amount_of(record, True), self.shared_version(key), held.amount)
+
+    def shared_version(self, key: RowKey) -> int:
+        """The version of the row that the lead adds such orders to."""
+        return self.version((*key[:3], ORDERS))
+
+    def version(self, key: RowKey) -> int:
+        """It is 0 if this end lacks the row."""
+        return (self._value(key) or self.recent.get(key, _EMPTY))[0]
 
     def put(self, key: RowKey, value: RowValue) -> None:
         if key not in self.recent:
@@ -105,7 +130,7 @@ class Meter(metaclass=Slotted):
         """Whether the order's row has changed after this stamp."""
         if record.hour is None:
             return False
-        return (self._value(_key_of(record, record.hour, ORDERS)) or _EMPTY)[0] > stamp
+        return self.version(_key_of(record, record.hour, ORDERS)) > stamp
 
     def increase(self, key: RowKey, amount: Amount, stamp: int) -> Row | None:
         """Add to one of this end's own rows. Returns it, or None if it cannot be read."""
@@ -124,30 +149,36 @@ class Meter(metaclass=Slotted):
 
     # The log
 
-    def apply(self, entry: UsageRows | UsageIndex | Sheet) -> None:
+    def apply(self, entry: UsageRows | UsageIndex | Sheet | SetAside) -> None:
         match entry:
             case UsageRows(rows):
                 for row in rows:
                     self.put(*row)
-            case UsageIndex(labels, gaps, restarts):
+            case UsageIndex(labels, gaps, restarts, dropped):
                 self.labels |= labels
                 self.gaps = joined(self.gaps, gaps)
                 self.restarts = joined(self.restarts, restarts)
+                self.dropped = fused(self.dropped, dropped)
             case Sheet():
                 self._take(entry)
+            case SetAside(key):
+                if not self.version(key):
+                    self.aside[key] = entry
+                return
+        self.aside = {key: each for key, each in self.aside.items() if not self.version(key)}
 
-    def snapshot(self) -> Iterator[UsageRows | UsageIndex]:
+    def snapshot(self) -> Iterator[UsageRows | UsageIndex | SetAside]:
         if self.labels or self.gaps:
-            yield UsageIndex(self.labels, self.gaps, self.restarts)
+            yield UsageIndex(self.labels, self.gaps, self.restarts, self.dropped)
+        yield from self.aside.values()
         if self.recent:
             yield UsageRows(list(self.recent.items()))
 
     # Sheets
 
     @property
-    def oldest_day(self) -> int | None:
-        """None while no sheet can have been dropped."""
-        return min(self.labels, key=self._age) if len(self.labels) >= KEPT_DAYS else None
+    def has_too_many_days(self) -> bool:
+        return len(self.labels) > KEPT_DAYS
 
     def last_known_s(self, now_s: int) -> int:
         """The latest time that this disk shows. A wrong clock's later times are left out."""
@@ -179,10 +210,11 @@ class Meter(metaclass=Slotted):
         busy.add(max(recent, key=recent.__getitem__)[0] if recent else None)
         self._shelve([key for key in recent if key[0] not in busy])
         self.is_untidy = False
-        if len(labels) > KEPT_DAYS:
+        if self.has_too_many_days:
             idle = labels.keys() - {hour // HOURS_A_DAY for hour in busy if hour is not None}
             for day in sorted(idle, key=self._age)[: len(labels) - KEPT_DAYS]:
                 del labels[day]
+                self.dropped = fused(self.dropped, (span_of(day),))
             for link, day in shelf:
                 if link == self._link and day not in labels:
                     shelf.drop((link, day))
@@ -214,22 +246,13 @@ class Meter(metaclass=Slotted):
             sheets.merge(rows, sheets.rows_of(theirs).items())
             theirs = sheets.pack(day, rows)
         elif day in self.labels and theirs.label.version < self.labels[day].version:
-            day_s = HOURS_A_DAY * HOUR_S
-            self.gaps = joined(self.gaps, ((day * day_s, (day + 1) * day_s),))
+            self.gaps = joined(self.gaps, (span_of(day),))
         self._store(theirs)
 
     def _store(self, sheet: Sheet) -> None:
         self.labels[sheet.day], self.is_untidy = sheet.label, True
         self._ledger.shelf.put((self._link, sheet.day), msgpack.encode(sheet))
         self._unreadable.discard(sheet.day)
-
-
-def joined(gaps: tuple[Gap, ...], more: tuple[Gap, ...]) -> tuple[Gap, ...]:
-    """Past the limit, the earliest gaps become one, which claims to know less."""
-    every = sorted({*gaps, *more})
-    while len(every) > MAX_GAPS:
-        every[1:3] = [(every[1][0], max(every[1][1], every[2][1]))]
-    return tuple(every)
 
 
 def _key_of(record: Record, hour: int, part: int) -> RowKey:

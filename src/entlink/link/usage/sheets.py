@@ -8,6 +8,7 @@ from msgspec import msgpack
 
 from entlink.link.usage.amounts import plus
 from entlink.wire.usage import (
+    ADMISSIONS,
     FOLLOWER_HOLDS,
     LEAD_HOLDS,
     NOTHING,
@@ -29,10 +30,16 @@ def pack(day: int, rows: dict[RowKey, RowValue]) -> Sheet:
     for (_, flow, receiver, _), (_, amount) in rows.items():
         totals[flow, receiver] = plus(totals.get((flow, receiver), NOTHING), amount)
     data = msgpack.encode(sorted(rows.items()))
-    ranks = (value[0] for key, value in rows.items() if key[3] not in (LEAD_HOLDS, FOLLOWER_HOLDS))
     digest = blake2b(data, digest_size=8).digest()
-    label = SheetLabel(max(rows.values())[0], max(ranks, default=0), max(rows)[0], digest)
+    label = SheetLabel(max(rows.values())[0], _rank(rows), max(rows)[0], digest)
     return Sheet(day, label, msgpack.encode(sorted(totals.items())), zlib.compress(data, 1))
+
+
+def _rank(rows: dict[RowKey, RowValue]) -> int:
+    """A day that was counted by release 0.4.0 goes by its last archived order."""
+    admitted = [value[0] for key, value in rows.items() if key[3] == ADMISSIONS]
+    filed = [value[0] for key, value in rows.items() if key[3] not in (LEAD_HOLDS, FOLLOWER_HOLDS)]
+    return max(admitted or filed, default=0)
 
 
 def rows_of(sheet: Sheet) -> dict[RowKey, RowValue]:

@@ -17,6 +17,8 @@ def page_of(end: End, first_day: int, last_day: int, *, is_hourly: bool) -> Usag
     end.hold_times.save()
     end.peer.probe()  # An idle link's ends then exchange their last hold times.
     book, meter, uncounted = end.book, end.book.meter, _uncounted(end)
+    if meter.has_too_many_days:  # A catch-up can bring dropped days back.
+        meter.tidy(book.open.values())
     changing = {key[0] // HOURS_A_DAY for key in (*meter.recent, *uncounted)}
     every = sorted({*meter.labels, *changing})
     page = UsagePage(
@@ -24,7 +26,7 @@ def page_of(end: End, first_day: int, last_day: int, *, is_hourly: bool) -> Usag
         wall_s=book.wall_s,
         gaps=meter.gaps,
         days=every,
-        oldest_day=meter.oldest_day,
+        dropped=meter.dropped,
         restarts=meter.restarts,
     )
     days, size = set[int](), 0
@@ -46,8 +48,8 @@ def page_of(end: End, first_day: int, last_day: int, *, is_hourly: bool) -> Usag
 
 
 def _uncounted(end: End) -> list[tuple[int, str, str, Amount]]:
-    """What each open order has used beyond what its row holds."""
-    found = []
+    """What each order that is open or set aside has used beyond what its row holds."""
+    found = [(*key[:3], minus(e.amount, e.held)) for key, e in end.book.meter.aside.items()]
     for order in end.book.open.values():
         record = order.record
         may_be_refused = end.replica.caught_up and record.opened > end.replica.safe_stamp
@@ -60,4 +62,5 @@ def _uncounted(end: End) -> list[tuple[int, str, str, Amount]]:
 
 def _is_whole(end: End) -> bool:
     """Whether a removed link's end has every order, though it may have no peer left to ask."""
-    return end.book.removed.is_whole and not end.book.lacks.is_restored
+    removed = end.book.removed
+    return removed.is_whole and not (removed.is_outwaited or end.book.lacks.is_restored)

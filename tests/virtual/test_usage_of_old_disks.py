@@ -1,0 +1,139 @@
+"""An old disk outranks no newer one, and usage is only called complete with proof."""
+
+from random import Random
+
+import pytest
+
+from entlink.lab.usage_check import disagreements
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.link.usage.meter import Meter
+from tests.support.virtual import ONE_PAIR, key, link
+from tests.virtual.test_archive_copy import end_of, filed
+from tests.virtual.test_usage import (
+    agreed,
+    archive_at_the_lead_alone,
+    checkpointed,
+    fulfil,
+    restart,
+    total,
+    use_for_days,
+)
+
+either_end = pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+AWAY_S = 150
+
+
+def remove_peer(cluster, node, peer):
+    cluster.inject("kill", peer, for_s=AWAY_S)
+    for each in node, peer:
+        cluster.reload(each, without=["a:b"])
+
+
+def forget_and_add_again(cluster, node, peer):
+    cluster.run(AWAY_S - 10)
+    assert not end_of(cluster, node).book.open
+    for each in node, peer:
+        cluster.reload(each)
+    cluster.run(60)
+    filed(cluster)
+
+
+@either_end
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("pairs", [400, 20_000], ids=["finished", "running"])
+def test_an_old_disk_that_was_alone_erases_none_of_its_peers_usage(node, peer, is_restored, pairs):
+    cluster = Cluster([link()], retention_s=5)
+    cluster.app("a").order("b", key(pairs, 100_000))
+    cluster.run(0.1)
+    backup = checkpointed(cluster, node)
+    fulfil(cluster, 3)
+    cluster.run(8)
+    before = total(cluster, peer)
+    assert before.running == (pairs > 400) and before.pairs > 400
+    remove_peer(cluster, node, peer)
+    cluster.nodes[node].is_restored = is_restored
+    restart(cluster, **{node: backup})
+    forget_and_add_again(cluster, node, peer)
+    after = total(cluster, node)
+    assert after[:8] == total(cluster, peer)[:8]
+    assert (sum(after[:5]), after.fulfilled, after.running) == (4, before.fulfilled, 0)
+    assert after.pairs + after.pairs_in_doubt >= before.pairs
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_orders_that_an_end_forgot_alone_count_once_when_its_peer_is_back(seed):
+    rng = Random(seed)
+    cluster, disks = Cluster([link()], seed=seed, retention_s=5), {"a": [], "b": []}
+    orders = []
+    for _ in range(6):
+        requester, receiver = rng.sample("ab", 2)
+        terms = rng.choice((ONE_PAIR, key(50, 60_000), key(1000, 60_000)))
+        orders.append(cluster.app(requester).order(receiver, terms))
+        cluster.run(rng.choice((0.02, 0.05, 1, 3)))
+        for each, copies in disks.items():
+            copies.append(cluster.nodes[each].disk.snapshot())
+    (node, peer), old = rng.sample("ab", 2), rng.choice("ab")
+    remove_peer(cluster, node, peer)
+    if old == node:
+        restart(cluster, **{node: rng.choice(disks[node])})
+    else:
+        cluster.nodes[peer].disk.restore(rng.choice([{}, *disks[peer]]))
+    forget_and_add_again(cluster, node, peer)
+    for _ in range(2):
+        accounts = [accounts_of(usage_at(cluster, each, "a:b")) for each in "ab"]
+        for each in accounts:
+            assert sum(sum(f[:5]) for f in each.values()) == sum(not o.declined for o in orders)
+            assert [*disagreements(cluster.history, each, lossy_links=["a:b"])] == []
+        restart(cluster, **{(again := rng.choice("ab")): rng.choice(disks[again])})
+        cluster.run(100)
+
+
+@either_end
+def test_waiting_out_the_retention_time_does_not_verify_an_old_disk(node, peer):
+    cluster = Cluster([link()], retention_s=5)
+    use_for_days(cluster, 1)
+    old_disk = checkpointed(cluster, node)
+    use_for_days(cluster, 1)
+    cluster.inject("kill", peer, for_s=30)
+    for one, other in "ab", "ba":
+        cluster.nodes[one].unlink(cluster.nodes[other], with_peer=False)
+    restart(cluster, **{node: old_disk})
+    cluster.run(20)
+    assert usage_at(cluster, node, "a:b").state == "unverified"
+    cluster.run(30)
+    cluster.inject("kill", peer, for_s=30)
+    restart(cluster, **{node: checkpointed(cluster, node)})
+    assert usage_at(cluster, node, "a:b").is_verified and total(cluster, node).fulfilled == 2
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_two_backups_that_have_no_usage_leave_a_gap(has_served, monkeypatch):
+    cluster = Cluster([link()])
+    with monkeypatch.context() as patch:  # as before release 0.4.0
+        patch.setattr(Meter, "snapshot", lambda _: ())
+        backups = {node: checkpointed(cluster, node) if has_served else {} for node in "ab"}
+    lost_hour = end_of(cluster, "a").book.wall_s // 3600
+    use_for_days(cluster, 2)
+    for node in cluster.nodes.values():
+        node.is_restored = True
+    restart(cluster, **backups)
+    for node in "ab":
+        usage = usage_at(cluster, node, "a:b")
+        assert usage.state == "incomplete"
+        usage.hours = range(lost_hour, lost_hour + 1)
+        assert usage.state == "incomplete"
+
+
+def test_an_order_counts_although_both_ends_restart_before_the_disk_that_archived_it_is_back(
+    monkeypatch,
+):
+    cluster = Cluster([link()])
+    before, after = archive_at_the_lead_alone(cluster)
+    with monkeypatch.context() as patch:
+        patch.setattr(type(end_of(cluster, "a").role), "_file", lambda *_: None)
+        restart(cluster, a=before, b=checkpointed(cluster, "b"))
+        cluster.run(2)
+    restart(cluster, a=after)
+    agreed(cluster, "presumed")
+    assert total(cluster, "a").fulfilled == 1
