@@ -35,9 +35,9 @@ def scrape(**facts):
     return exposition(snapshot(**facts), traffic=True).decode()
 
 
-def hosts(state="up", needs_secrets=False, **facts):
+def hosts(state="up", needs_secrets=False, is_unfit=False, **facts):
     return TakeoverView(
-        1, [HostView("127.0.0.1", state, 3, 0, 1, "", needs_secrets, None)], **facts
+        1, [HostView("127.0.0.1", state, 3, 0, 1, "", needs_secrets, None, is_unfit)], **facts
     )
 
 
@@ -62,8 +62,9 @@ TROUBLES = {
     "LinkNoisy": [scrape(state="noisy")] * 60,
     "OrdersFailing": [traffic(minute, failed=30) for minute in HOUR],
     "ShortOfCpu": [traffic(minute, cpu=30) for minute in HOUR],
-    "HostLost": [scrape(takeover=hosts("lost"))] * 60,
+    "HostLost": [scrape(takeover=hosts("lost", is_unfit=True))] * 60,
     "HostNeedsSecrets": [scrape(takeover=hosts(needs_secrets=True))] * 60,
+    "StandbyUnfit": [scrape(takeover=hosts("unseen", is_unfit=True))] * 60,
     "NoTakeOver": [scrape(takeover=TakeoverView(1, [], "etcd is down"))] * 60,
 }
 WORK = {

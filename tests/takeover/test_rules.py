@@ -86,6 +86,9 @@ OBSTACLES = {
     "the standby is behind": lambda notices: setattr(
         notices.reports[SPARE], "revision", Revision()
     ),
+    "the standby's disk is full": lambda notices: setattr(
+        notices.reports[SPARE], "disk_trouble", "is full"
+    ),
     "most have no lease": lambda notices: notices.leased.difference_update(HOSTS[:5]),
     "all have restarted": lambda notices: [each.whole.clear() for each in notices.reports.values()],
 }
@@ -116,6 +119,22 @@ def test_a_disk_that_is_revived_twice_still_counts_as_its_first_incarnation():
             rules.may_return(network, notices_without(network), h) for h in network.hosts
         )
     assert [*map(network.incarnations_of_ends, network.links)] == [(0, 0), (4, 0)]
+
+
+@pytest.mark.parametrize(("field", "value"), [("lacks", ["b"]), ("disk_trouble", "is full")])
+def test_a_node_returns_only_to_a_host_that_can_run_it(field, value):
+    network = planned(CHAIN, hosts=HOSTS[:3])
+    network = after_losing(network, former := network.nodes["b"].host)
+    setattr((notices := notices_without(network)).reports[former], field, value)
+    assert rules.may_return(network, notices, SPARE) == []
+
+
+def test_an_operator_is_told_to_wait_only_for_a_host_to_which_the_node_can_return():
+    network = planned(CHAIN, hosts=HOSTS[:3])
+    network = after_losing(network, former := network.nodes["b"].host)
+    assert network.lost_hosts_of("a:b") == (former,)
+    network.nodes["b"].standby = network.nodes["a"].host
+    assert network.lost_hosts_of("a:b") == ()
 
 
 def test_a_host_starts_without_etcd_only_if_its_neighbours_standbys_agree_too():

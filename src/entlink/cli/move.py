@@ -20,11 +20,10 @@ from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, announce, reload_here
 from entlink.model.names import ends_of
-from entlink.monitor.hosts import views
+from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NodeProbe, Reading, ask_each
 from entlink.runtime.config import changes, incarnations, placement
 from entlink.runtime.config.addresses import machine
-from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -104,13 +103,12 @@ def _prepare_hosts(
             f"nothing has moved yet, but {min(new.values())} is now the standby of those parts. "
             "Export, hand out the rewritten credentials, and run this again"
         )
-    unready = [
-        view.name
-        for view in views(network, Board(layout, network).notices())
-        if view.name in hosts.values() and (view.state != "up" or view.needs_secrets)
-    ]
-    if unready and not may_be_down:
-        raise CommandError(f"nothing was moved. First export to {', '.join(unready)}, and start it")
+    if not may_be_down and (unfit := unfit_destinations(layout, network, hosts)):
+        why = ", and ".join(f"{host} {lack}" for host, lack in unfit.items())
+        raise CommandError(
+            f"nothing was moved, as {why}. "
+            f"First export to {', '.join(unfit)}, see that its disk has room, and start it"
+        )
 
 
 def _say_what_follows(layout: Layout, before: Network, hosts: Mapping[str, str]) -> None:

@@ -15,7 +15,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.monitor.hosts import views
 from entlink.runtime import linux
-from entlink.runtime.config import changes, files, publishing
+from entlink.runtime.config import changes, publishing, upkeep
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -77,8 +77,8 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     answers |= _ask_all(layout, questions, timeout_s)
     unheard = [part for part in started if part not in answers]
     answers |= _await_starts(layout, unheard, supervisors, timeout_s)
-    # An exported folder has had no edit to do this, and a new node may get the name.
-    files.remove(hold for hold in layout.holds() if hold.stem not in network.nodes)
+    if not network.takeover:  # With etcd, the warden does this for each version.
+        upkeep.drop_stale_holds(layout, network)
     for part, answer in answers.items():
         problems += [f"{part}: {answer.error}"] if answer.error else []
         for note in answer.notes:

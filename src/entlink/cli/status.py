@@ -1,10 +1,13 @@
 """Show the state of every node and link, or of some nodes and their links.
 
 Exit status: 0 if all of them serve, even overloaded, or are out of service for planned work; 1 if
-some are not; 3 if none of the nodes answers; 2 if they could not be asked.
+some are not, a host is lost or etcd does not work; 3 if none of the nodes answers; 2 if they could
+not be asked.
 """
 
 import argparse
+
+from msgspec.structs import replace
 
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.options import layout_of
@@ -28,6 +31,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     raise_open_file_limit()
     overview, readings = survey(layout_of(args), args.nodes, args.timeout)
+    is_impaired = overview.takeover and overview.takeover.is_impaired and not args.nodes
+    if is_impaired and overview.health != "down":
+        overview = replace(overview, health="degraded")
     everything = args.all or bool(args.nodes)
     links = {link.name for link in overview.links}
     groups = [group for group in groups_in(readings) if group.link in links]

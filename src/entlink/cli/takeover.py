@@ -14,10 +14,12 @@ from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, confirm, first_layout_of, layout_of
 from entlink.cli.reload import announce
+from entlink.monitor.overview import survey
+from entlink.monitor.probe import DEFAULT_TIMEOUT_S
 from entlink.runtime.config import changes, files, publishing, versions
-from entlink.runtime.config.board import Board
+from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network, Takeover
+from entlink.runtime.config.network import Network, Revision, Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
@@ -94,11 +96,26 @@ def _set_up(args: argparse.Namespace) -> None:
     present = load_network(layout).takeover
     if (plan := plan_of(args, present)) is None:
         raise CommandError("name etcd's members with --etcd")
+    if present and args.standby is not None:
+        _keep_ways_back(layout)
     announce(layout, changes.use_takeover(layout, plan))
     if not present:
         print("Export to every host, and restart each.")
     if not present or args.standby is not None:
         print("Hand out the rewritten credentials, which name the standbys.")
+
+
+def _keep_ways_back(layout: Layout) -> None:
+    """A node returns only to its standby, so a link that waits for that needs it to stay."""
+    overview, _ = survey(layout, (), DEFAULT_TIMEOUT_S)
+    network = load_network(layout)
+    for link in overview.links:
+        if link.awaits_operator and (hosts := network.lost_hosts_of(link.name)):
+            raise CommandError(
+                f"nothing was changed, as {link.name} waits for {' and '.join(hosts)}, and with "
+                "new standbys its nodes could not return. First bring that back, or run "
+                f"`entlink vouch {link.name}`"
+            )
 
 
 def _restore(args: argparse.Namespace) -> None:
@@ -128,11 +145,13 @@ def _restore(args: argparse.Namespace) -> None:
         if not (args.yes or confirm("Will they stay off until their folders are replaced?")):
             print("Nothing was changed.")
             return
+    for host in {*unasked} - notices.reports.keys():  # It may have run, so it is not `unseen`.
+        board.report(host, HostReport(Revision()))
     if not board.append(newest, notices.head):
         raise CommandError("etcd has changed meanwhile: run this again")
     for host, report in notices.reports.items():
         if not newest.revision.descends_from(report.revision):
-            board.report(host, None)
+            board.report(host, replace(report, revision=Revision()))
     with files.locked(layout.directory):
         publishing.fetch(layout)
     print(f"etcd now has version {newest.revision.number}.")

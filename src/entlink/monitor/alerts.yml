@@ -114,10 +114,18 @@ groups:
           summary: "{{ $labels.host }} lacks secrets that its parts or its wards need."
           action: Run `entlink export {{ $labels.host }} OUT`, and copy the files to it.
 
+      - alert: EntlinkStandbyUnfit
+        expr: entlink_host_unfit == 1 unless ignoring (state) entlink_host_state{state=~"lost|stopped"}
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} could not take over the parts that it stands by for."
+          action: "`entlink status` says why. Start it, export to it, or make room on its disk."
+
       - alert: EntlinkNoTakeOver
         expr: entlink_etcd_up == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: etcd is down or has lost data, so no host can be taken over.
+          summary: etcd is down, is full or has lost data, so no host can be taken over.
           action: "`entlink status` says which it is."

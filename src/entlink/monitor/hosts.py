@@ -1,9 +1,12 @@
 """The hosts of a network with take-over, as etcd has them."""
 
+import time
 from collections import Counter
+from collections.abc import Mapping
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.monitor.columns import columns
 from entlink.runtime.config import files, publishing
@@ -16,6 +19,7 @@ from entlink.runtime.takeover import rules
 
 HostState = Literal["up", "stopped", "lost", "unseen"]
 
+_REPORT_WITHIN_S = 2.0
 _HEADINGS = ("HOST", "STATE", "PARTS", "STANDS BY FOR", "VERSION", "RELEASE", "")
 
 
@@ -29,6 +33,8 @@ class HostView(Struct, frozen=True):
     release: str | None
     needs_secrets: bool
     why: str | None
+    is_unfit: bool = False
+    """Whether it stands by for parts that it could not run now."""
 
 
 class TakeoverView(Struct, frozen=True):
@@ -40,6 +46,10 @@ class TakeoverView(Struct, frozen=True):
     stopped: list[str] = []
     """The nodes that an operator keeps stopped."""
     is_upgrading: bool = False
+
+    @property
+    def is_impaired(self) -> bool:
+        return bool(self.trouble) or any(host.state == "lost" for host in self.hosts)
 
     def work_on(self, host: str) -> str | None:
         """The planned work that keeps this host's parts from running, if there is any."""
@@ -61,6 +71,7 @@ def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
             with files.locked(layout.directory):
                 publishing.fetch(layout, timeout_s)
         network = latest.network if (latest := board.latest()) else network
+        trouble = board.why_unchangeable()
     except (NetworkError, OSError) as error:
         return TakeoverView(network.revision.number, [], str(error))
     stopped = [
@@ -69,19 +80,26 @@ def survey_hosts(layout: Layout, timeout_s: float) -> TakeoverView | None:
         if (report := notices.reports.get(node.host)) and "stopped" in report.holds.get(name, ())
     ]
     work = stopped, bool(notices.upgrade and notices.upgrade.switches)
-    return TakeoverView(network.revision.number, views(network, notices), None, *work)
+    hosts = views(network, notices)
+    if trouble:  # No host can bring its report up to date.
+        hosts = [replace(host, why=None) for host in hosts]
+    return TakeoverView(network.revision.number, hosts, trouble, *work)
 
 
 def views(network: Network, notices: Notices) -> list[HostView]:
-    parts, found = network.parts, []
+    parts, current, found = network.parts, rules.current_reports(network, notices), []
     obstacles = Counter(
         (parts[n].host, why) for n, why in rules.obstacles(network, notices).items()
     )
     for host, entry in network.hosts.items():
         report, state = notices.reports.get(host), _state(host, notices)
-        needs_secrets = report is not None and report.secrets != entry.secrets
+        needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out
+        wards = [name for name, part in parts.items() if part.standby == host]
+        follows = state == "up" and report and not report.trouble  # It may lag for a moment.
+        unfit = rules.unfitness(report if follows else current.get(host), wards) if wards else None
         notes = [
             *(["it needs new secrets: export to it"] if needs_secrets else []),
+            *([f"it could not take over, as it {unfit}"] if unfit and state == "up" else []),
             *([report.trouble] if report and report.trouble and state == "up" else []),
             *(
                 f"{n} not taken over, as {why}"
@@ -89,12 +107,27 @@ def views(network: Network, notices: Notices) -> list[HostView]:
                 if at == host and why
             ),
         ]
-        counts = len(network.parts_on(host)), sum(at.standby == host for at in parts.values())
+        counts = len(network.parts_on(host)), len(wards)
         number, release = (report.revision.number, report.release) if report else (None, None)
+        why = "; ".join(notes) or None
         found.append(
-            HostView(host, state, *counts, number, release, needs_secrets, "; ".join(notes) or None)
+            HostView(host, state, *counts, number, release, needs_secrets, why, bool(unfit))
         )
     return found
+
+
+def unfit_destinations(
+    layout: Layout, network: Network, hosts: Mapping[str, str]
+) -> dict[str, str]:
+    """Why these hosts could not run their parts. Each gets a moment to report the latest edit."""
+    board, deadline_s = Board(layout, network), time.monotonic() + _REPORT_WITHIN_S
+    while True:
+        reports = rules.current_reports(network, board.notices())
+        found = ((host, rules.unfitness(reports.get(host), [part])) for part, host in hosts.items())
+        reasons = {host: why for host, why in found if why}
+        if not reasons or time.monotonic() > deadline_s:
+            return reasons
+        time.sleep(_REPORT_WITHIN_S / 20)
 
 
 def _state(host: str, notices: Notices) -> HostState:
@@ -102,7 +135,7 @@ def _state(host: str, notices: Notices) -> HostState:
         return "up"
     if host in notices.resting:
         return "stopped"
-    return "lost" if host in notices.reports else "unseen"
+    return "lost" if host in notices.reports or host in notices.shut_out else "unseen"
 
 
 def host_table(hosts: list[HostView]) -> list[str]:

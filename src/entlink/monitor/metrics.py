@@ -122,6 +122,8 @@ def _places(overview: Overview) -> Iterator[Metric]:
         yield _family("host_state", "1 for the host's present state.", "host state", states)
         needy = (([host.name], host.needs_secrets) for host in takeover.hosts)
         yield _family("host_needs_secrets", "1 if it needs an export.", "host", needy)
+        unfit = (([host.name], host.is_unfit) for host in takeover.hosts)
+        yield _family("host_unfit", "1 if it is a standby that could not take over.", "host", unfit)
 
 
 def _measurements(

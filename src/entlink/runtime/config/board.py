@@ -4,17 +4,17 @@ Every value is signed with the hosts' own key, so whoever can write to etcd cann
 version. No value holds a secret or an order.
 """
 
-import hmac
 import zlib
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
+from types import MappingProxyType
 from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
 
-from entlink.runtime.config import files
 from entlink.runtime.config.etcd import Etcd, Put
+from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.layout import Hold, Layout
 from entlink.runtime.config.network import Network, Revision
 from entlink.runtime.config.network_file import encode_network, parse_network
@@ -23,7 +23,6 @@ from entlink.runtime.errors import NetworkError
 T = TypeVar("T")
 
 COMMAND_TIMEOUT_S = 5.0
-_SEAL_BYTES = 16
 
 
 class Version(NamedTuple):
@@ -68,7 +67,9 @@ class HostReport(Struct, omit_defaults=True):
     secrets: str = ""
     """The fingerprint of the secrets that it has."""
     lacks: list[str] = []
-    """The parts, its own or its wards, of which it has no secrets at all."""
+    """The parts, its own or its wards, for which it lacks a secret that its version names."""
+    disk_trouble: str = ""
+    """Why its disk could take no further part."""
     holds: dict[str, tuple[Hold, ...]] = {}
     """Its nodes that an operator keeps drained or stopped."""
     missing: list[str] = []
@@ -93,6 +94,12 @@ class Notices(NamedTuple):
     cooling: set[str]
     """The parts that have lately been taken over."""
     upgrade: Upgrade | None = None
+    shut_out: frozenset[str] = frozenset()
+    """The hosts whose reports are not signed with a key that counts."""
+    timers: frozenset[int] = frozenset()
+    """The leases that nobody renews."""
+    offered: Mapping[str, Revision] = MappingProxyType({})
+    """By host, the version that it offers because etcd has lost it."""
 
     def has_lost(self, known: Revision) -> bool:
         """Whether etcd lacks a version that someone has had, as it does after a restore."""
@@ -103,23 +110,13 @@ class Notices(NamedTuple):
 LOST_VERSIONS = "etcd has lost versions of the network file: run `entlink takeover restore`"
 
 
-def seal(key: bytes, purpose: str, data: bytes) -> bytes:
-    return hmac.digest(key, b"%b\0%b" % (purpose.encode(), data), "sha256")[:_SEAL_BYTES] + data
-
-
-def unseal(key: bytes, purpose: str, sealed: bytes) -> bytes:
-    if not hmac.compare_digest(seal(key, purpose, data := sealed[_SEAL_BYTES:]), sealed):
-        raise NetworkError(f"{purpose} in etcd is not signed with this folder's key")
-    return data
-
-
 class Board:
     def __init__(
         self, layout: Layout, network: Network, timeout_s: float = COMMAND_TIMEOUT_S
     ) -> None:
         assert network.takeover is not None
         self.settings = network.takeover
-        self.key = files.read_bytes(layout.hosts_key, private=True)
+        self.keys = HostsKeys.load(layout, network)
         self._etcd = Etcd(layout, self.settings.etcd, timeout_s)
         self._prefix = f"/entlink/{network.id}/"
 
@@ -129,7 +126,7 @@ class Board:
         values = self._etcd.get_all(f"{self._prefix}notices/")
 
         def read(name: str, kind: type[T]) -> T:
-            return msgspec.json.decode(unseal(self.key, f"notices/{name}", values[name]), type=kind)
+            return self._decode(name, values[name][0], kind)
 
         def read_all(folder: str, kind: type[T]) -> dict[str, T]:
             found = {}
@@ -139,14 +136,27 @@ class Board:
                         found[name.removeprefix(folder)] = read(name, kind)
             return found
 
+        reports = read_all("reports/", HostReport)
+        heard = {name.removeprefix("reports/") for name in values if name.startswith("reports/")}
+        leases = (lease for name, (_, lease) in values.items() if not name.startswith("leases/"))
         return Notices(
             read("head", Revision) if "head" in values else Revision(),
-            read_all("reports/", HostReport),
+            reports,
             set(read_all("leases/", bool)),
             set(read_all("resting/", bool)),
             {part for parts in read_all("cooling/", list[str]).values() for part in parts},
             read_all("upgrade", Upgrade).get(""),
+            frozenset(heard - reports.keys()),
+            frozenset(filter(None, leases)),
+            read_all("offered/", Revision),
         )
+
+    def why_unchangeable(self) -> str | None:
+        """A full etcd still answers reads and renews leases, and so looks well."""
+        if not (alarms := sorted(self._etcd.alarms())):
+            return None
+        why = "is full" if alarms == ["NOSPACE"] else "refuses all changes"
+        return f"etcd {why}: mend that, and disarm its alarm {' and '.join(alarms)}"
 
     def latest(self) -> Version | None:
         return self._version_at("file")
@@ -160,6 +170,9 @@ class Board:
         taken: Collection[str] = (),
     ) -> bool:
         """Make it the latest, unless `head` no longer is, or a `lost` host has come back."""
+        sealed = self._etcd.get(head_key := f"{self._prefix}notices/head")
+        if (self._decode("head", sealed, Revision) if sealed else Revision()) != head:
+            return False
         puts = [
             self._put("file", zlib.compress(version.data)),
             self._notice("head", version.revision),
@@ -168,14 +181,14 @@ class Board:
             lease = self._etcd.grant(self.settings.rest_s)
             puts.append(self._notice(f"cooling/{version.revision.number}", sorted(taken), lease))
         absent = (f"{folder}/{host}" for host in lost for folder in ("leases", "resting"))
-        expected = [self._notice(name, None) for name in absent]
-        expected.append(self._notice("head", head if head.number else None))
-        return self._etcd.change(puts, {each.key: each.value for each in expected})
+        expected = dict.fromkeys(self._notice(name, None).key for name in absent)
+        return self._etcd.change(puts, expected | {head_key: sealed})
 
     def offer(self, host: str, version: Version | None) -> None:
         """Show the operator a version that etcd has lost. None withdraws it."""
         data = zlib.compress(version.data) if version else None
-        self._etcd.change([self._put(f"offers/{host}", data)], {})
+        notice = self._notice(f"offered/{host}", version and version.revision)
+        self._etcd.change([self._put(f"offers/{host}", data), notice], {})
 
     def offered_by(self, host: str) -> Version | None:
         return self._version_at(f"offers/{host}")
@@ -198,9 +211,15 @@ class Board:
     def renew(self, lease: int) -> bool:
         return self._etcd.renew(lease)
 
-    def rest(self, host: str) -> None:
+    def term_s(self, lease: int) -> int:
+        return self._etcd.term_s(lease)
+
+    def revoke(self, lease: int) -> None:
+        self._etcd.revoke(lease)
+
+    def rest(self, host: str, for_s: int) -> None:
         """The host stops cleanly, so its parts stay with it for a while."""
-        resting = self._notice(f"resting/{host}", True, self._etcd.grant(self.settings.rest_s))
+        resting = self._notice(f"resting/{host}", True, self._etcd.grant(for_s))
         self._etcd.change([resting, self._notice(f"leases/{host}", None)], {})
 
     def announce(self, upgrade: Upgrade | None, for_s: int = 0) -> None:
@@ -210,11 +229,14 @@ class Board:
     def _version_at(self, name: str) -> Version | None:
         if (sealed := self._etcd.get(self._prefix + name)) is None:
             return None
-        return Version.parse(zlib.decompress(unseal(self.key, name, sealed)), "the file in etcd")
+        return Version.parse(zlib.decompress(self.keys.unseal(name, sealed)), "the file in etcd")
+
+    def _decode(self, name: str, sealed: bytes, kind: type[T]) -> T:
+        return msgspec.json.decode(self.keys.unseal(f"notices/{name}", sealed), type=kind)
 
     def _notice(self, name: str, value: object, lease: int = 0) -> Put:
         data = None if value is None else msgspec.json.encode(value)
         return self._put(f"notices/{name}", data, lease)
 
     def _put(self, name: str, data: bytes | None, lease: int = 0) -> Put:
-        return Put(self._prefix + name, None if data is None else seal(self.key, name, data), lease)
+        return Put(self._prefix + name, None if data is None else self.keys.seal(name, data), lease)

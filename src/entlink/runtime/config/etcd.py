@@ -3,8 +3,10 @@
 Only this module uses the client library, and only once a request is made. No node loads it.
 """
 
+import ssl
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
@@ -18,6 +20,8 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 DEFAULT_PORT = 2379
+_NO_CHECK_TIME = 0x200000
+"""OpenSSL's flag. A host's clock may be wrong, so dates do not count under a given authority."""
 
 
 class EtcdDown(NetworkError):
@@ -38,10 +42,17 @@ class Etcd:
     def get(self, key: str) -> bytes | None:
         return next(iter(self._ask(lambda client: client.get(key))), None)
 
-    def get_all(self, prefix: str) -> dict[str, bytes]:
-        """The values of one moment, by the rest of their keys."""
-        rows = self._ask(lambda client: client.get_prefix(prefix))
-        return {row["key"].decode(errors="replace")[len(prefix) :]: value for value, row in rows}
+    def get_all(self, prefix: str) -> dict[str, tuple[bytes, int]]:
+        """The values of one moment, each with its lease or 0, by the rest of their keys."""
+        return {
+            row["key"].decode(errors="replace")[len(prefix) :]: (value, int(row.get("lease", 0)))
+            for value, row in self._ask(lambda client: client.get_prefix(prefix))
+        }
+
+    def alarms(self) -> set[str]:
+        """Under any of them, etcd refuses every change."""
+        answer = self._post("/maintenance/alarm", action="GET")
+        return {each["alarm"] for each in answer.get("alarms", ())}
 
     def change(self, puts: Iterable[Put], provided: Mapping[str, bytes | None]) -> bool:
         """Make all changes at once, if each key in `provided` has that value, or none."""
@@ -60,6 +71,18 @@ class Etcd:
         from etcd3gw.lease import Lease
 
         return self._ask(lambda client: Lease(lease, client).refresh()) > 0
+
+    def term_s(self, lease: int) -> int:
+        """For how long a lease was granted, or 0 if it has lapsed."""
+        return int(self._post("/kv/lease/timetolive", ID=lease).get("grantedTTL", 0))
+
+    def revoke(self, lease: int) -> None:
+        """It is no error if that fails, since the lease may just have lapsed by itself."""
+        with suppress(EtcdDown):
+            self._post("/kv/lease/revoke", ID=lease)
+
+    def _post(self, path: str, **request: object) -> Any:
+        return self._ask(lambda client: client.post(client.get_url(path), json=request))
 
     def _ask(self, request: Callable[["Etcd3Client"], T]) -> T:
         """A member that fails goes to the back of the line."""
@@ -83,6 +106,11 @@ def _client(layout: Layout, url: str, timeout_s: float) -> "Etcd3Client":
     host, port = place.hostname or "", place.port or DEFAULT_PORT
     client = Etcd3Client(host, port, place.scheme, ca, key, certificate, timeout_s, "/v3/")
     client.session.trust_env = False  # The environment could name a proxy, or other authorities.
+    if ca and place.scheme == "https":
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)  # The library loads the files into it.
+        context.verify_flags |= _NO_CHECK_TIME
+        adapter: Any = client.session.get_adapter(url)
+        adapter.init_poolmanager(1, 1, ssl_context=context)
     return client
 
 

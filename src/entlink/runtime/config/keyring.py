@@ -20,7 +20,7 @@ from entlink.runtime.config import files
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.processors import parcel_key, processor_end
+from entlink.runtime.config.processors import parcel_key, processor_end, processor_keys
 from entlink.runtime.errors import NetworkError
 
 Locate = Callable[[Endpoint], Address]
@@ -70,6 +70,17 @@ def station_key(link: str, node: str) -> str:
 def device_key(link: str, node: str) -> str:
     """Names the secret that one end shares with its own device, which the station never has."""
     return f"{link}/{node}/device"
+
+
+def shared_keys(network: Network) -> list[tuple[str, str, str]]:
+    """Each shared secret's key, with the node and the other part that have it."""
+    keys = []
+    for link, entry in network.links.items():
+        keys.append((peer_key(link), *ends_of(link)))
+        keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
+        keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
+    keys += [(removed_key(link), *ends_of(link)) for link in network.removed_links]
+    return keys + processor_keys(network)
 
 
 def load_keyring(layout: Layout, part: str) -> Keyring:

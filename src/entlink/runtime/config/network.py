@@ -167,6 +167,10 @@ class NetworkSettings(files.Versioned, kw_only=True):
     hosts: dict[str, HostEntry] = {}  # noqa: RUF012
     arrivals: dict[str, Arrival] = {}  # noqa: RUF012
     revision: Revision = Revision()
+    retired_keys: tuple[bytes, ...] = ()
+    """The marks of the hosts' keys that a rotation has withdrawn."""
+    secret_marks: dict[str, bytes] = {}  # noqa: RUF012
+    """By part, the marks of all its secrets. A version that 0.4.0 has made names none."""
 
     def incarnation(self, part: str) -> Incarnation:
         return Incarnation(self.incarnations.get(part, 0), part)
@@ -178,11 +182,6 @@ class NetworkSettings(files.Versioned, kw_only=True):
             for end in ends_of(link)
         )
         return lead, follower
-
-    def lost_hosts_of(self, link: str) -> tuple[str, ...]:
-        """The hosts from which the link's ends were taken over, and to which they can return."""
-        hosts = {self.arrivals.get(end, Arrival()).taken_from for end in ends_of(link)}
-        return tuple(sorted(hosts - {""}))
 
     @property
     def simulated_processors(self) -> str | None:
@@ -217,6 +216,17 @@ class Network(NetworkSettings, kw_only=True):
         wired = {node for link in self.links.values() for node in link.devices}
         wired |= {name for name, node in self.nodes.items() if node.processor_part}
         return wired | {name for name, at in self.hardware.items() if at.driver != DEFAULT_DRIVER}
+
+    def way_back(self, node: str) -> str:
+        """The host from which a node was taken over, if the node can still return to it."""
+        taken_from = self.arrivals.get(node, Arrival()).taken_from
+        return taken_from if taken_from == self.nodes[node].standby else ""
+
+    def lost_hosts_of(self, link: str) -> tuple[str, ...]:
+        """The hosts whose return would end the link's wait. Each end needs its way back."""
+        taken = (end for end in ends_of(link) if self.arrivals.get(end, Arrival()).taken_from)
+        hosts = {*map(self.way_back, taken)}
+        return () if "" in hosts else tuple(sorted(hosts))
 
     def parts_held_by(self, host: str) -> list[str]:
         """The parts whose secrets a host has: its own, and those for which it stands by."""

@@ -12,7 +12,6 @@ from msgspec import Raw, Struct
 from entlink.model.names import ends_of, links_at
 from entlink.model.physics import Calibration
 from entlink.runtime.config import files
-from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     LinkEntry,
@@ -28,6 +27,10 @@ T = TypeVar("T")
 
 _SUCCESSORS = {"share": "entlink"}
 """Of the policies that an earlier release may have written, and that are gone."""
+_LEFT_OUT_IF_EMPTY = (
+    *("devices", "processors", "id", "removals", "drains", "incarnations"),
+    *("retired_keys", "secret_marks"),
+)
 
 
 class _Unparsed(NetworkSettings, kw_only=True):
@@ -69,23 +72,14 @@ def load_neighbourhood(layout: Layout, part: str) -> Network:
         links = _parse(source, whole.links, links_at(part, whole.links), LinkEntry)
     ends = [end for name in (*links, *links_at(part, whole.removals)) for end in ends_of(name)]
     near = dict.fromkeys([part, *ends])
-    network = _checked(source, whole, (name for name in near if name in whole.nodes), links)
-    if network.takeover:
-        _leave_out_later(network, load_keyring(layout, part).exported_at)
-    return network
+    whole.secret_marks = {part: whole.secret_marks[part]} if part in whole.secret_marks else {}
+    return _checked(source, whole, (name for name in near if name in whole.nodes), links)
 
 
 def _read(layout: Layout) -> bytes:
     if layout.memory is None or layout.memory.is_empty:
         return files.read_bytes(layout.network_file)
     return layout.memory.read()
-
-
-def _leave_out_later(network: Network, number: int) -> None:
-    """A version reaches a host before its secrets do. The part serves on with those that it has."""
-    network.links = {name: link for name, link in network.links.items() if link.since <= number}
-    for node in network.nodes.values():
-        node.applications = {app: at for app, at in node.applications.items() if at.since <= number}
 
 
 def _refuse_repeated_keys(data: bytes, source: object) -> None:
@@ -135,10 +129,7 @@ def encode_network(network: Network) -> bytes:
     encode = msgspec.json.encode
     fields = []
     for field, value in msgspec.structs.asdict(network).items():
-        if (
-            field in ("devices", "processors", "id", "removals", "drains", "incarnations")
-            and not value
-        ):
+        if field in _LEFT_OUT_IF_EMPTY and not value:
             continue  # An earlier release can then read the file.
         if field in ("takeover", "hosts", "arrivals", "revision") and not network.takeover:
             continue

@@ -10,7 +10,14 @@ from typing import Any
 
 import msgspec
 
-from entlink.runtime.config import incarnations, standbys, upkeep, versions
+from entlink.runtime.config import (
+    hosts_keys,
+    incarnations,
+    secret_marks,
+    standbys,
+    upkeep,
+    versions,
+)
 from entlink.runtime.config.board import COMMAND_TIMEOUT_S, LOST_VERSIONS, Board, Version
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
@@ -18,8 +25,9 @@ from entlink.runtime.config.network import Network, Revision, check_network
 from entlink.runtime.config.network_file import encode_network, load_network, save_network
 from entlink.runtime.config.vault import load_keyrings
 from entlink.runtime.errors import NetworkError
+from entlink.system.paths import exists
 
-_NOT_FOR_EDITING = ("revision", "incarnations", "arrivals")
+_NOT_FOR_EDITING = ("revision", "incarnations", "arrivals", "retired_keys", "secret_marks")
 _ABSENT = object()
 
 
@@ -42,25 +50,33 @@ def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | Non
 
 def publish(layout: Layout) -> Version:
     """Add the operator's edits as a new version. If there are none, etcd may be down."""
-    while True:
-        try:
-            latest = fetch(layout)
-        except EtcdDown as error:
-            known = versions.kept(layout, load_network(layout).revision)
-            if known and _successor(layout, known.network) == known.network:
-                return known
-            raise EtcdDown(
-                f"{error}. The change is saved in {layout.directory}: "
-                "run `entlink reload` there once etcd answers"
-            ) from None
-        network = _successor(layout, latest.network if latest else None)
-        if latest and network == latest.network:
-            return latest
-        head = latest.revision if latest else Revision()
-        network.revision = head.next()
-        if Board(layout, network).append(version := Version.of(network), head):
-            versions.keep(layout, version, version.data)
-            return version
+    try:
+        while (version := _try_to_publish(layout)) is None:
+            pass
+        return version
+    except EtcdDown as error:
+        known = versions.kept(layout, load_network(layout).revision)
+        if known and _successor(layout, known.network) == known.network:
+            return known
+        raise EtcdDown(
+            f"{error}. The change is saved in {layout.directory}, and takes effect with the next "
+            "edit, export or `entlink reload` there, once etcd works"
+        ) from None
+
+
+def _try_to_publish(layout: Layout) -> Version | None:
+    """Returns None if a host has added a version meanwhile."""
+    latest = fetch(layout)
+    network = _successor(layout, latest.network if latest else None)
+    if latest and network == latest.network:
+        return latest
+    head = latest.revision if latest else Revision()
+    network.revision = head.next()
+    network.secret_marks = secret_marks.of_all(network, load_keyrings(layout, network))
+    if not Board(layout, load_network(layout)).append(version := Version.of(network), head):
+        return None
+    versions.keep(layout, version, version.data)
+    return version
 
 
 def rebased(draft: Network, base: Network, latest: Network) -> Network:
@@ -99,9 +115,11 @@ def _successor(layout: Layout, latest: Network | None) -> Network:
     if encode_network(network) != draft:
         save_network(layout, network)
     upkeep.follow_addresses(layout, network)
-    keyrings = load_keyrings(layout, network)
+    keyrings, keys = load_keyrings(layout, network), hosts_keys.read_keys(layout)
+    if not exists(layout.rotation_file):
+        network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
     for host, entry in network.hosts.items():
-        entry.secrets = versions.fingerprint(network, host, keyrings)
+        entry.secrets = versions.fingerprint(network, host, keyrings, keys)
     return network
 
 

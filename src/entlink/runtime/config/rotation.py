@@ -18,13 +18,13 @@ from msgspec.structs import replace
 
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
-from entlink.runtime.config import files
+from entlink.runtime.config import files, hosts_keys
 from entlink.runtime.config.changes import editing
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.vault import Phase as Phase
 from entlink.runtime.config.vault import (
+    SECRET_BYTES,
     SecretRotation,
     Vault,
     issue_secrets,
@@ -33,6 +33,7 @@ from entlink.runtime.config.vault import (
     save_credentials,
     save_keyrings,
 )
+from entlink.runtime.config.vault import Phase as Phase
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
@@ -66,13 +67,16 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
     if (rotation := load_rotation(layout)) is None:
         if phase != Phase.PREPARE:
             raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
-        rotation = SecretRotation(issue_secrets(network, os.urandom), phase)
+        hosts_key = os.urandom(SECRET_BYTES).hex() if network.takeover else ""
+        rotation = SecretRotation(issue_secrets(network, os.urandom), phase, hosts_key)
     phases = list(Phase)
     if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):
         raise NetworkError(
             f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
         )
-    files.write_private({layout.rotation_file: SecretRotation(rotation.fresh, phase)})
+    files.write_private({layout.rotation_file: replace(rotation, phase=phase)})
+    if rotation.hosts_key:
+        hosts_keys.add_key(layout, rotation.hosts_key.encode())
     return rotation.fresh
 
 

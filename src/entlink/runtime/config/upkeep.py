@@ -11,7 +11,14 @@ from msgspec.structs import replace
 
 from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
-from entlink.runtime.config.keyring import Identity, Keyring, load_keyring
+from entlink.runtime.config.keyring import (
+    Identity,
+    Keyring,
+    derived_for_removal,
+    load_keyring,
+    removed_key,
+    shared_keys,
+)
 from entlink.runtime.config.layout import HOLDS, Layout
 from entlink.runtime.config.network import Network, is_hardware
 from entlink.runtime.config.vault import (
@@ -21,7 +28,6 @@ from entlink.runtime.config.vault import (
     load_rotation,
     save_credentials,
     save_keyrings,
-    shared_keys,
 )
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import matching
@@ -74,7 +80,7 @@ def _purge_rotation(
     kept = Vault(
         {
             part: Keyring(
-                {key: each for key, each in keyring.shared.items() if key in keys},
+                {k: each for k, each in _with_removed(network, keyring).items() if k in keys},
                 {app: each for app, each in keyring.token_digests.items() if (part, app) in apps},
                 keyring.identities,
             )
@@ -89,6 +95,19 @@ def _purge_rotation(
     )
     if kept != fresh:
         files.write_private({layout.rotation_file: replace(rotation, fresh=kept)})
+
+
+def _with_removed(network: Network, fresh: Keyring) -> dict[str, tuple[bytes, ...]]:
+    """With take-over, a removed link's secret stems from its former one, and rotates on."""
+    links = network.removed_links if network.takeover else ()
+    derived = {removed_key(link): derived_for_removal(fresh, link) for link in links}
+    return {key: each for key, each in derived.items() if each} | fresh.shared
+
+
+def drop_stale_holds(layout: Layout, network: Network) -> None:
+    """Those of a node that has left this folder would hold it, or a namesake, on its return."""
+    here = {name for name, node in network.nodes.items() if layout.is_for(node.host)}
+    files.remove(hold for hold in layout.holds() if hold.stem not in here)
 
 
 def follow_addresses(layout: Layout, network: Network) -> list[str]:

@@ -18,15 +18,12 @@ from entlink.runtime.config.keyring import (
     Identity,
     Keyring,
     derived_for_removal,
-    device_key,
     load_keyring,
-    peer_key,
     removed_key,
-    station_key,
+    shared_keys,
 )
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.runtime.config.processors import processor_keys
 from entlink.system.paths import exists
 
 SECRET_BYTES = 32
@@ -49,22 +46,13 @@ class SecretRotation(files.Versioned):
     fresh: Vault
     phase: Phase
     """The last that was begun."""
+    hosts_key: str = ""
+    """The new one, with take-over."""
 
 
 def load_rotation(layout: Layout) -> SecretRotation | None:
     path = layout.rotation_file
     return files.read(path, SecretRotation, private=True) if exists(path) else None
-
-
-def shared_keys(network: Network) -> list[tuple[str, str, str]]:
-    """Each shared secret's key, with the node and the other part that have it."""
-    keys = []
-    for link, entry in network.links.items():
-        keys.append((peer_key(link), *ends_of(link)))
-        keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
-        keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
-    keys += [(removed_key(link), *ends_of(link)) for link in network.removed_links]
-    return keys + processor_keys(network)
 
 
 def issue_secrets(

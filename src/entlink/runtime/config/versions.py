@@ -5,12 +5,11 @@ from collections.abc import Mapping
 
 import msgspec
 
-from entlink.runtime.config import files
+from entlink.runtime.config import files, secret_marks
 from entlink.runtime.config.board import Version
-from entlink.runtime.config.keyring import Keyring, removed_key, secrets_after_removal
+from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network, Revision
-from entlink.runtime.config.vault import shared_keys
 from entlink.system.paths import exists
 
 _KEPT = 16
@@ -37,21 +36,14 @@ def newest(layout: Layout) -> Version:
     return max(found, key=lambda version: version.revision.number)
 
 
-def fingerprint(network: Network, host: str, keyrings: Mapping[str, Keyring]) -> str:
+def fingerprint(
+    network: Network, host: str, keyrings: Mapping[str, Keyring], hosts_keys: list[bytes]
+) -> str:
     """It shows whether a host has the secrets that it needs, and gives none of them away."""
     held = {part: keyrings.get(part, Keyring()) for part in network.parts_held_by(host)}
-    removed = {removed_key(link): link for link in network.removed_links}
-    needed: dict[str, object] = {}
-    for key, *parts in shared_keys(network):
-        for part in held.keys() & parts:
-            needed[f"{part} {key}"] = (
-                secrets_after_removal(network, held[part], removed[key])
-                if key in removed
-                else held[part].shared.get(key)
-            )
-    for node in held.keys() & network.nodes:
-        tokens = {
-            app: held[node].token_digests.get(app) for app in network.nodes[node].applications
-        }
-        needed[node] = tokens, held[node].identities
+    needed: dict[str, object] = {".rotated keys": hosts_keys} if hosts_keys[1:] else {}
+    for part, keyring in secret_marks.needed(network, held).items():
+        needed |= {f"{part} {key}": secrets for key, secrets in keyring.shared.items()}
+        if part in network.nodes:
+            needed[part] = keyring.token_digests, keyring.identities
     return hashlib.sha256(msgspec.json.encode(needed, order="sorted")).hexdigest()[:16]

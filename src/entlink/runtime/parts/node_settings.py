@@ -8,10 +8,11 @@ from msgspec.structs import replace
 from entlink.model.config import NodeConfig
 from entlink.runtime.config.addresses import Endpoint, is_loopback
 from entlink.runtime.config.incarnations import check_is_current
-from entlink.runtime.config.keyring import Keyring, Locate, load_keyring, node_config
+from entlink.runtime.config.keyring import Keyring, Locate, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
+from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import server_context
@@ -53,7 +54,7 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     network = load_neighbourhood(layout, name)
     entry = network.node(name)
     check_is_current(layout, network, name, old.network if old else None)
-    keyring = load_keyring(layout, name)
+    keyring = load_usable_keyring(layout, network, name)
     address = old.address if old else Endpoint(entry.host, entry.port)
     if not entry.tls and not is_loopback(address.host):
         raise NetworkError(f"a node listens beyond loopback, on {address.host}, only with TLS")

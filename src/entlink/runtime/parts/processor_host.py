@@ -7,11 +7,12 @@ from msgspec.structs import replace
 from entlink.hardware.processor import ProcessorDriver, ProcessorSite
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.incarnations import check_is_current
-from entlink.runtime.config.keyring import as_written, load_keyring
+from entlink.runtime.config.keyring import as_written
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import DEFAULT_DRIVER, HardwareEntry, Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.processors import parcel_secrets, served_by
+from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.drivers.loading import Driver
 from entlink.runtime.drivers.processors import Processors
 from entlink.runtime.errors import NetworkError
@@ -67,10 +68,11 @@ class ProcessorHost:
     abandon = stop
 
     def _read_files(self, old: Network | None) -> HardwareEntry:
-        network, keyring = load_network(self._layout), load_keyring(self._layout, self._name)
+        network = load_network(self._layout)
         if self._name not in network.hardware:
             raise NetworkError(f"{self._layout.network_file} has no processor {self._name!r}")
         check_is_current(self._layout, network, self._name, old)
+        keyring = load_usable_keyring(self._layout, network, self._name)
         self._network, self._keyring = network, keyring
         return network.hardware[self._name]
 

@@ -10,10 +10,11 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.files import make_private_directory
 from entlink.runtime.config.incarnations import check_is_current
-from entlink.runtime.config.keyring import as_written, hosts_of_links, load_keyring
+from entlink.runtime.config.keyring import as_written, hosts_of_links
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
+from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.drivers.rigs import Rig
 from entlink.runtime.drivers.setups import Setup, setups_of
 from entlink.runtime.errors import NetworkError, listed
@@ -223,7 +224,7 @@ class StationHost(metaclass=Slotted):
     def _read_files(self, old: Network | None) -> None:
         network = load_neighbourhood(self._layout, self._name)
         check_is_current(self._layout, network, self._name, old)
-        keyring = load_keyring(self._layout, self._name)
+        keyring = load_usable_keyring(self._layout, network, self._name)
         setups_of(self._layout, network, self._name, keyring, as_written)  # each has its secrets
         self._network, self._keyring = network, keyring
 

@@ -3,11 +3,13 @@
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
-from entlink.runtime.config import files, versions
+from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout
+from entlink.runtime.config.network import OPERATOR, Arrival, Network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control
 
@@ -24,7 +26,8 @@ class Custody:
         self.secrets = ""
         """The fingerprint of those that it has."""
         self.lacks: list[str] = []
-        self._file_stamp = self._secrets_stamp = -1
+        self._file_stamp = -1
+        self._secrets_stamps: dict[Path, int] = {}
         if self.is_confirmed:  # An earlier warden of this supervisor has died.
             self.version = Version.parse(self._memory.read(), "the supervisor's version")
             signal_supervisor(control.RELOAD)
@@ -49,7 +52,7 @@ class Custody:
 
     def tend(self) -> None:
         """Follow what an operator has copied into the folder."""
-        if files.stamp(self._layout.secrets("").parent) != self._secrets_stamp:
+        if any(files.stamp(path) != stamp for path, stamp in self._secrets_stamps.items()):
             had, entry = self.secrets, self.version.network.hosts.get(self._host)
             self._check_secrets()
             if entry and had != self.secrets == entry.secrets:  # The copy is complete.
@@ -80,20 +83,32 @@ class Custody:
     def _carry_holds(self, version: Version) -> None:
         """A node's holds go with it, so its former host drops them."""
         layout, network, before = self._layout, version.network, self.version.network
-        for node, arrival in network.arrivals.items():
-            holds = arrival.holds if network.nodes[node].host == self._host else ()
-            is_concerned = self._host in network.nodes[node].hosts
-            if is_concerned and network.incarnation(node) != before.incarnation(node):
+        upkeep.drop_stale_holds(layout, network)
+        for node in filter(network.nodes.__contains__, network.parts_on(self._host)):
+            if _life_of(network, node) != _life_of(before, node):
+                holds = network.arrivals.get(node, Arrival()).holds
                 files.remove(layout.hold(node, hold) for hold in HOLDS if hold not in holds)
                 for hold in holds:
                     files.make_private_directory(layout.node_disk(node))  # for `entlink start`
                     files.write(layout.hold(node, hold), b"", files.PRIVATE)
 
     def _check_secrets(self) -> None:
-        self._secrets_stamp = files.stamp(self._layout.secrets("").parent)
-        network, keyrings = self.version.network, {}
-        for part in (held := network.parts_held_by(self._host)):
+        layout, network, keyrings, keys = self._layout, self.version.network, {}, []
+        held = network.parts_held_by(self._host)
+        paths = layout.hosts_key, *map(layout.secrets, held)
+        self._secrets_stamps = {path: files.stamp(path) for path in paths}
+        for part in held:
             with suppress(NetworkError):
-                keyrings[part] = load_keyring(self._layout, part)
-        self.lacks = [part for part in held if part not in keyrings]
-        self.secrets = versions.fingerprint(network, self._host, keyrings)
+                keyrings[part] = load_keyring(layout, part)
+        with suppress(NetworkError):
+            keys = hosts_keys.read_keys(layout)
+        self.secrets = versions.fingerprint(network, self._host, keyrings, keys)
+        has_all = (entry := network.hosts.get(self._host)) and entry.secrets == self.secrets
+        complete = {*held} if has_all else secret_marks.complete_parts(network, keyrings)
+        self.lacks = [part for part in held if part not in complete]
+
+
+def _life_of(network: Network, node: str) -> tuple[int, int]:
+    """It changes when the node moves, and when a new node gets its name."""
+    operator = network.nodes[node].applications.get(OPERATOR) if node in network.nodes else None
+    return network.incarnation(node).number, operator.since if operator else 0

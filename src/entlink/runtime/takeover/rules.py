@@ -32,6 +32,15 @@ def current_reports(network: Network, notices: Notices) -> dict[str, HostReport]
     }
 
 
+def unfitness(report: HostReport | None, parts: Iterable[str]) -> str | None:
+    """Why a host could not run these parts, by its current report. No part goes to such a host."""
+    if report is None:
+        return "is down or lacks this version"
+    if any(part in report.lacks for part in parts):
+        return "lacks the secrets"
+    return report.disk_trouble or None
+
+
 def links_at_stake(network: Network, lapsed: set[str]) -> list[str]:
     parts = network.parts
     return [
@@ -54,12 +63,10 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
         standby, is_node = part.standby, name in network.nodes
         if not standby:
             found[name] = "real hardware cannot move"
-        elif (report := reports.get(standby)) is None:
-            found[name] = f"the standby {standby} is down or lacks this version"
-        elif part.host not in report.silent:
+        elif why := unfitness(reports.get(standby), [name]):
+            found[name] = f"the standby {standby} {why}"
+        elif part.host not in reports[standby].silent:
             found[name] = f"it still answers the probes of {standby}"
-        elif name in report.lacks:
-            found[name] = f"the standby {standby} lacks the secrets"
         elif name in notices.cooling:
             found[name] = "the last take-over was too recent"
         elif name not in witnessed:
@@ -110,11 +117,9 @@ def may_return(network: Network, notices: Notices, host: str) -> list[str]:
     reports = current_reports(network, notices)
     return [
         node
-        for node, arrival in network.arrivals.items()
-        if (entry := network.nodes[node]).host == host
-        and entry.standby == arrival.taken_from
-        and entry.standby in reports
-        and node not in reports[entry.standby].lacks
+        for node in network.arrivals
+        if network.nodes[node].host == host
+        and not unfitness(reports.get(network.way_back(node)), [node])
     ]
 
 

@@ -14,8 +14,9 @@ from functools import partial
 from entlink.runtime.config.addresses import LOOPBACK, Endpoint
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Notices, Version
 from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import Network, Revision
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control
@@ -25,6 +26,8 @@ from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.cuts import InjectedCuts
 from entlink.runtime.takeover.probes import Probes
 from entlink.runtime.takeover.returns import Returns
+from entlink.runtime.takeover.room import Room
+from entlink.runtime.takeover.timers import Timers
 from entlink.runtime.takeover.upgrades import Upgrades
 from entlink.runtime.takeover.witnesses import Witnesses
 
@@ -65,15 +68,17 @@ class Warden:
         self._witnesses = Witnesses(layout, self._network, host, set())
         self._returns = Returns(layout, host)
         self._upgrades = Upgrades(layout, host)
+        self._room = Room(layout, host, self._custody.version)
+        self._timers = Timers()
         self._lease = 0
         self._lapsed: set[str] = set()
-        self._renew_at_s = self._lapsed_at_s = self._hurry_until_s = 0.0
-        self._has_offered = False
+        self._renewed_at_s = self._lapsed_at_s = self._hurry_until_s = 0.0
+        self._fetched: Revision | None = None
         self._trouble = ""
         entry = self._network.hosts.get(host)
         self._address = own = Endpoint(host, entry.port if entry else 0)
         self._cuts = InjectedCuts(options.schedule_file)
-        self._probes = Probes(own, self._board.key, self._network.revision, self._cuts.hides)
+        self._probes = Probes(own, self._board.keys, self._network.revision, self._cuts.hides)
         self._aim_probes()
 
     @property
@@ -89,6 +94,8 @@ class Warden:
         trouble = ""
         try:
             self._cuts.read_if_new()
+            self._room.try_if_due(self._custody.version)
+            self._follow_keys()
             self._custody.tend()
             self._consult_etcd()
         except (NetworkError, OSError) as error:
@@ -110,9 +117,12 @@ class Warden:
             self._adopt(self._custody.version)
 
     def stop(self) -> None:
-        with suppress(EtcdDown):
+        try:
             if self._custody.is_confirmed:
-                self._board.rest(self._host)
+                self._board.rest(self._host, self._board.settings.rest_s)
+        except EtcdDown as error:
+            log.warning("tells only the other hosts that it stops, as %s", error)
+            self._probes.say_farewell()
 
     @property
     def _network(self) -> Network:
@@ -135,22 +145,30 @@ class Warden:
             self._take_over(notices)
         if notices.head == self._network.revision:
             self._send_back(notices)
+        self._timers.end_overdue(self._board, notices.timers, time.monotonic())
 
     # Versions
 
     def _follow(self, notices: Notices) -> None:
         own = self._custody.version
         is_ahead = not notices.head.descends_from(own.revision)
-        if is_ahead != self._has_offered or (is_ahead and self._host not in notices.leased):
+        if notices.offered.get(self._host) != (own.revision if is_ahead else None):
             self._board.offer(self._host, own if is_ahead else None)
-            self._has_offered = is_ahead
         if is_ahead or (notices.head == own.revision and notices.has_lost(own.revision)):
             raise EtcdDown(LOST_VERSIONS)
-        if notices.head != own.revision:
-            if (latest := self._board.latest()) and latest.revision.descends_from(own.revision):
-                self._adopt(latest)
-        elif not self._custody.is_confirmed:
-            self._adopt(own)
+        if notices.head != self._fetched:  # The folder's own copy may have been edited.
+            latest = self._board.latest()
+            if latest and latest.revision.descends_from(own.revision):
+                if latest.data != own.data or not self._custody.is_confirmed:
+                    self._adopt(latest)
+                self._fetched = latest.revision
+
+    def _follow_keys(self) -> None:
+        """A new lease signs this host's notices afresh."""
+        with suppress(NetworkError):  # The file is being copied.
+            if (keys := HostsKeys.load(self._layout, self._network)) != self._probes.keys:
+                self._board.keys = self._probes.keys = keys
+                self._lease = 0
 
     def _adopt(self, version: Version) -> None:
         self._custody.adopt(version)
@@ -168,13 +186,12 @@ class Warden:
     def _show_life(self, notices: Notices) -> None:
         board, report, now_s = self._board, self._report(), time.monotonic()
         has_lease = bool(self._lease) and self._host in notices.leased
-        if has_lease and now_s >= self._renew_at_s:
-            has_lease = board.renew(self._lease)
-            self._renew_at_s = now_s + board.settings.lease_s / RENEWALS_A_LEASE
+        if has_lease and now_s >= self._renewed_at_s + board.settings.lease_s / RENEWALS_A_LEASE:
+            has_lease, self._renewed_at_s = board.renew(self._lease), now_s
         if not has_lease:
             if self._lease:
                 log.warning("its lease had lapsed")
-            self._lease = board.take_lease(self._host, report)
+            self._lease, self._renewed_at_s = board.take_lease(self._host, report), now_s
         elif notices.reports.get(self._host) != report:
             board.report(self._host, report)
 
@@ -187,6 +204,7 @@ class Warden:
             run=self._options.run,
             secrets=custody.secrets,
             lacks=custody.lacks,
+            disk_trouble=self._room.trouble,
             holds=custody.holds(),
             missing=missing if witnesses.have_all_answered else [],
             silent=[host for host in missing if self._probes.has_been_silent(host)],
@@ -210,6 +228,7 @@ class Warden:
     def _watch_lapses(self, notices: Notices) -> None:
         network, known = self._network, self._witnesses
         lapsed = rules.lapsed_hosts(network, notices) - {self._host}
+        lapsed -= {host for host in lapsed if self._rest_if_stopped(host)}
         if new := (lapsed - self._lapsed) & notices.reports.keys():
             log.warning("the lease of %s has lapsed", ", ".join(sorted(new)))
             self._lapsed_at_s = time.monotonic()
@@ -222,6 +241,13 @@ class Warden:
         if (missing, network.revision) != (known.missing, known.revision):
             self._witnesses = Witnesses(self._layout, network, self._host, missing)
         self._witnesses.ask_if_due()
+
+    def _rest_if_stopped(self, host: str) -> bool:
+        """Record a clean stop of which etcd has not heard. Returns whether there was one."""
+        left_s = self._board.settings.rest_s - self._probes.since_farewell_s(host)
+        if left_s >= 1:
+            self._board.rest(host, int(left_s))
+        return left_s >= 1
 
     def _take_over(self, notices: Notices) -> None:
         """Any of the standbys concerned adds the version for them all."""

@@ -1,0 +1,60 @@
+"""The keys with which hosts sign their probes, and all that they put in etcd.
+
+A rotation adds a key, and its last phase retires the others. Retired keys still sign, so that a
+host which has missed the rotation can learn of it, but their signatures are no longer accepted.
+"""
+
+import hmac
+from typing import NamedTuple, Self
+
+from entlink.runtime.config import files
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.secret_marks import mark
+from entlink.runtime.errors import NetworkError
+
+_KEPT = 4
+_SEAL_BYTES = 16
+_ANOTHER = b"\0"
+"""It comes before each further seal. No value begins with it."""
+
+
+class HostsKeys(NamedTuple):
+    signing: list[bytes]
+    accepted: list[bytes]
+
+    @classmethod
+    def load(cls, layout: Layout, network: Network) -> Self:
+        keys = read_keys(layout)
+        return cls(keys, [key for key in keys if mark(key) not in network.retired_keys])
+
+    def seal(self, purpose: str, data: bytes) -> bytes:
+        return _ANOTHER.join(_signature(key, purpose, data) for key in self.signing) + data
+
+    def unseal(self, purpose: str, sealed: bytes) -> bytes:
+        seals, data = list[bytes](), _ANOTHER + sealed
+        while data.startswith(_ANOTHER) and len(seals) < _KEPT:
+            seals.append(data[1 : 1 + _SEAL_BYTES])
+            data = data[1 + _SEAL_BYTES :]
+        right = (_signature(key, purpose, data) for key in self.accepted)
+        if any(hmac.compare_digest(each, seal) for each in right for seal in seals):
+            return data
+        if not self.accepted:
+            raise NetworkError("a rotation has retired this host's key: export to it")
+        raise NetworkError(f"{purpose} in etcd is not signed with this folder's key")
+
+
+def read_keys(layout: Layout) -> list[bytes]:
+    """The newest comes first."""
+    if not (keys := files.read_bytes(layout.hosts_key, private=True).split()):
+        raise NetworkError(f"{layout.hosts_key} is empty")
+    return keys
+
+
+def add_key(layout: Layout, key: bytes) -> None:
+    keys = [*dict.fromkeys([key, *read_keys(layout)])]
+    files.write(layout.hosts_key, b"\n".join(keys[:_KEPT]), files.PRIVATE)
+
+
+def _signature(key: bytes, purpose: str, data: bytes) -> bytes:
+    return hmac.digest(key, b"%b\0%b" % (purpose.encode(), data), "sha256")[:_SEAL_BYTES]

@@ -1,0 +1,96 @@
+"""A version in etcd names the secrets that each part should have, and gives none of them away.
+
+It reaches a host at once, and the secrets only with an export. So a host can tell which ones it
+still lacks, and which of its own have been withdrawn.
+"""
+
+import hashlib
+import hmac
+import os
+from collections.abc import Mapping
+
+from entlink.model.names import link_of
+from entlink.runtime.config.keyring import (
+    Keyring,
+    load_keyring,
+    removed_key,
+    secrets_after_removal,
+    shared_keys,
+)
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+
+_MARK_BYTES = 4
+_NOBODYS = os.urandom(32)
+
+
+def mark(secret: bytes) -> bytes:
+    return hashlib.sha256(b"mark\0" + secret).digest()[:_MARK_BYTES]
+
+
+def needed(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, Keyring]:
+    """Just the entries that `network` has a use for. One that is missing is empty."""
+    found = {part: Keyring(identities=each.identities) for part, each in keyrings.items()}
+    removed = {removed_key(link): link for link in network.removed_links}
+    for key, *parts in shared_keys(network):
+        for part in found.keys() & parts:
+            found[part].shared[key] = (
+                secrets_after_removal(network, keyrings[part], removed[key])
+                if key in removed
+                else keyrings[part].shared.get(key, ())
+            )
+    for node in found.keys() & network.nodes:
+        for app in network.nodes[node].applications:
+            found[node].token_digests[app] = keyrings[node].token_digests.get(app, ())
+    return found
+
+
+def of_all(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, bytes]:
+    found = needed(network, keyrings)
+    return {part: b"".join(sorted(_marks_in(each))) for part, each in found.items()}
+
+
+def complete_parts(network: Network, keyrings: Mapping[str, Keyring]) -> set[str]:
+    """The parts that are shown to have every secret that the version names."""
+    return {
+        part
+        for part, keyring in needed(network, keyrings).items()
+        if (named := _named(network, part)) and named <= _marks_in(keyring)
+    }
+
+
+def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:
+    """The secrets that a part may run with.
+
+    One that is withdrawn, or not here yet, gives way to one that nobody has. Its link or its
+    application is then out of reach until the export comes, but does not count as removed.
+    """
+    keyring = load_keyring(layout, part)
+    if not network.takeover:
+        return keyring
+    usable, exported = needed(network, {part: keyring})[part], keyring.exported_at
+    named = _named(network, part) if exported < network.revision.number else None
+
+    def sift(key: str, secrets: tuple[bytes, ...], since: int) -> tuple[bytes, ...]:
+        kept = tuple(s for s in secrets if (mark(s) in named if named else since <= exported))
+        return kept or (hmac.digest(_NOBODYS, f"{part} {key}".encode(), "sha256"),)
+
+    for key, secrets in usable.shared.items():
+        link = network.links.get(link_of(key))
+        usable.shared[key] = sift(key, secrets, link.since if link else 0)
+    for app, digests in usable.token_digests.items():
+        usable.token_digests[app] = sift(app, digests, network.nodes[part].applications[app].since)
+    current = (i for i in usable.identities if named and mark(i.certificate.encode()) in named)
+    usable.identities = tuple(current) or usable.identities
+    return usable
+
+
+def _marks_in(keyring: Keyring) -> set[bytes]:
+    tuples = *keyring.shared.values(), *keyring.token_digests.values()
+    certificates = [each.certificate.encode() for each in keyring.identities]
+    return {mark(secret) for secrets in (*tuples, certificates) for secret in secrets}
+
+
+def _named(network: Network, part: str) -> set[bytes]:
+    marks = network.secret_marks.get(part, b"")
+    return {marks[at : at + _MARK_BYTES] for at in range(0, len(marks), _MARK_BYTES)}

@@ -1,0 +1,112 @@
+"""etcd is full, emptied, away or newly led, and a host's own files differ from etcd's."""
+
+import json
+import shutil
+from unittest.mock import Mock
+
+from entlink.runtime.config.etcd import Etcd, Put
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.takeover.timers import Timers
+from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.commands import await_link, command
+from tests.support.sites import SPARE, A, B, C
+from tests.takeover.test_etcd import links_file
+from tests.takeover.test_lost_hosts import TRIANGLE, waits
+
+
+def etcd_of(site):
+    return Etcd(site.first, [site.etcd.url], PATIENCE_S)
+
+
+def edit(layout, change):
+    change(network := json.loads(layout.network_file.read_text()))
+    layout.network_file.write_text(json.dumps(network))
+
+
+def test_a_full_etcd_is_named_and_an_edit_says_what_it_has_left(site, capsys):
+    member = etcd_of(site)._post("/maintenance/status")["header"]["member_id"]
+    etcd_of(site)._post("/maintenance/alarm", action="ACTIVATE", memberID=member, alarm="NOSPACE")
+    assert "as etcd is full" in site.said(capsys, "status", status=1)
+    assert "The change is saved" in site.said(capsys, "app", "remove", "alice", status=2)
+
+
+def test_a_lost_host_is_no_health_and_stays_lost_when_etcd_is_restored(site, capsys):
+    site.lose(B)
+    for node in "ac":
+        await_link(site.first, node, "b")
+    site.said(capsys, "status", status=1)
+    site.etcd.kill()
+    shutil.rmtree(site.etcd.data)
+    site.etcd.start()
+    site.await_reports(lambda report: "has lost versions" in report.trouble)
+
+    prefix = f"/entlink/{load_network(site.first).id}/"  # A snapshot has leases, but no offers.
+    offers = [key for key in etcd_of(site).get_all(prefix) if "offer" in key]
+    etcd_of(site).change([Put(prefix + key, None) for key in offers], {})
+    eventually(lambda: site.board.offered_by(A))
+
+    assert command(site.first, "takeover", "restore", "--yes") == 0
+    hosts = json.loads(site.said(capsys, "status", "--json", status=1))["takeover"]["hosts"]
+    assert [host["name"] for host in hosts if host["state"] == "lost"] == [B]
+
+
+def test_a_lease_that_is_shortened_is_renewed_in_time(site):
+    edit(site.first, lambda network: network["takeover"].update(lease_s=15))
+    assert command(site.first, "reload") == 0
+    etcd, left = etcd_of(site), {}
+
+    def is_renewed():
+        _, lease = etcd.get_all(f"/entlink/{site.latest.id}/notices/leases/").get(A, (b"", 0))
+        before, left[lease] = left.get(lease), etcd._post("/kv/lease/timetolive", ID=lease)
+        return before and int(left[lease].get("TTL", 0)) > int(before.get("TTL", 0))
+
+    eventually(is_renewed)
+
+
+def test_a_timer_ends_on_time_however_often_etcd_restarts_it():
+    timers, board = Timers(), Mock(term_s=lambda _: 60)
+    for now_s, leases in ((100, {1}), (130, {1, 2}), (159, {1, 2}), (161, {1, 2}), (162, {2})):
+        timers.end_overdue(board, frozenset(leases), now_s)
+    board.revoke.assert_called_once_with(1)
+
+
+def test_the_wardens_end_a_rest_that_etcd_prolongs(site):
+    site.board.rest("elsewhere", 2)
+    leases = site.board.notices().timers
+    eventually(lambda: not any(map(site.board.renew, leases)))
+
+
+def test_a_clean_stop_counts_although_etcd_was_away(site):
+    site.lapse(B)  # Once the others have seen it return, they have probed it too.
+    eventually(lambda: B in site.board.notices().leased)
+    site.etcd.kill()
+    site.running.pop(B).close()
+    site.etcd.start()
+    eventually(lambda: site.lapse(B) or B in site.board.notices().resting)
+    assert site.latest.incarnations == {}
+
+
+def test_a_host_overwrites_an_edit_that_was_made_before_its_start(site):
+    site.kill(A)
+    shutil.rmtree(site.layout(A).version(0).parent)
+    edit(site.layout(A), lambda network: network.update(retention_s=1))
+    site.start(A)
+    site.running[A].wait_ready()
+    assert load_network(site.layout(A)) == site.latest
+
+
+def test_a_new_node_does_not_inherit_the_stop_of_a_removed_one(site, tmp_path):
+    assert command(site.layout(C), "stop", "c") == 0
+    assert command(site.first, "remove", "c") == 0
+    assert command(site.first, "link", "add", links_file(tmp_path, "bc"), "--host", C) == 0
+    assert command(site.first, "app", "add", "bob", "c") == 0
+    site.export(A, B, C, SPARE)
+    await_link(site.first, "b", "c")
+
+
+def test_standbys_stay_while_a_link_waits_for_its_nodes_to_return(make_site, capsys):
+    site = make_site(TRIANGLE)
+    site.lose(A, B)
+    eventually(lambda: waits(site, "a") and waits(site, "b"))
+    said = site.said(capsys, "takeover", "setup", "--standby", SPARE, status=2)
+    assert f"a:b waits for {A} and {B}" in said and site.latest.lost_hosts_of("a:b") == (A, B)

@@ -1,0 +1,113 @@
+"""A part goes only to a host that can run it, and no host accepts a secret that is withdrawn."""
+
+import shutil
+
+import pytest
+
+from entlink import Client
+from entlink.runtime.config import versions
+from entlink.runtime.config.board import Board, HostReport
+from entlink.runtime.config.hosts_keys import HostsKeys
+from entlink.runtime.config.keyring import derived_for_removal, load_keyring, node_config
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.secret_marks import load_usable_keyring
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.takeover import room, rules
+from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.commands import await_link, command
+from tests.support.sites import SPARE, A, B, C
+from tests.takeover.test_etcd import is_admitted, links_file
+
+PHASES = "prepare", "switch", "retire"
+
+
+def rotate(site, phases, *hosts):
+    def have_their_secrets():
+        reports, entries = site.board.notices().reports, site.latest.hosts
+        return all(reports[host].secrets == entries[host].secrets for host in hosts)
+
+    for phase in phases:
+        assert command(site.first, "rotate", phase) == 0
+        site.export(*hosts)
+        eventually(have_their_secrets)
+
+
+def test_a_standby_takes_a_node_only_once_it_has_a_new_applications_token(site, capsys):
+    assert command(site.first, "app", "add", "carol", "b") == 0
+    assert "could not take over, as it lacks the secrets" in site.said(capsys, "status")
+    site.kill(B)
+    site.lapse(B)
+    site.await_reports(lambda report: report.silent == [B])
+    assert "lacks the secrets" in rules.obstacles(site.latest, site.board.notices())["b"]
+    site.export(SPARE)
+    site.await_take_over(B)
+    eventually(lambda: is_admitted(site.first.credential("b", "carol")))
+
+
+@pytest.mark.parametrize("phases_had", range(3))
+def test_a_host_that_missed_part_of_a_rotation_accepts_no_retired_token(site, tmp_path, phases_had):
+    rotate(site, PHASES[: min(phases_had, 1)], A, B, C, SPARE)
+    retired = shutil.copy(site.first.credential("a", "alice"), tmp_path)
+    rotate(site, PHASES[1:phases_had], A, B, C, SPARE)
+    assert is_admitted(retired)
+    site.running.pop(A).close()
+    rotate(site, PHASES[phases_had:], B, C, SPARE)
+    site.start(A)
+    eventually(lambda: "a" in site.running[A].pids())
+    site.running[A].reload()  # It then listens.
+    assert not is_admitted(retired)
+    if not phases_had:
+        site.export(A)
+    await_link(site.first, "a", "b")
+
+
+def test_a_rotation_leaves_a_former_host_no_secret_that_works(site, tmp_path):
+    former, before = site.layout(SPARE), site.latest
+    site.running.pop(SPARE).close()
+    rotate(site, PHASES[:1], A, B, C)
+    assert command(site.first, "link", "remove", "b:c") == 0
+    rotate(site, PHASES[1:], A, B, C)
+    (derived,) = derived_for_removal(load_keyring(former, "b"), "b:c")
+    assert derived not in load_keyring(site.first, "b").shared["removed/b:c"]
+
+    Board(former, before).report("forged", HostReport(before.revision))
+    notices = Board(site.first, site.latest).notices()
+    assert notices.reports.keys() == notices.leased == {A, B, C} and SPARE in notices.shut_out
+    probe = HostsKeys.load(former, before).seal("probe", b"?")
+    with pytest.raises(NetworkError, match="not signed"):
+        HostsKeys.load(site.layout(A), load_network(site.layout(A))).unseal("probe", probe)
+
+
+def test_what_awaits_its_secrets_is_not_taken_for_removed(site, tmp_path):
+    old = site.layout(A).secrets("a").read_bytes()
+    assert command(site.first, "app", "add", "carol", "a") == 0
+    assert command(site.first, "link", "add", links_file(tmp_path, "ac")) == 0
+    site.export(A, C)
+    await_link(site.first, "a", "c")
+    with Client(site.first.credential("c", "bob"), timeout_s=PATIENCE_S) as bob:
+        bob.accept("*/carol")
+        with Client(site.first.credential("a", "carol"), timeout_s=PATIENCE_S) as carol:
+            order = carol.create_measure("c", "bob", pairs=10**6, min_fidelity=0.9, deadline_ms=1e7)
+            carol.close(detach=True)
+        site.layout(A).secrets("a").write_bytes(old)
+        site.running[A].reload()
+        network = site.latest
+        config = node_config(network, "a", load_usable_keyring(site.layout(A), network, "a"))
+        assert "carol" in config.applications and len(config.links) == 2
+        assert not is_admitted(site.first.credential("a", "carol"))
+        eventually(lambda: "a" in site.board.notices().reports[A].lacks)
+        site.export(A)
+        eventually(lambda: is_admitted(site.first.credential("a", "carol")))
+        await_link(site.first, "a", "c")
+        assert bob.look_up(order.name).state == "running"
+
+
+def test_a_host_finds_out_that_its_disk_is_full_or_broken(site, capsys, monkeypatch):
+    layout = site.layout(SPARE)
+    layout.node_disk("").write_text("A file is in the way.")
+    eventually(lambda: "take over, as it cannot write to its disk" in site.said(capsys, "status"))
+    layout.node_disk("").unlink()
+    eventually(lambda: "could not take over" not in site.said(capsys, "status"))
+    full = shutil.disk_usage(layout.directory)._replace(free=4096)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: full)
+    assert "MB free" in room.Room(layout, SPARE, versions.newest(layout)).trouble
