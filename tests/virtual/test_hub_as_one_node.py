@@ -5,6 +5,7 @@ import pytest
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from tests.support.processors import PERFECT, Programmer, op
+from tests.support.raw_client import RawClient
 from tests.support.virtual import link
 from tests.virtual.test_programs import stored
 from tests.virtual.test_workers import HUB
@@ -33,3 +34,14 @@ def test_a_program_learns_nothing_of_another_applications_pair(workers):
     joins = [each for name in "xyz" for each in (op("new", name), op("cnot", pair, name))]
     assert far.run(op("move", pair), *joins) == [0] * 7
     assert joined_to(pair) == joined_to(pair[:-12] + "f" * 12)
+
+
+@ANY_NODE
+def test_requests_with_one_ref_each_get_their_own_answer(workers):
+    client = RawClient(cluster := node_of(workers), HUB, "raw")
+    lines = [client.line("look_up", ref=1, order=f"{peer}/app/o") for peer in "az"]
+    client.write(b"".join(lines + [client.line(kind, ref=1) for kind in ("inspect", "get_links")]))
+    cluster.run(0.1)
+    answers = sorted(event["type"] for event in client.events if event.get("ref") == 1)
+    assert answers == ["error", "links", "status", "status"]
+    assert [each["peer"] for each in client.of_type("links")[0]["links"]] == ["a", "z"]

@@ -413,7 +413,7 @@ def test_every_worker_ends_up_with_just_the_clients_that_stay(seed):
         ]
         assert sorted(known) == sorted(accepting.items())
         assert len(worker._guests._by_origin) + len(worker._homed) == len(connections)
-        assert not (worker._guests._early or worker._guests._leaving)
+        assert not (any(worker._guests._early.values()) or worker._guests._leaving)
 
 
 @HOMES

@@ -19,6 +19,7 @@ from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request,
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
+_REPLACED = Error("busy", "this client has connected again")
 
 
 def takes_periods(connection: ClientConnection, terms: Terms) -> bool:
@@ -66,8 +67,7 @@ class Clients(metaclass=Slotted):
         self.strangers[connection] = now + HELLO_WITHIN_NS
 
     def forget(self, connection: ClientConnection) -> None:
-        connection.closed = True
-        connection.incoming.clear()
+        connection.close()
         self.outbox.unhurried.pop(connection, None)
         if self.connections.pop(connection.number, None):
             count_down(self._wildcards, connection.app, connection.wildcards)
@@ -87,6 +87,8 @@ class Clients(metaclass=Slotted):
             connection.reject(Error("version", f"this node speaks version {VERSION}"))
         elif not self._admits(hello.app, digest := sha256(hello.token.encode()).digest()):
             connection.reject(Error("denied", "wrong application or token for this node"))
+        elif (other := self.find(hello.app, hello.client)) and hello.now < other.greeted_at:
+            connection.reject(_REPLACED)  # This `hello` was delayed.
         elif not self._has_seat(hello):
             connection.reject(Error("busy", f"{hello.app} has too many connections to this node"))
         else:
@@ -115,7 +117,7 @@ class Clients(metaclass=Slotted):
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.get(hello.client):
-            stale.reject(Error("busy", "this client has connected again"))
+            stale.reject(_REPLACED)
         clients[hello.client] = connection
         retention_ms = self.config.retention_s * 1000.0
         connection.send(

@@ -90,6 +90,8 @@ class ClientConnection(metaclass=Slotted):
         """The orders that the client receives, and that have not ended or been read in full."""
         self.incoming_elsewhere: Callable[[], int] = int
         """It counts those that the node's other workers have, if there are any."""
+        self.is_closed_elsewhere: Callable[[], bool] = bool
+        """Whether another worker has seen it close, and this one has yet to be told."""
         self.wildcards = 0
         """How many `*` the client's `acceptance` has."""
         self._named: dict[str, list[str]] = {}
@@ -130,6 +132,11 @@ class ClientConnection(metaclass=Slotted):
             _log.warning("dropped a client of %s as %s: %s", self.app or "nobody", error.code, why)
         self.send(error)
         self.closed = self.rejected = True
+
+    def fail(self) -> None:
+        """Call on an exception that has left nothing half changed, except for this connection."""
+        _log.exception("failed to serve a client of %s", self.app or "nobody")
+        self.reject(Error("busy", "this node failed to serve a request: its log says why"))
 
     def may_place(self, name: str) -> bool:
         """Whether an order of this name would be one that its application placed at this node."""
@@ -182,7 +189,13 @@ class ClientConnection(metaclass=Slotted):
                 self._accepts.clear()
             matched = (ids for who, ids in self._patterns if _matches(sender, who))
             self._accepts[sender] = (*self._named.get(sender, ()), *matched)
-        return order_id.startswith(self._accepts[sender])
+        return order_id.startswith(self._accepts[sender]) and not self.is_closed_elsewhere()
+
+    def close(self) -> None:
+        """Last words and remembered requests outlast a connection, so it keeps nothing large."""
+        self.closed, self.acceptance, self._partial = True, None, b""
+        self._named, self._patterns, self._accepts, self.awaited_links = {}, [], {}, set()
+        self.incoming.clear()
 
     def read(self, data: bytes, handlers: "Handlers", now: int) -> None:
         """Handle the requests that `data` completes, up to the first bad one.

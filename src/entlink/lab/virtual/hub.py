@@ -86,7 +86,7 @@ class HubProcess(NodeProcess):
 
     def _boot(self) -> None:
         self._note_sharing(self.config.reserve)
-        self.board = Board(len(self.workers))
+        self.board = Board(len(self.workers), Random(self.loop.now).randbytes)
         self.pause()  # No worker takes a turn until all have started.
         for worker in self.workers:
             worker.is_restored |= self.is_restored
@@ -139,7 +139,7 @@ class WorkerProcess(NodeProcess):
     def note(self, event: str) -> None:
         super().note(f"(worker {self.index}) {event}")
 
-    def dial(self, worker: int) -> int:
+    def dial(self, worker: int, client: int | None = None) -> int:
         other, number = self._hub.workers[worker], next(self._stream_numbers)
         stream = VirtualStream(number, (self, other), self.loop, self.timing.stream, self.rng)
         self._streams[number], self._numbers[stream] = stream, number

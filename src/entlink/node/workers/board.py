@@ -5,6 +5,7 @@ Every cell has one writer, and there is no lock, so a worker that is paused hold
 
 import mmap
 from collections import deque
+from collections.abc import Callable
 from threading import Lock
 
 SLOTS_PER_WORKER = 4096
@@ -15,9 +16,13 @@ MARKS = 1 << 23
 class Board:
     """Make it before the workers fork. A connection's row has a cell for each worker."""
 
-    def __init__(self, workers: int) -> None:
+    def __init__(self, workers: int, random_bytes: Callable[[int], bytes]) -> None:
+        self.first_ref = (1 << 60) + int.from_bytes(random_bytes(7))
+        """A switchboard's own `ref`s count up from this secret, so no client's can match them."""
         self._width = workers
         self._cells = _shared_numbers(workers * SLOTS_PER_WORKER * self._width)
+        self.occupants = _shared_numbers(workers * SLOTS_PER_WORKER)
+        """The number of each slot's connection at its home, until the home has seen it close."""
         # marks.py explains these three, which have an item for each worker.
         self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]
         self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)
@@ -72,7 +77,7 @@ class SharedIncoming(set[str]):
 
 
 def _shared_numbers(count: int) -> memoryview:
-    return memoryview(mmap.mmap(-1, 4 * count)).cast("i")
+    return memoryview(mmap.mmap(-1, 8 * count)).cast("q")
 
 
 _fence = Lock()

@@ -43,7 +43,7 @@ class Guests:
         requests: Requests,
         clients: Clients,
         worker: int,
-        seat: Callable[[int, int], None],
+        seat: Callable[[int, Arrived], None],
         bulletins: Bulletins,
         tell: Tell,
     ) -> None:
@@ -53,36 +53,38 @@ class Guests:
         self._by_origin: dict[Origin, _Guest] = {}
         self._by_number: dict[int, _Guest] = {}
         self._numbers = count(-1, -1)
-        self._early: set[Origin] = set()  # Their lanes came before their bulletins.
+        self._early: dict[int, dict[int, int]] = {home: {} for home in bulletins.read_through}
+        """By home and number, the lanes that came before their bulletins, with those serials."""
         self._leaving: dict[_Guest, int] = {}  # by when the lanes with their last words must come
         self._unsent_bytes = 0
 
     def read(self, home: int, bulletin: Bulletin, now: int) -> None:
+        early = self._early[home]
         for news in bulletin.news:
             origin = home, news.number
             if type(news) is Arrived:
-                if origin not in self._early:
+                if news.number not in early:
                     self._greet(origin, news, now)
-                self._early.discard(origin)
             elif guest := self._by_origin.get(origin):
                 if type(news) is Ponged:
                     self._time(guest.connection, news, now)
-                elif type(news) is Accepting and self._worker not in news.lanes:
+                elif type(news) is Accepting:
                     self._accept(guest.connection, news, now)
                 elif type(news) is Left and guest.connection.number < 0:
                     self._leaving[guest] = now + HELLO_WITHIN_NS
                     if self._worker not in news.lanes:
                         self._hang_up(guest, now)
+        self._early[home] = {number: at for number, at in early.items() if at > bulletin.serial}
         self._bulletins.answer(home, bulletin, now)
 
     def join(self, lane: Lane, stream: int, now: int) -> tuple[bytes, bool]:
         """Give a guest its lane. Returns what to write there, and whether to close it then."""
         origin = lane.home, lane.arrived.number
         if lane.bulletin > self._bulletins.read_through[lane.home]:
-            self._early.add(origin)
+            self._early[lane.home][lane.arrived.number] = lane.bulletin
+        if origin not in self._by_origin:
             self._greet(origin, lane.arrived, now)
-        if (guest := self._by_origin.get(origin)) is None:
-            return _STALLED_LINE, True
+        guest = self._by_origin[origin]
         connection, unsent = guest.connection, bytes(guest.unsent)
         self._forget(guest)
         if self._clients.connections.pop(connection.number, None) is None:
@@ -116,7 +118,7 @@ class Guests:
 
     def _greet(self, origin: Origin, arrived: Arrived, now: int) -> None:
         self._clients.open(number := next(self._numbers), arrived.made_at, now)
-        self._seat(number, arrived.slot)
+        self._seat(number, arrived)
         self._add(_Guest(origin, connection := self._clients.connections[number]))
         connection.take(arrived.hello, arrived.read_at, self._requests.handlers, now)
         del self._clients.outbox[connection]  # Its home has answered.

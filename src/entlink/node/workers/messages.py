@@ -36,8 +36,6 @@ class Accepting(_ClientNews):
 
     accept: Accept
     read_at: int
-    lanes: list[int]
-    """These workers get it on their lanes instead."""
 
 
 class Ponged(_ClientNews):
@@ -83,7 +81,7 @@ class Lane(_Message):
 
     home: int
     bulletin: int
-    """The serial of the bulletin that has `arrived`."""
+    """The reader's first bulletin with at least this serial has `arrived`, or else none has."""
     arrived: Arrived
     accepting: Accepting | None = None
 

@@ -5,10 +5,13 @@ They answer from their own orders, so nothing has to be stored. Of two claims th
 worker's wins.
 """
 
+from collections import Counter
 from dataclasses import dataclass
 from functools import partial
 
 from entlink.link.host import Host
+from entlink.model.counts import count_down
+from entlink.model.names import flow_of
 from entlink.model.orders import Reason
 from entlink.model.refusals import refusal
 from entlink.node.api.ordering import Ordering
@@ -18,7 +21,11 @@ from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import CheckName, NameChecked, Tell
+from entlink.node.workers.switchboard import STALLED
 from entlink.wire.client_messages import Order, Refused
+
+MAX_CLAIMS = 16_384
+"""So many of an application's claims may be unanswered. They outlast their connections."""
 
 
 @dataclass(slots=True)
@@ -43,6 +50,7 @@ class ClaimingOrdering(Ordering):
         self._link_of_request = host.link_of_request
         self._tell = tell
         self._claims: dict[str, _Claim] = {}
+        self._counts: Counter[str] = Counter()  # of those, by `node/application`
 
     def place(
         self,
@@ -54,6 +62,10 @@ class ClaimingOrdering(Ordering):
     ) -> None:
         claim = self._claims.get(name)
         if link and not claim and (others := self._whom_to_ask(name, connection, request)):
+            if self._counts[connection.flow] >= MAX_CLAIMS:
+                connection.reject(STALLED)
+                return
+            self._counts[connection.flow] += 1
             claim = self._claims[name] = _Claim(link, len(others))
             self._link_of_request[name] = link.end.link  # Other requests about the order now wait.
             for other in others:
@@ -86,6 +98,7 @@ class ClaimingOrdering(Ordering):
             self._links.use(claim.link.end.link)
             self._links.parking.retry(claim.link.end, name, now)
             del self._claims[name]
+            count_down(self._counts, flow_of(name))
 
     def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
         self._marks.mark(name)

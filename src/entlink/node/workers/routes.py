@@ -1,13 +1,14 @@
 """Which workers each request of one connection is for."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from functools import lru_cache
 
 from entlink.model.names import link_name, link_of, origin_of
 from entlink.model.recent import Recent
 from entlink.node.workers.division import Division
 from entlink.wire import client_messages as client
+from entlink.wire.program_messages import MoveQubit
 
 HELD_ORDERS = 8192
 """A connection's routes are kept for so many orders that await its verdict."""
@@ -49,7 +50,7 @@ class Routes:
             case client.Ack(name, peer=None):
                 return self._held.get(name) or self._left.get(name) or division.workers
             case client.Release(pairs):
-                return {division.worker_of(link) for link in {*map(link_of, pairs)}}
+                return self._of_pairs(pairs)
             case client.Verdict(name) | client.LetGo(name):
                 if route := self._held.pop(name):
                     self._left.put(name, route, 0)
@@ -61,6 +62,14 @@ class Routes:
                 return division.workers
         named: str | None = getattr(request, "peer", None)
         return (self._of_peer(named),) if named else division.workers
+
+    def movers_for(self, program: client.RunProgram) -> set[int]:
+        """The workers whose halves a program moves."""
+        moved = (each.qubit for each in program.operations if type(each) is MoveQubit)
+        return self._of_pairs(moved)
+
+    def _of_pairs(self, pairs: Iterable[str]) -> set[int]:
+        return {self._division.worker_of(link) for link in {*map(link_of, pairs)}}
 
     def _of_peer(self, peer: str) -> int:
         return _worker_of_peer(self._division, self._node, peer)

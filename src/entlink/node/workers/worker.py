@@ -17,7 +17,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.node import Node, Output
 from entlink.node.workers import messages
 from entlink.node.workers.board import SharedIncoming
-from entlink.node.workers.bulletins import Bulletins
+from entlink.node.workers.bulletins import Bulletins, OnceNoted
 from entlink.node.workers.guests import Guests
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import Greeting, Lane, Message
@@ -45,8 +45,11 @@ _decode = msgspec.json.Decoder(Message).decode
 class Streams(Protocol):
     """A worker relays at once, and not at the end of its turn, so its host gives it these."""
 
-    def dial(self, worker: int) -> int:
-        """Open a stream to that worker, and number it. One that fails is reported as closed."""
+    def dial(self, worker: int, client: int | None = None) -> int:
+        """Open a stream to that worker, and number it. One that fails is reported as closed.
+
+        All that is written to it arrives. The `client` of a lane is not read while that is full.
+        """
 
     def write(self, number: int, data: bytes) -> None: ...
 
@@ -234,9 +237,11 @@ class Worker(Node):
                 self._handlers[type(message)](self._senders[stream], message, now)
         self._unread[stream] = data[start:]
 
-    def _seat(self, number: int, slot: int) -> None:
+    def _seat(self, number: int, arrived: messages.Arrived) -> None:
         """Join a connection to what the other workers know of it."""
         connection, (worker, _, board) = self._clients.connections[number], self._share
+        slot, occupant = arrived.slot, arrived.number
+        connection.is_closed_elsewhere = lambda: board.occupants[slot] != occupant
         connection.incoming = incoming = SharedIncoming(board.counts(slot), worker, self._reserving)
         connection.incoming_elsewhere = incoming.elsewhere
 
@@ -252,8 +257,10 @@ class Worker(Node):
             for lane in homed.lanes.values():
                 del self._lanes[lane]
                 self.streams.close(lane)
-            self._free_slots.append(homed.opening.arrived.slot)
-            self._bulletins.add(messages.Left(number, [*homed.lanes]))
+            arrived = homed.opening.arrived
+            self._share.board.occupants[arrived.slot] = 0
+            self._free_slots.append(arrived.slot)
+            self._bulletins.add_leaving(arrived.hello.app, messages.Left(number, [*homed.lanes]))
 
 
 class _Client:
@@ -269,7 +276,9 @@ class _Client:
         self._connection = connection = home._clients.connections[number]
         self._sifted: list[bytes] | None = None
         routes = Routes(home._clients.config.name, home._share.division)
-        self.switchboard = Switchboard(connection, home._share.worker, routes, self)
+        self.switchboard = Switchboard(
+            connection, home._share.worker, routes, self, home._share.board.first_ref
+        )
 
     def sift(self, data: bytes, now: int) -> bytes:
         """What the client gets of the home lane's output. That follows the turn's commands."""
@@ -283,15 +292,16 @@ class _Client:
         if not home._free_slots:
             self._connection.reject(Error("busy", "this node has too many connections"))
             return
-        home._seat(self.number, slot := home._free_slots.popleft())
+        home._share.board.occupants[slot := home._free_slots.popleft()] = self.number
         arrived = messages.Arrived(self.number, slot, self._connection.made_at, hello, now)
+        home._seat(self.number, arrived)
         self.opening = Lane(home._share.worker, home._bulletins.serial, arrived)
         home._bulletins.add(arrived)
 
-    def spread_accept(self, accept: Accept, once_noted: Callable[[int], None], now: int) -> None:
+    def spread_accept(self, accept: Accept, workers: list[int], then: OnceNoted, now: int) -> None:
         assert self.opening is not None
-        self.opening.accepting = messages.Accepting(self.number, accept, now, [*self.lanes])
-        self._home._bulletins.add(self.opening.accepting, once_noted)
+        self.opening.accepting = accepting = messages.Accepting(self.number, accept, now)
+        self._home._bulletins.add_accept(self._connection.app, accepting, workers, then)
 
     def to_lane(self, worker: int, data: bytes, now: int) -> None:
         home = self._home

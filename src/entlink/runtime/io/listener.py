@@ -107,6 +107,8 @@ class _Connection:
     """The service is done with it: nothing more is read."""
     is_lent: bool = False
     """A thread is answering its TLS greeting, so nothing is read or written meanwhile."""
+    is_held_up: bool = False
+    """What it has said has yet to be passed on, so nothing is read meanwhile."""
 
     @property
     def awaits_handshake(self) -> bool:
@@ -157,7 +159,6 @@ class ClientListener(metaclass=Slotted):
         self._strangers = _Party()
         self._parties = defaultdict(_Party, {"": self._strangers})
         self._queued: dict[_Party, None] = {}
-        self._unsent_bytes = 0
         self._lingering: deque[tuple[int, _Connection]] = deque()
         self._gone: list[int] = []
         self._handshakers: list[SideThread[_Answered]] = []
@@ -233,7 +234,7 @@ class ClientListener(metaclass=Slotted):
         if connection.closing:
             if events & (EPOLLHUP | EPOLLERR):
                 self._drop(connection)
-        elif connection.is_lent:
+        elif connection.is_lent or connection.is_held_up:
             return
         elif events & _HUNG_UP and connection.awaits_handshake:
             self._drop(connection)  # It has tired of waiting, here or before it was accepted.
@@ -293,7 +294,7 @@ class ClientListener(metaclass=Slotted):
             del party.queue[connection]
             self._rewatch(connection)
         data, start = connection.unread or self._read(connection), 0
-        while start < len(data):
+        while start < len(data) and not connection.is_held_up:
             end = data.find(b"\n", start) + 1 or len(data)
             self._service.client_data(connection.number, data[start:end], now_ns())
             start = end
@@ -304,7 +305,7 @@ class ClientListener(metaclass=Slotted):
         party.took_ns += took_ns
         party.allowance.charge(took_ns, now_ns())
         has_more = connection.unread or (connection.tls and connection.tls.ended)
-        if has_more and connection.number in self._connections:
+        if has_more and connection.number in self._connections and not connection.is_held_up:
             self._enqueue(connection)
 
     def _move(self, connection: _Connection, party: _Party) -> None:
@@ -352,27 +353,27 @@ class ClientListener(metaclass=Slotted):
         if sent == len(data):
             return
         connection.unsent += memoryview(data)[sent:]
-        self._count_unsent(connection, len(data) - sent)
+        connection.party.unsent_bytes += len(data) - sent
         if not waiting:
             self._rewatch(connection)
+        self._limit_unsent(connection)
+
+    def _limit_unsent(self, connection: _Connection) -> None:
         if len(connection.unsent) > MAX_UNSENT_BYTES:
             self._drop_unread(connection)
-        while self._unsent_bytes > MAX_UNSENT_BYTES_IN_ALL:
-            heaviest = max(self._parties.values(), key=lambda party: party.unsent_bytes)
+        parties = self._parties.values()
+        while sum(party.unsent_bytes for party in parties) > MAX_UNSENT_BYTES_IN_ALL:
+            heaviest = max(parties, key=lambda party: party.unsent_bytes)
             self._drop_unread(max(heaviest.members, key=lambda member: len(member.unsent)))
 
     def _drop_unread(self, connection: _Connection) -> None:
         log.warning("dropped a client that left %d bytes unread", len(connection.unsent))
         self._drop(connection)
 
-    def _count_unsent(self, connection: _Connection, size: int) -> None:
-        self._unsent_bytes += size
-        connection.party.unsent_bytes += size
-
     def _flush(self, connection: _Connection) -> None:
         sent = self._try_send(connection, connection.unsent)
         del connection.unsent[:sent]
-        self._count_unsent(connection, -sent)
+        connection.party.unsent_bytes -= sent
         if not connection.unsent:
             self._rewatch(connection)
 
@@ -387,7 +388,7 @@ class ClientListener(metaclass=Slotted):
 
     def _rewatch(self, connection: _Connection) -> None:
         reading = 0 if connection.closing else EPOLLIN
-        if connection.is_lent or connection in connection.party.queue:
+        if connection.is_lent or connection.is_held_up or connection in connection.party.queue:
             reading = EPOLLET | EPOLLRDHUP  # or else a hang-up would be reported at every turn
         writing = EPOLLOUT if connection.unsent else 0
         self._loop.change(connection.stream.fileno(), reading | writing)
@@ -401,7 +402,6 @@ class ClientListener(metaclass=Slotted):
         self._loop.forget(connection.stream.fileno())
         connection.stream.close()
         self._leave_party(connection)
-        self._unsent_bytes -= len(connection.unsent)
         connection.unsent.clear()
         connection.tls = None
         if not connection.closing:

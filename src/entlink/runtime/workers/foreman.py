@@ -69,7 +69,7 @@ class Foreman:
         folder = layout.node_disk(settings.name)
         self._disk_lock = disk_swap.lock(folder)  # It is held until the last worker has ended.
         division = ledgers.division_in(folder)
-        board = Board(len(division.starts))
+        board = Board(len(division.starts), os.urandom)
         # They stay open here too, because the kernel renumbers the rest when one of them closes.
         self._sockets = open_sockets(listening_address(settings.address), division)
         run = os.open(layout.run, os.O_PATH | os.O_DIRECTORY)  # A socket's path must be short.

@@ -1,17 +1,25 @@
-"""A worker's stream sockets: its clients' connections, and those to and from the other workers."""
+"""A worker's stream sockets: its clients' connections, and those to and from the other workers.
+
+What a worker writes to a stream that it has dialled is never dropped. A full lane holds its client
+up, and the core keeps its own messages within bounds.
+"""
 
 import os
 import signal
 import socket
 import ssl
+from collections import defaultdict
 from contextlib import suppress
 from select import EPOLLIN
 
 from entlink.node.workers.worker import WORKERS, Worker
-from entlink.runtime.io.listener import MAX_CONNECTIONS, ClientListener, _Connection
+from entlink.runtime.io.listener import MAX_CONNECTIONS, ClientListener, _Connection, _Party
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.linux import now_ns
 
+MAX_LANE_BYTES = 1 << 20
+MAX_APPLICATION_BYTES = 16 << 20
+"""Once an application's lanes have so much unsent, each one that has any is full."""
 _ACCEPTS_PER_TURN = 64
 _RELAYED_BYTES_PER_TURN = 64 * 1024
 
@@ -42,10 +50,16 @@ class WorkerStreams(ClientListener):
         super().__init__(loop, listening, worker, tls, worker.application_of)
         self._worker = worker
         self._door, self._door_paths = door, door_paths
-        self._dialled: set[int] = set()
+        self._doorway = _Party()
+        """The streams from other workers that have yet to say what they are."""
+        self._dialled: dict[int, _Connection | None] = {}  # with each lane's client
+        self._senders = defaultdict[str, _Party](_Party)  # They have those, by application.
+        self._full_lanes: dict[_Connection, set[_Connection]] = {}  # by client
+        self._finished: set[_Connection] = set()
+        """These lanes close once their clients' last words are sent."""
         loop.watch(door.fileno(), self._let_in)
 
-    def dial(self, worker: int) -> int:
+    def dial(self, worker: int, client: int | None = None) -> int:
         stream = None
         try:
             stream = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
@@ -57,8 +71,21 @@ class WorkerStreams(ClientListener):
             self.wake_at = 0
             return number
         self._capacity += 1
-        self._dialled.add(number := self._adopt(stream, None, self._parties[WORKERS]))
+        sender = self._senders[self._application_of(client) if client else WORKERS]
+        number = self._adopt(stream, None, sender)
+        self._dialled[number] = self._connections.get(client or 0)
         return number
+
+    def write(self, number: int, data: bytes) -> None:
+        if (known := self._connections.get(number)) and known.party is self._doorway:
+            self._move(known, self._parties[self._application_of(number)])
+        super().write(number, data)
+
+    def close(self, number: int) -> None:
+        if number in self._dialled and (lane := self._connections[number]).unsent:
+            self._finished.add(lane)
+        else:
+            super().close(number)
 
     def worker_lost(self) -> None:
         signal.raise_signal(signal.SIGTERM)
@@ -68,7 +95,7 @@ class WorkerStreams(ClientListener):
             for _ in range(_ACCEPTS_PER_TURN):
                 stream, _ = self._door.accept()
                 self._capacity += 1
-                self._worker.worker_connected(self._adopt(stream, None, self._strangers))
+                self._worker.worker_connected(self._adopt(stream, None, self._doorway))
 
     def _serve(self, connection: _Connection, events: int) -> None:
         """What another worker has for a client waits for no turn, as its pairs are decaying."""
@@ -81,8 +108,45 @@ class WorkerStreams(ClientListener):
         else:
             super()._serve(connection, events)
 
+    def _limit_unsent(self, connection: _Connection) -> None:
+        if connection.number not in self._dialled:
+            super()._limit_unsent(connection)
+        elif (client := self._dialled[connection.number]) and (
+            len(connection.unsent) > MAX_LANE_BYTES
+            or connection.party.unsent_bytes > MAX_APPLICATION_BYTES
+        ):
+            self._full_lanes.setdefault(client, set()).add(connection)
+            self._hold_up(client, True)
+
+    def _flush(self, connection: _Connection) -> None:
+        super()._flush(connection)
+        if connection.number in self._dialled and not connection.unsent:
+            self._note_empty(connection)
+            if connection in self._finished:
+                self.close(connection.number)
+
+    def _note_empty(self, lane: _Connection) -> None:
+        client = self._dialled.get(lane.number)
+        if client and (full := self._full_lanes.get(client)):
+            full.discard(lane)
+            if not full:
+                del self._full_lanes[client]
+                self._hold_up(client, False)
+
+    def _hold_up(self, client: _Connection, is_held_up: bool) -> None:
+        client.is_held_up = is_held_up
+        if client.closing or client.number not in self._connections:
+            return
+        if is_held_up:
+            client.party.queue.pop(client, None)
+            self._rewatch(client)
+        else:
+            self._enqueue(client)
+
     def _drop(self, connection: _Connection) -> None:
         if connection.number in self._connections and connection.stream.family == socket.AF_UNIX:
             self._capacity -= 1
-            self._dialled.discard(connection.number)
+            self._note_empty(connection)
+            self._dialled.pop(connection.number, None)
+            self._finished.discard(connection)
         super()._drop(connection)

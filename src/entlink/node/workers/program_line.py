@@ -1,0 +1,50 @@
+"""One connection's programs, while they wait at its home.
+
+A program must not overtake a rotation or release of its halves, which takes another lane. So such a
+lane first answers an *echo*. A program also waits for earlier ones that name its qubits.
+"""
+
+from collections.abc import Callable, Sized
+from typing import NamedTuple
+
+from entlink.wire.client_messages import RunProgram
+from entlink.wire.program_messages import qubits_of
+
+Echo = Sized
+"""It is empty once its lane has answered."""
+
+
+class _Waiting(NamedTuple):
+    line: bytes
+    names: set[str]
+    echoes: list[Echo]
+
+
+class ProgramLine:
+    def __init__(self) -> None:
+        self.touched: set[int] = set()
+        """These lanes have been sent a request about qubits since their last echo."""
+        self._echoes: dict[int, Echo] = {}  # each lane's last
+        self._waiting: list[_Waiting] = []
+
+    def __len__(self) -> int:
+        return len(self._waiting)
+
+    def add(
+        self, program: RunProgram, line: bytes, movers: set[int], echo: Callable[[int], Echo]
+    ) -> None:
+        """`movers` are the lanes of its halves, and `echo` sends an echo down one."""
+        self._echoes |= {worker: echo(worker) for worker in sorted(movers & self.touched)}
+        self.touched -= movers
+        names = {name for operation in program.operations for name in qubits_of(operation)}
+        self._waiting.append(_Waiting(line, names, [self._echoes.get(each, ()) for each in movers]))
+
+    def take_ready(self) -> list[bytes]:
+        waiting, self._waiting, ready, named = self._waiting, [], [], set[str]()
+        for each in waiting:
+            if any(each.echoes) or not named.isdisjoint(each.names):
+                self._waiting.append(each)
+                named |= each.names
+            else:
+                ready.append(each.line)
+        return ready

@@ -1,0 +1,160 @@
+"""A worker that stands still holds up only what concerns it, and costs the others little."""
+
+import math
+
+import pytest
+
+from entlink.node.workers import answers, bulletins, names, switchboard
+from tests.support.processors import Programmer, op
+from tests.support.virtual import key
+from tests.virtual.test_programs import stored
+from tests.virtual.test_workers import HUB, acknowledged_raw, client_at, how, order, star
+
+LONG_SENDERS = [f"{number:064}/{'a' * 64}/{'k' * 64}" for number in range(256)]
+
+
+@pytest.fixture
+def cluster():
+    return star(fidelity=1.0, decay_ms=1e12)
+
+
+def worker(cluster, peer):
+    return cluster.nodes[HUB].worker_of(peer)
+
+
+def pause(cluster, peer, for_s):
+    cluster.inject("pause", HUB, for_s=for_s, value=worker(cluster, peer).index + 1)
+
+
+def test_it_is_sent_no_news_of_clients_that_came_and_went_meanwhile(cluster, monkeypatch):
+    cluster.app(HUB, "raw").kill()
+    paused, sent = worker(cluster, "a"), []
+    read = paused.stream_data
+    monkeypatch.setattr(paused, "stream_data", lambda *both: sent.append(both[1]) or read(*both))
+    pause(cluster, "a", 3)
+    for number in range(100):
+        client = client_at(cluster, worker(cluster, "z").index, f"c{number}")
+        client.send("accept", ref=1, senders=["a/raw", *LONG_SENDERS[1:]])
+        cluster.run(0.01)
+        if number < 99:
+            client.close()
+    assert sum(map(len, sent)) < bulletins.MAX_UNNOTED * 65_536
+    cluster.run_until(lambda: client.of_type("ok"))
+    cluster.run(1)
+    placed = acknowledged_raw(cluster, "a")
+    cluster.run(0.01)
+    assert [each["order"] for each in client.of_type("incoming")] == [placed.name]
+
+
+def test_one_applications_accepts_do_not_keep_anothers_waiting(cluster):
+    crowd = [client_at(cluster, 0, f"c{number}") for number in range(30)]
+    modest = client_at(cluster, 0, app="app")
+    for client in crowd:
+        client.send("accept", ref=1, senders=LONG_SENDERS)
+    cluster.run(0.001)
+    assert how(modest.answer_to(modest.line("accept", ref=1, senders=["*"]))) == "ok"
+    assert sum(bool(client.of_type("ok")) for client in crowd) < 10
+    cluster.run(1)
+    assert all(client.of_type("ok") for client in crowd)
+
+
+def test_the_last_words_of_a_client_that_it_never_heard_of_reach_it(cluster):
+    home, placed = worker(cluster, "z").index, cluster.app(HUB, "raw").order("a", key(4000))
+    cluster.run_until(lambda: placed.chance)
+    pause(cluster, "a", 0.5)
+    for number in range(2 * bulletins.MAX_UNNOTED):
+        client = client_at(cluster, home, f"c{number}")
+    client.send("cancel", ref=1, order=placed.name, peer="a")
+    client.close()
+    cluster.run(1)
+    assert placed.outcome.reason == "cancelled"
+    assert not any(worker(cluster, "a").node._guests._early.values())
+
+
+def test_a_first_accept_holds_up_no_order_on_another_link(cluster):
+    client = client_at(cluster, worker(cluster, "z").index)
+    pause(cluster, "a", 5)
+    client.write(client.line("accept", ref=1, senders=["*"]))
+    client.write(order(client, "z", "raw-1") + order(client, "b", "raw-2"))
+    cluster.run(1)
+    assert len({each["order"] for each in client.of_type("measured_pairs")}) == 2
+    assert not client.of_type("ok")
+
+
+def test_a_program_waits_only_for_the_workers_of_its_own_qubits(cluster):
+    client = client_at(cluster, worker(cluster, "z").index, kind=Programmer, app="app")
+    ((far, move_far),), ((near, move),) = stored(cluster, HUB, "a"), stored(cluster, HUB, "z")
+    pause(cluster, "a", 1)
+    flip = {"type": "rotate", "pair": far, "axis": "x", "angle": math.pi}
+    client.send("operate", ref=100, actions=[flip])
+    waiting = client.submit(move_far), client.submit(op("measure", far))
+    began = cluster.loop.now
+    assert None not in client.run(move, op("measure", near))
+    assert cluster.loop.now - began < 0.5e9
+    assert None not in [result for ref in waiting for result in client.answer(ref)]
+
+
+def test_a_program_that_needs_it_is_refused_and_keeps_its_half(cluster):
+    client = client_at(cluster, worker(cluster, "z").index, kind=Programmer, app="app")
+    ((_, move),) = stored(cluster, HUB, "a")
+    pause(cluster, "a", 2.5)
+    assert client.run(move)["code"] == "busy"
+    assert client.run(move) == [0]
+
+
+def test_look_ups_that_need_no_answer_from_it_do_not_count_as_waiting(cluster, monkeypatch):
+    monkeypatch.setattr(switchboard, "MAX_WAITING", 10)
+    client = client_at(cluster, worker(cluster, "z").index, app="app")
+    placed = cluster.app(HUB).order("z", key(4000))
+    cluster.run_until(lambda: placed.chance)
+    pause(cluster, "a", 1)
+    for ref in range(20):
+        found = client.answer_to(client.line("look_up", ref=ref, order=placed.name))
+        assert (found["ref"], found["state"]) == (ref, "running")
+    cluster.run(2)
+    assert len(client.of_type("status")) == 20
+
+
+def test_the_ids_that_await_it_are_bounded_although_their_clients_leave(cluster, monkeypatch):
+    monkeypatch.setattr(names, "MAX_CLAIMS", 5)
+    pause(cluster, "a", 1)
+    cluster.run(0.01)
+    cluster.nodes[HUB].board.copying[worker(cluster, "a").index] = 1
+    for number in range(10):
+        client = client_at(cluster, worker(cluster, "z").index, f"c{number}")
+        client.write(order(client, "z", f"o{number}"))
+        client.close()
+    cluster.run(0.1)
+    assert len(worker(cluster, "z").node._names._claims) == 5
+
+
+def test_no_worker_gives_an_order_to_a_receiver_that_has_closed(cluster, monkeypatch):
+    cluster.app(HUB, "raw").kill()
+    first, successor = (client_at(cluster, worker(cluster, "z").index, name) for name in "12")
+    for client in first, successor:
+        client.answer_to(client.line("accept", ref=1, senders=["*"]))
+    monkeypatch.setattr(bulletins, "_PAUSE_PER_READER_NS", 10**8)
+    client_at(cluster, worker(cluster, "z").index, "news")
+    first.close()
+    cluster.run(0.001)
+    placed = acknowledged_raw(cluster, "a")
+    cluster.run(0.01)
+    assert [each["order"] for each in successor.of_type("incoming")] == [placed.name]
+
+
+def test_an_error_in_one_switchboard_closes_only_its_connection(cluster, monkeypatch, caplog):
+    unlucky, other = client_at(cluster, 0, "unlucky"), client_at(cluster, 0)
+    with monkeypatch.context() as planted:
+        planted.setattr(answers, "joined", lambda *_: [][0])
+        assert unlucky.answer_to(unlucky.line("get_links", ref=1))["code"] == "busy"
+    assert how(other.answer_to(other.line("get_links", ref=1))) == "links"
+    assert unlucky.closed and "IndexError" in caplog.text
+
+
+def test_a_hello_that_waited_in_it_does_not_end_the_clients_later_connection(cluster):
+    pause(cluster, "a", 0.5)
+    cluster.run(0.01)
+    given_up, live = (client_at(cluster, worker(cluster, peer).index) for peer in "az")
+    cluster.run(1)
+    assert given_up.closed and not live.closed
+    assert how(live.answer_to(order(live, "a"))) == "acknowledged"
