@@ -120,6 +120,18 @@ def test_a_backup_that_gives_up_on_a_paused_worker_lets_the_others_go_on(cluster
     assert command(layout, "backup", HUB, tmp_path / "backup") == 0
 
 
+def test_a_backup_that_awaits_a_paused_worker_holds_up_no_other(cluster):
+    layout = cluster.layout
+    paused = next(p for p in workers(cluster) if Path(f"/proc/{p}/comm").read_text() == "a+0\n")
+    os.kill(paused, signal.SIGSTOP)
+    with closing(desk.call(layout, HUB, desk.Question("stand_still", 600))) as backup:
+        assert backup.receive(0.5) is None
+        answer = desk.ask(layout, "a+1", desk.Question("report"), PATIENCE_S)
+        os.kill(paused, signal.SIGCONT)
+        assert answer and backup.answer(PATIENCE_S)
+        assert desk.ask(layout, "a+1", desk.Question("report"), 0.2) is None
+
+
 def test_a_reload_reaches_every_worker(cluster, capsys):
     layout, pids = cluster.layout, workers(cluster)
     changes.remove_link(layout, "a:c")

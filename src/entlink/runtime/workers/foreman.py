@@ -10,6 +10,7 @@ import os
 import select
 import signal
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import closing
 from functools import partial
@@ -38,6 +39,7 @@ from entlink.runtime.workers.ports import open_sockets
 from entlink.runtime.workers.streams import open_door
 
 _STOP_WITHIN_S = control.STOP_GRACE_S - 1
+_STILL_WITHIN_S = 0.1
 
 log = logging.getLogger(__name__)
 
@@ -109,9 +111,16 @@ class Foreman:
         return None
 
     def rest(self, at_most_s: float) -> None:
-        self._standing_still = self._call_all(Question("stand_still", at_most_s))
-        for caller in self._standing_still:
-            self._answer_of(caller)
+        """No worker stands still for long while another has yet to. A slow disk needs patience."""
+        until_s, patience_s = time.monotonic() + at_most_s, _STILL_WITHIN_S
+        while time.monotonic() < until_s:
+            self._ask_all(Question("report"))
+            self._standing_still = self._call_all(Question("stand_still", at_most_s))
+            by_s = time.monotonic() + patience_s
+            if all(caller.answer(by_s - time.monotonic()) for caller in self._standing_still):
+                return
+            self._let_go_on()
+            patience_s *= 2
 
     def follow(self, timeline: Timeline) -> None:
         self._signal_all(control.READ_SCHEDULE)
