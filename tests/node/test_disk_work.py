@@ -14,6 +14,13 @@ from entlink.wire import records
 from tests.support.virtual import ONE_PAIR, link, run_to_end
 
 
+def checkpoint(log, entries):
+    log.checkpoint(entries.copy, 0)
+    while job := log.begin_job(0):
+        job()
+        log.end_sync(None, 0)
+
+
 def test_a_busy_node_makes_no_sync_that_nobody_waits_for():
     cluster = Cluster([link()], seed=1)
     before = [node.syncs for node in cluster.nodes.values()]
@@ -41,7 +48,7 @@ def test_an_archiving_asks_for_no_sync_but_is_followed_by_a_checkpoint():
     log = SharedLog(DiskLedger(MemoryDisk(), retention_s=3600), Load(), 0)
     log.begin_sync(0)()
     log.end_sync(None, 0)
-    log.checkpoint([], 0)
+    checkpoint(log, [])
     ticket = records.Ticket("a/app/1", "app", ONE_PAIR, (), 1.0)
     record = records.Record(ticket, 0.99, 1, 1, 0, records.Seat())
     log.append("a:b", records.OrderArchived(2, record), urgent=False)
@@ -65,7 +72,7 @@ def test_a_long_history_is_archived_a_little_at_a_time_as_it_arrives(monkeypatch
         )
         record.cursors, record.verdict = (done, done), records.RecordedVerdict("fulfilled")
         book.apply(records.OrderArchived(stamp + 2, record))
-    SharedLog(ledger, Load(), 0).checkpoint([("a:b", entry) for entry in book.snapshot()], 0)
+    checkpoint(SharedLog(ledger, Load(), 0), [("a:b", entry) for entry in book.snapshot()])
 
     sizes, add = [], Archive.add
     monkeypatch.setattr(Archive, "add", lambda own, rows: sizes.append(len(rows)) or add(own, rows))

@@ -30,7 +30,6 @@ def refuse(thread):
     raise RuntimeError("can't start new thread")
 
 threading.Thread.start = refuse
-Node.may_block_on_sync = False
 sys.exit(main())
 """
 

@@ -16,6 +16,18 @@ def finish(ledger, work):
     ledger.end_sync(True)
 
 
+def checkpoint(cluster, node):
+    """Have a virtual node make one now."""
+    process = cluster.nodes[node]
+    log = process.node.links.log
+    while log.is_writing:
+        cluster.run(0.0001)
+    process.node.checkpoint(now := process.now())
+    while job := log.begin_job(now):
+        job()
+        log.end_sync(None, now)
+
+
 def flip_bits(paths, rng, bits):
     """In place, as a running node may have them open. Each file is as likely as its used part."""
     paths = sorted(paths)

@@ -8,7 +8,9 @@ from random import Random
 
 import pytest
 
+from entlink.node.workers.division import Division
 from entlink.runtime.supervision import disks
+from entlink.runtime.workers import ledgers
 from entlink.storage.directory import DATABASE, Directory
 from entlink.storage.disk import ForeignDisk
 from entlink.storage.interface import DiskError
@@ -97,6 +99,32 @@ def test_an_archive_that_cannot_be_read_waits_for_a_later_start(hub, tmp_path, m
         patch.setattr(Directory, "read", read_or_fail)
         convert_folder(hub)
     assert converted(hub) == expected
+
+
+def test_a_conversion_that_has_no_room_gives_back_what_it_took(hub, monkeypatch):
+    disk = MemoryDisk()
+    disk.restore({path.name: path.read_bytes() for path in hub.iterdir()})
+    before = sum(map(disk.size, disk.names()))
+    disk.capacity = before + 60_000
+    monkeypatch.setattr(upgrade, "Directory", lambda _: disk)
+    with pytest.raises(DiskError, match="full"):
+        upgrade.convert_ledger(hub)
+    assert sum(disk.size(name) for name in disk.names() if ".index" not in name) <= before
+
+
+@pytest.mark.parametrize("name", [HUB, "ledger-4/a", "hub-1.2/a"])
+def test_a_disk_that_is_copied_back_over_later_workers_ledgers_counts(name, tmp_path):
+    expected = converted(shutil.copytree(FIXTURES / name, tmp_path / "alone"))
+    folder, halves = (
+        shutil.copytree(FIXTURES / "stored-4/a", tmp_path / "a"),
+        Division((0, 1 << 31)),
+    )
+    convert_folder(folder)
+    ledgers.divide(folder, halves, "")
+    shutil.copytree(FIXTURES / name, folder, dirs_exist_ok=True)
+    convert_folder(folder)
+    ledgers.divide(folder, Division(), "")
+    assert converted(folder) == expected and [*folder.glob("replaced-1/*/log.0")]
 
 
 def test_another_nodes_disk_is_left_untouched(hub):

@@ -11,6 +11,7 @@ from entlink.lab.virtual.process import Step
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from entlink.wire.records import Forgotten
+from tests.support.ledgers import checkpoint
 from tests.support.raw_client import RawClient
 from tests.support.virtual import (
     ONE_PAIR,
@@ -69,7 +70,7 @@ def test_an_end_that_lacks_an_order_older_than_the_retention_time_does_not_end_i
     outlast_retention(cluster, "b")
     (only,) = cluster.nodes["b"].node._links
     only.end.replica.save(Forgotten(order.name), urgent=True)
-    cluster.nodes["b"].node.checkpoint(cluster.nodes["b"].now())
+    checkpoint(cluster, "b")
     cluster.inject("kill", "b", for_s=0.1)
     assert run_to_end(cluster, order, within_s=200) == ["fulfilled"]
 

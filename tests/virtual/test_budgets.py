@@ -1,20 +1,18 @@
 """What each kind of order may cost. benchmarks/order_cost.py shows where it goes.
 
 An order is synced twice at each end: when it is admitted, and before anyone is told its outcome.
-If its clients are patient, the second sync is that of the next order.
 """
 
 import sys
 
 import pytest
 
-from benchmarks.order_cost import BUSY_GAP_S, KINDS, each_order, each_set
+from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
-    "set": (36_500, 4_200, 24.5, 28, 4.1),
-    "patient set": (32_500, 4_000, 21, 24.5, 2.1),
+    "set": (37_000, 4_200, 24.5, 28, 4.1),
     "one by one": (40_500, 5_200, 28, 32.5, 4.1),
-    "single": (35_500, 2_800, 23, 26.5, 4.1),
+    "single": (36_000, 2_800, 23, 26.5, 4.1),
     "measured": (60_000, 13_000, 48, 50, 8.5),
     "refused": (4_600, 100, 2, 2, 0),
 }
@@ -24,7 +22,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagra
 @pytest.mark.parametrize("kind", BUDGETS)
 def test_an_order_keeps_to_its_budget(kind):
     service, simulator, wake_ups, datagrams, syncs = BUDGETS[kind]
-    cost = each_order(KINDS[kind]) if kind in KINDS else each_order(KINDS["set"], True, BUSY_GAP_S)
+    cost = each_order(KINDS[kind])
     assert cost["node turns"] + cost["station turns"] <= wake_ups
     assert cost["datagrams"] <= datagrams
     assert cost["syncs"] <= syncs

@@ -9,7 +9,7 @@ from entlink.runtime.setup import plan_network
 from entlink.storage.interface import DiskError
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
-from tests.support.virtual import key, link, run_to_end
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 EITHER_DISK = pytest.mark.parametrize("node", "ab")
 
@@ -61,6 +61,34 @@ def test_a_slow_disk_is_named_to_the_operator(node, caplog):
         "refusing orders",
         "the disk works again",
     ]
+
+
+@EITHER_DISK
+@pytest.mark.parametrize("write", ["sync", "checkpoint"])
+def test_a_write_that_does_not_end_is_named_at_both_ends(node, write, caplog):
+    cluster = Cluster([link()])
+    process = cluster.nodes[node]
+    assert answers(cluster, 1) == {"fulfilled"}
+    cluster.run(15)
+    process.slow_syncs_ns.append(200_000 * MS)
+    if write == "sync":
+        answers(cluster, 1)
+    cluster.run(3 if write == "sync" else 50)
+    assert answers(cluster, 2) == {("disk_trouble", None)}
+    assert "has not ended" in cluster.inspect(node).disk_trouble and "has not ended" in caplog.text
+    process.slow_syncs_ns.clear()
+    cluster.run(200)
+    assert cluster.inspect(node).disk_trouble is None
+
+
+def test_a_pause_during_a_sync_is_not_blamed_on_the_disk(caplog):
+    cluster = Cluster([link()])
+    cluster.inject("disk_slow", "a", for_s=0.05, value=100)
+    cluster.app("a").order("b", ONE_PAIR)
+    cluster.run(0.02)
+    cluster.inject("pause", "a", for_s=5)
+    cluster.run(6)
+    assert "disk" not in caplog.text
 
 
 @EITHER_DISK

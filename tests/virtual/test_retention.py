@@ -70,7 +70,7 @@ def test_an_idle_node_drops_its_archive():
     cluster.run(60 + 80 + 5)
     for name, node in cluster.nodes.items():
         assert look_up(cluster, name, order.name).state == "unknown"
-        assert sorted(node.disk.names()) == ["log.0", "log.1"]
+        assert sorted(node.disk.names()) == ["log.0", "log.1", "synced"]
 
 
 @pytest.mark.parametrize("crashes", [False, True])

@@ -22,6 +22,7 @@ from entlink.wire.channel import KEEPALIVE_NS
 from entlink.wire.records import Notes
 from entlink.wire.usage import DAY_S, HOUR_NS, Figures
 from tests.support.defects import wrap
+from tests.support.ledgers import checkpoint
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_archive_copy import end_of, filed
 
@@ -63,9 +64,7 @@ def restart(cluster, **disks):
 
 
 def checkpointed(cluster, node):
-    cluster.run_until(lambda: cluster.nodes[node]._writing is None)
-    cluster.run(0.0001)
-    cluster.nodes[node].node.checkpoint(cluster.nodes[node].now())
+    checkpoint(cluster, node)
     return cluster.nodes[node].disk.snapshot()
 
 

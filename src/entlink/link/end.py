@@ -83,7 +83,7 @@ class End(metaclass=Slotted):
         self.book = Book(
             self.link, node, host.log.ledger, host.link_of_order, lambda: host.wall_ns()
         )
-        self.hold_times = HoldTimes(self.book, host.log.ledger, self.peer, leads=self.leads)
+        self.hold_times = HoldTimes(self.book, host.log, self.peer, leads=self.leads)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
         self.peer_word = PeerWord(self.replica, self.peer)

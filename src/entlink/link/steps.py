@@ -14,16 +14,12 @@ from functools import partial
 
 from entlink.link import recovery
 from entlink.link.end import End
-from entlink.link.history import rules
 from entlink.link.history.entries import Removed
-from entlink.link.history.replica import LATER, SERVING
+from entlink.link.history.replica import LATER
 from entlink.link.order import LinkOrder
 from entlink.link.role import Handler
-from entlink.model.limits import LAZY_SYNC_NS
 from entlink.model.slot import HANDOVER_LIMIT_NS
-from entlink.model.time import MS
-from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import ArchiveBacklog, Hurry, Merged, Summary, Synced
+from entlink.wire.peer_messages import ArchiveBacklog, Merged, Summary, Synced
 from entlink.wire.records import (
     RECEIVER,
     Accepted,
@@ -36,21 +32,16 @@ from entlink.wire.records import (
     RecordedVerdict,
 )
 
-_REST_NS = LAZY_SYNC_NS - 100 * MS, LAZY_SYNC_NS - 50 * MS
-"""By side: an end hurries a verdict just before its log would wake it to sync that anyway."""
-
 
 class Steps:
     def __init__(self, end: End) -> None:
         self._end = end
         self._replica = end.replica
-        self._hurried_at = 0
 
     def handlers(self) -> dict[type, Handler]:
         catch_up = partial(recovery.catch_up, self._end)
         return {
             Synced: self._on_synced,
-            Hurry: self._on_hurry,
             Acked: self._on_acked,
             Decided: self._on_decided,
             **dict.fromkeys((Accepted, OrderArchived, Noted), self._on_news),
@@ -82,30 +73,10 @@ class Steps:
             if end.leads and order.record.commits:  # The second one leaves the lead nothing to do.
                 end.role.advance(order, now)
 
-    def decide(
-        self, order: LinkOrder, verdict: RecordedVerdict, now: int, *, is_patient: bool
-    ) -> None:
-        """Publish the verdict of the order's holder.
-
-        A verdict that rests still goes to the peer at once, so that it outlives either machine.
-        """
-        replica, decided = self._replica, Decided(order.name, verdict)
-        is_unawaited = is_patient and order.is_receiver_patient and replica.state is SERVING
-        if is_unawaited and order.is_ordinary and rules.is_usual(order.record, decided):
-            replica.publish(Decided(order.name, verdict, may_rest=True), Pace.ONCE)
-        else:
-            order = replica.publish(decided, replica.with_sync()) or order
-        self._decided(order, now)
-
-    def _end_rest(self, order: LinkOrder, now: int) -> None:
-        if order.name in self._replica.resting:
-            self._replica.hurry(Pace.ONCE)
-            self._take_safe_facts(now)
-
-    def _on_hurry(self, hurry: Hurry, now: int) -> None:
-        self._hurried_at = now
-        self._replica.peer_hurries(hurry)
-        self._take_safe_facts(now)
+    def decide(self, order: LinkOrder, verdict: RecordedVerdict, now: int) -> None:
+        """Publish the verdict of the order's holder."""
+        decided, replica = Decided(order.name, verdict), self._replica
+        self._decided(replica.publish(decided, replica.with_sync()) or order, now)
 
     def _on_news(self, fact: Fact, now: int) -> None:
         if (order := self._replica.receive(fact)) and not order.is_ordinary:
@@ -137,8 +108,6 @@ class Steps:
         self._end.watch.forget(order)
         if not order.is_ordinary:
             self._end.changed(order, now)
-        elif order.name in self._replica.resting:
-            self._end.alarms[self._end_rest, order] = now + _REST_NS[order.side]
 
     def _on_synced(self, synced: Synced, now: int) -> None:
         self._replica.synced_there(synced)
@@ -159,11 +128,11 @@ class Steps:
                     end.changed(order, now)
                 elif stamp:
                     end.applications.announce(order, now)
-                else:
-                    tell_by = end.alarms.pop((self._end_rest, order), 0)
-                    is_awaited = tell_by - _REST_NS[order.side] <= self._hurried_at
-                    end.applications.fulfilled(order, 0 if is_awaited else tell_by)
+                elif type(fact) is Decided and fact.verdict.state == "fulfilled":
+                    end.applications.fulfilled(order, 0)
                     end.role.advance(order, now)
+                else:
+                    end.changed(order, now)
             if stamp in end.grants.queue:
                 self._arm(stamp, now)
         if replica.awaits_peer:

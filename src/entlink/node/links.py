@@ -104,11 +104,11 @@ class NodeLinks(metaclass=Slotted):
             link.end.succession.inherit(mark)
 
     def bequeath(self, mark: str) -> None:
-        """Call after the last turn and sync. No mark outlasts a power cut, so it needs no sync."""
+        """Call after the last turn and sync."""
         if mark:
             for end in (link.end for link in self if link.end.replica.has_had_history):
                 end.replica.save(end.succession.bequest(mark))
-            self.log.write()
+            self.log.last_sync()
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():

@@ -86,12 +86,6 @@ class Node(metaclass=Slotted):
         self._send_pairs: Callable[[Output, int], None] | None = None
         self._links.recover(config, now)
 
-    @property
-    def may_block_on_sync(self) -> bool:
-        """If the node seldom syncs, the few heralds that come meanwhile can wait."""
-        pause_ns = self.load.syncs.delay.usual_ns if self._log.is_mostly_idle else NEVER
-        return self._log.is_quick and self._may_pause(pause_ns)
-
     def client_connected(self, connection: int, made_at: int, now: int) -> None:
         self._clients.open(connection, made_at, now)
 
@@ -174,10 +168,7 @@ class Node(metaclass=Slotted):
 
     def checkpoint(self, now: int) -> None:
         self.load.note_long_step(0, now)
-        try:
-            self._log.checkpoint(self._links.snapshot(), now)
-        except DiskError as error:
-            self._report(error, now)
+        self._log.checkpoint(self._links.snapshot, now)
 
     def reconfigure(self, config: NodeConfig, now: int) -> None:
         if self._heralded:
@@ -227,7 +218,7 @@ class Node(metaclass=Slotted):
             if self._host.draining:
                 link.end.peer.send(Draining(True, True, stays_away), Pace.TWICE)
                 self._links.stirred[link] = None
-        self._log.hurry()
+        self._log.prepare_to_stop()
 
     @property
     def links(self) -> NodeLinks:
@@ -270,17 +261,14 @@ class Node(metaclass=Slotted):
             self._strays.examine(data, (each for _, each in self._links.by_channel.values()), now)
         return None
 
-    def _may_pause(self, pause_ns: int) -> bool:
-        """Whether no hand-over is likely to suffer if the node blocks for so long."""
+    def _is_quiet(self) -> bool:
+        """Whether no hand-over is likely to suffer from a long step."""
         wake_at = self._links.wake_at
         for link in [*wake_at]:
             end = link.end
             if end.qubits.by_pair or (end.grants.queue and end.grants.is_armed):
-                margins = (queued.order.margin_ns for queued in end.grants.queue.values())
-                is_tight = len(end.grants.queue) > 1 or min(margins, default=NEVER) < 2 * pause_ns
-                if pause_ns == NEVER or (is_tight and not end.hardware.is_slow):
-                    return False
-            elif wake_at[link] == NEVER:
+                return False
+            if wake_at[link] == NEVER:
                 del wake_at[link]  # It stays idle until it is next stirred.
         return not self._line.flows
 
@@ -310,15 +298,21 @@ class Node(metaclass=Slotted):
 
     def _use_the_disk(self, output: Output, now: int) -> int:
         log = self._log
-        if log.is_checkpoint_next(now):
-            output.checkpoint = self._may_pause(NEVER) or not log.put_off_checkpoint(now)
+        if log.is_writing:
+            if log.note_stall(now):
+                self._links.tell_condition(self._links, now)
+        elif job := log.begin_job(now):
+            output.sync, self._syncing = job, []
+        elif log.is_checkpoint_next(now):
+            output.checkpoint = self._is_quiet() or not log.put_off_checkpoint(now)
             output.more = output.checkpoint
-            return log.due_at(now)
-        self._syncing = [link for name in log.links if (link := self._links.get(name))]
-        for link in self._syncing:
-            link.end.replica.begin_sync()
-        output.sync = log.begin_sync(now)
-        return NEVER
+        else:
+            self._syncing = [link for name in log.links if (link := self._links.get(name))]
+            for link in self._syncing:
+                link.end.replica.begin_sync()
+            output.sync = log.begin_sync(now)
+            return NEVER
+        return log.due_at(now)
 
     def _run_timers(self, now: int) -> None:
         links = self._links

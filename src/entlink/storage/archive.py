@@ -9,6 +9,7 @@ a start can neither read nor list, which may hold entries of any link.
 import logging
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from itertools import islice
 from operator import attrgetter
 from zlib import crc32
@@ -19,6 +20,7 @@ from entlink.model.time import NEVER
 from entlink.storage.disk import Disk
 from entlink.storage.index import IndexBatch, LinkIndex, Listed, Listing, NameIndex, Row
 from entlink.storage.interface import ArchivedOrder, DiskError
+from entlink.storage.jobs import Jobs
 from entlink.storage.segments import Segments, scan
 
 _USUAL_ENTRY_BYTES = 200
@@ -62,7 +64,11 @@ class Archive:
         self._last_found: tuple[str, dict[str, ArchivedOrder | None]] | None = None
         self._holes: list[tuple[int, int]] = []
         self._tail = Listing()  # of the file that is being written
+        self._is_tail_suspect = False
+        self._lost_spans: list[tuple[int, int]] = []
+        self.tidy = self._segments.tidy
         self._check_and_index(extent.holes, running_ns)
+        self.tidy()
 
     @property
     def extent(self) -> Extent:
@@ -76,6 +82,24 @@ class Archive:
     @property
     def has_unreadable_entries(self) -> bool:
         return bool(self.unread_links) or any(self._left_out.values())
+
+    @property
+    def is_tail_lost(self) -> bool:
+        return not self._is_tail_suspect and self._segments.is_tail_lost
+
+    def check_files(self) -> None:
+        """Find the entries of files that have been deleted or shortened."""
+        self._is_tail_suspect |= self._segments.is_tail_lost
+        known = self._lost_spans
+        with suppress(DiskError):
+            self._lost_spans = self._segments.lost_spans(self._floor)
+        new = [span for span in self._lost_spans if span not in known]
+        for link, index in self._links.items() if new else ():
+            for position, place in index.after(-1):
+                is_lost = any(max(start, self._floor) <= place < end for start, end in new)
+                if is_lost and not index.is_filed_again(position, place):
+                    self._note_damage(link, position, place)
+                    break  # The peer sends all later ones too.
 
     def namesakes(self, name: str) -> dict[str, ArchivedOrder | None]:
         """Asking again at once reads nothing, so all that one request is told agrees."""
@@ -142,9 +166,11 @@ class Archive:
     def forgotten_through(self, link: str) -> int:
         return self._forgotten.get(link, 0)
 
-    def add(self, rows: Sequence[Row]) -> None:
+    def add(self, rows: Sequence[Row]) -> Jobs:
         """They are durable at once, but a start finds them only if given the new `extent`."""
-        placed = zip(self._segments.append(rows), rows, strict=True)
+        if self._is_tail_suspect:
+            self._end_file()
+        placed = zip((yield from self._segments.append(rows)), rows, strict=True)
         listing = Listing.of(placed, self.names.key)
         self._last_found = None
         self._index(listing)
@@ -171,8 +197,8 @@ class Archive:
     def forget_unarchived(self, entry: ArchivedOrder) -> None:
         self._forgotten[entry.link] = max(entry.opened, self.forgotten_through(entry.link))
 
-    def free_space(self) -> None:
-        """A start that is given an earlier `extent` takes the missing files for damage."""
+    def drop_forgotten(self) -> None:
+        """`tidy` then removes their files. A start with an earlier `extent` calls that damage."""
         if self._floor == self._segments.end:
             self._end_file()
         self._segments.drop_before(self._floor)
@@ -263,7 +289,7 @@ class Archive:
 
     def _end_file(self) -> None:
         self._segments.end_file(self._tail)
-        self._tail = Listing()
+        self._tail, self._is_tail_suspect = Listing(), False
 
     def _entry_at(self, place: int) -> ArchivedOrder | None:
         """None if it is damaged, or cannot be read."""
@@ -296,7 +322,7 @@ class Archive:
                 self._report(f"archived orders of link {link} are damaged")
             self._damaged[place] = link
             self.lacking[link] = min(position - 1, self.lacking.get(link, position))
-            self._end_file()  # it may be gone
+            self._is_tail_suspect = True  # It may be gone.
 
     def _report(self, damage: str) -> None:
         _log.error("%s: %s. Asking for them again, from the other end", self._disk, damage)

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import logging
 import os
 import shutil
 from contextlib import suppress
@@ -12,6 +13,7 @@ from entlink.storage.disk import (
     LOGS,
     SEGMENT_PREFIX,
     SHELF_PREFIX,
+    SYNCED,
     File,
     NewerFormat,
     read_patiently,
@@ -26,11 +28,12 @@ SET_ASIDE = "corrupt"
 _ONLY_IN_FORMAT_1 = (f"{DATABASE}-wal", "condemned")
 
 _flush = getattr(os, "fdatasync", os.fsync)
+_log = logging.getLogger("entlink.storage")
 
 
 def ledger_files(directory: Path) -> list[Path]:
     """Those that exist. The logs come first, as without them no start takes the rest as whole."""
-    fixed = [directory / name for name in (*LOGS, *_ONLY_IN_FORMAT_1, DATABASE)]
+    fixed = [directory / name for name in (*LOGS, SYNCED, *_ONLY_IN_FORMAT_1, DATABASE)]
     archive, shelf = (matching(directory, f"{each}*") for each in (SEGMENT_PREFIX, SHELF_PREFIX))
     return [*filter(exists, fixed), *archive, *shelf]
 
@@ -53,6 +56,16 @@ def _read_fully(fd: int, offset: int, size: int) -> bytes:
     return b"".join(parts)
 
 
+def _is_at(path: Path, opened: os.stat_result, least_size: int = 0) -> bool:
+    try:
+        named = os.stat(path)
+    except FileNotFoundError:
+        return False
+    except OSError:
+        return True  # A folder that cannot be searched still has its files.
+    return os.path.samestat(named, opened) and named.st_size >= least_size
+
+
 def flush_path(path: Path) -> None:
     """Make a file's contents durable, or a folder's entries."""
     fd = os.open(path, os.O_RDONLY)
@@ -68,25 +81,28 @@ class RealFile:
     def __init__(self, path: Path, open_files: "set[RealFile]") -> None:
         self._path = path
         self._fd = _open_private(path)
+        self._opened = os.fstat(self._fd)
+        self._least_size = self._opened.st_size
         self._open_files = open_files
         open_files.add(self)
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
-        self.write(offset, data)
-        try:
-            _flush(self._fd)
-        except OSError as error:
-            raise _failure("write", self._path, error) from error
-
-    def write(self, offset: int, data: bytes | memoryview) -> None:
         try:
             written = os.pwrite(self._fd, data, offset)
             while written < len(data):
                 written += os.pwrite(self._fd, data[written:], offset + written)
+            _flush(self._fd)
         except OSError as error:
             raise _failure("write", self._path, error) from error
+        if not self.is_in_place():
+            raise DiskError(f"{self._path} was deleted, replaced or shortened while in use")
+        self._least_size = max(self._least_size, offset + len(data))
+
+    def is_in_place(self) -> bool:
+        return _is_at(self._path, self._opened, self._least_size)
 
     def truncate(self, size: int) -> None:
+        self._least_size = min(self._least_size, size)
         try:
             os.ftruncate(self._fd, size)
         except OSError as error:
@@ -113,13 +129,9 @@ class Directory:
             elif path.stat().st_mode & 0o077:
                 with suppress(OSError):  # A volume may be another user's. The files are private.
                     path.chmod(0o700)
-            self._lock = _open_private(path / LOCK)
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except OSError as error:
-            self.close()
-            if isinstance(error, BlockingIOError):
-                raise DiskError(f"{path} is in use by another entlink node") from None
             raise _failure("open", path, error) from error
+        self._take_lock()
 
     def __str__(self) -> str:
         return str(self._path)
@@ -177,6 +189,11 @@ class Directory:
         except OSError as error:
             raise _failure("write", self._path / name, error) from error
 
+    def hold(self) -> None:
+        if self._lock is not None and not _is_at(self._path / LOCK, os.fstat(self._lock)):
+            self._take_lock()
+            _log.error("%s was deleted or replaced, and is made again", self._path / LOCK)
+
     def new_secret(self) -> int:
         return int.from_bytes(os.urandom(7))
 
@@ -218,6 +235,23 @@ class Directory:
         if self._lock is not None:
             os.close(self._lock)
             self._lock = None
+
+    def _take_lock(self) -> None:
+        lock = None
+        try:
+            if not exists(self._path):
+                self._path.mkdir(0o700)
+                flush_path(self._path.parent)
+            lock = _open_private(self._path / LOCK)
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            lock, self._lock = self._lock, lock
+        except BlockingIOError:
+            raise DiskError(f"{self._path} is in use by another entlink node") from None
+        except OSError as error:
+            raise _failure("open", self._path, error) from error
+        finally:
+            if lock is not None:
+                os.close(lock)
 
     def _close_files(self) -> None:
         for file in list(self._open_files):

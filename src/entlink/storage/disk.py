@@ -7,6 +7,7 @@ from entlink.storage.interface import DiskError
 
 FORMAT_VERSION = 5
 LOGS = ("log.0", "log.1")
+SYNCED = "synced"
 SEGMENT_PREFIX = "archive-"
 SHELF_PREFIX = "usage-"
 READ_ATTEMPTS = 3
@@ -35,10 +36,11 @@ class File(Protocol):
         """Write and flush. Until it returns, a crash may keep any part of the data.
 
         If it raises, reads may return the data, although no later flush writes it to the disk.
+        It also raises if the file is no longer in place.
         """
 
-    def write(self, offset: int, data: bytes | memoryview) -> None:
-        """Write with no flush. The data outlives the process, but a crash may keep any part."""
+    def is_in_place(self) -> bool:
+        """Whether nobody else has deleted, replaced or shortened it."""
 
     def truncate(self, size: int) -> None: ...
 
@@ -63,6 +65,9 @@ class Disk(Protocol):
         """Write a whole file without flushing it, so that a crash may keep any part."""
 
     def remove(self, name: str) -> None: ...
+
+    def hold(self) -> None:
+        """Make the folder and its lock again, if somebody has deleted them."""
 
     def new_secret(self) -> int:
         """56 bits that no client can guess."""

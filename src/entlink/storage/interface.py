@@ -1,6 +1,6 @@
 """What a node asks of its disk: a log of recent records, and an archive of finished orders."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from typing import NamedTuple, Protocol
 
 
@@ -72,12 +72,6 @@ class Ledger(Protocol):
     def append(self, record: bytes) -> None:
         """Buffer a record. This does no I/O."""
 
-    def write(self) -> bool:
-        """Have the records so far outlive the process, with no flush. Returns whether it could.
-
-        A sync may be under way. If that one grows the file, this holds only from `end_sync` on.
-        """
-
     def begin_sync(self) -> Callable[[], None]:
         """The blocking work that makes the records so far durable, or raises `DiskError`.
 
@@ -89,7 +83,7 @@ class Ledger(Protocol):
 
     @property
     def wants_checkpoint(self) -> bool:
-        """Whether the log has grown enough to be replaced, or enough entries wait."""
+        """Whether the log is damaged or has grown enough, or enough entries wait."""
 
     @property
     def has_expired_entries(self) -> bool:
@@ -99,14 +93,19 @@ class Ledger(Protocol):
     def has_unreadable_entries(self) -> bool:
         """Whether a catch-up is waiting for any that `keep_house` may yet read."""
 
-    def is_log_intact(self) -> bool:
-        """It reads the log again. If not, a checkpoint mends it."""
+    def check_log(self) -> bool:
+        """Read the log again, but not during a checkpoint. Returns whether it is intact."""
 
     def keep_house(self, now: int) -> None:
-        """Count the time, and try again what could not be read."""
+        """Count the time, look for files that are gone, and try again what could not be read."""
 
-    def checkpoint(self, records: Iterable[bytes], now: int) -> None:
-        """Atomically replace the log with `records`, and erase the old one, or raise `DiskError`.
+    def checkpoint_jobs(
+        self, snapshot: Callable[[], Iterable[bytes]], now: int
+    ) -> Generator[Callable[[], None], None, None]:
+        """Atomically replace the log with a `snapshot`, and erase the old one.
+
+        `storage/jobs.py` says how to run this. Between the jobs, do anything but begin a sync.
+        The snapshot stands for every record that was appended before it is taken.
 
         Everything filed so far becomes durable first. Entries filed more than the retention time
         ago, counting only time that the node has run, are forgotten. If it fails, it still frees

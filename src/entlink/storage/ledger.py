@@ -7,7 +7,8 @@ far the archive reaches, and writing it is the one atomic step, so the two alway
 import logging
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from itertools import chain, islice
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from msgspec import Struct, msgpack
@@ -26,6 +27,7 @@ from entlink.storage.disk import (
 )
 from entlink.storage.index import NameIndex
 from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
+from entlink.storage.jobs import Job, Jobs, run
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
 from entlink.storage.shelf import FileShelf, Stock
@@ -36,6 +38,9 @@ CHECKPOINT_ENTRIES = 128
 """Or once this many entries wait to be archived, which keeps each checkpoint short."""
 MAX_EXTRA_FORGOTTEN = 256
 """A checkpoint spends only so many more steps on forgetting than on filing, for the same reason."""
+_CHECK_FILES_NS = 60 * SECOND
+
+Snapshot = Callable[[], Iterable[bytes]]
 
 _log = logging.getLogger("entlink.storage")
 
@@ -96,7 +101,9 @@ class DiskLedger(metaclass=Slotted):
         self._retention_ns = int(retention_s * SECOND)
         self._checkpoint_bytes = checkpoint_bytes
         self._unframed = bytearray()
-        self._is_syncing = False
+        self._syncing = 0  # how many of those bytes
+        self._is_writing = self._is_log_damaged = self._has_synced = False
+        self._notes_reach = True
         self._unarchived: dict[str, dict[str, ArchivedOrder]] = {}  # by name and link
         self._carried: dict[
             ArchivedOrder, int
@@ -109,10 +116,13 @@ class DiskLedger(metaclass=Slotted):
         except BaseException:
             disk.close()
             raise
+        self._check_files_at = self._running_ns + _CHECK_FILES_NS
         self.lacking, self.unread_links = self._archive.lacking, self._archive.unread_links
 
     def close(self) -> None:
         """Release the disk. What was not written is lost, as in a kill."""
+        if self._has_synced and not self._is_writing:
+            self._logs.note_reach(self._logs.current.end)
         self._disk.close()
 
     @property
@@ -136,20 +146,19 @@ class DiskLedger(metaclass=Slotted):
     def append(self, record: bytes) -> None:
         self._unframed += LENGTH.pack(len(record)) + record
 
-    def write(self) -> bool:
-        self._logs.current.take(self._unframed)
-        return self._logs.write()
-
-    def begin_sync(self) -> Callable[[], None]:
-        assert not self._is_syncing
-        self._is_syncing, log = True, self._logs.current
-        log.take(self._unframed)
-        return self._logs.begin_sync() if log.unsynced else _nothing
+    def begin_sync(self) -> Job:
+        assert not self._is_writing
+        self._is_writing, self._syncing = True, len(self._unframed)
+        if not self._syncing:
+            return _nothing
+        self._has_synced, work = True, self._logs.prepare_frame(self._unframed)
+        return partial(self._sync_and_note, work) if self._notes_reach else work
 
     def end_sync(self, succeeded: bool) -> None:
-        self._is_syncing = False
-        if self._logs.current.end_sync(succeeded):
-            self._logs.write()  # The sync may have put its zeros over the later frames.
+        self._is_writing = False
+        if succeeded and self._syncing:
+            self._logs.current.advance()
+            del self._unframed[: self._syncing]
 
     @property
     def wants_checkpoint(self) -> bool:
@@ -158,6 +167,7 @@ class DiskLedger(metaclass=Slotted):
             log.end - log.checkpoint_end > max(self._checkpoint_bytes, log.checkpoint_end)
             or len(self._unarchived) >= CHECKPOINT_ENTRIES
             or self._has_more_to_forget
+            or self._is_log_damaged
         )
 
     @property
@@ -168,41 +178,34 @@ class DiskLedger(metaclass=Slotted):
     def has_unreadable_entries(self) -> bool:
         return self._archive.has_unreadable_entries
 
-    def is_log_intact(self) -> bool:
-        with suppress(DiskError):
-            return self._logs.current.is_intact()
-        return False
+    def check_log(self) -> bool:
+        try:
+            if not (self._logs.current.is_in_place and self._logs.current.is_intact()):
+                self._note_log_damage("the log is damaged")
+        except DiskError as error:
+            self._note_log_damage(str(error))
+        return not self._is_log_damaged
 
     def keep_house(self, now: int) -> None:
         self._count_time(now)
         self._archive.recheck()
+        self._notes_reach = True
+        if not self._is_writing:
+            self._check_files()
 
     def checkpoint(self, records: Iterable[bytes], now: int) -> None:
-        assert not self._is_syncing
+        """Do all of a checkpoint on this thread, or raise `DiskError`."""
+        run(self.checkpoint_jobs(list(records).copy, now))
+
+    def checkpoint_jobs(self, snapshot: Snapshot, now: int) -> Jobs:
+        assert not self._is_writing
         self._count_time(now)
-        expiry_ns = self._running_ns - self._retention_ns
-        self._forget_carried(expiry_ns)
-        archive, entries = self._archive, self._waiting()
-        archive.forget(expiry_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
-        self._has_more_to_forget = self.has_expired_entries
+        self._check_files()
+        self._is_writing = True
         try:
-            if entries:
-                archive.add([(self._running_ns, entry) for entry in entries])
-                self._unarchived, self._carried = {}, {}
-            self.shelf.write_if_due()
-            self._replace_log(records)
-        except DiskError:
-            archive.forget(expiry_ns, NEVER)
-            self._carried = {e: self._carried.get(e, self._running_ns) for e in self._waiting()}
-            if self._unarchived:  # The idle log has space of its own, and the other may be large.
-                with suppress(DiskError):
-                    self._replace_log(records)
-            archive.free_space()
-            with suppress(DiskError):
-                self._logs.erase_idle(spare_bytes=0)
-            raise
-        archive.free_space()
-        self.shelf.free_space()
+            yield from self._checkpoint(snapshot)
+        finally:
+            self._is_writing = False
 
     def file(self, entry: ArchivedOrder) -> None:
         self._unarchived.setdefault(entry.name, {})[entry.link] = entry
@@ -243,6 +246,63 @@ class DiskLedger(metaclass=Slotted):
     def forgotten_through(self, link: str) -> int:
         return self._archive.forgotten_through(link)
 
+    def _sync_and_note(self, sync: Job) -> None:
+        sync()
+        self._notes_reach = False
+        self._logs.note_reach(self._logs.current.next_end)
+
+    def _check_files(self) -> None:
+        with suppress(DiskError):
+            self._disk.hold()
+        if not self._logs.are_in_place:
+            self._note_log_damage("a log file was deleted, replaced or shortened")
+        if self._archive.is_tail_lost or self._running_ns >= self._check_files_at:
+            self._check_files_at = self._running_ns + _CHECK_FILES_NS
+            self._archive.check_files()
+
+    def _note_log_damage(self, damage: str) -> None:
+        if not self._is_log_damaged:
+            _log.error("%s: %s. Writing a new log", self._disk, damage)
+        self._is_log_damaged = True
+
+    def _checkpoint(self, snapshot: Snapshot) -> Jobs:
+        expiry_ns = self._running_ns - self._retention_ns
+        self._forget_carried(expiry_ns)
+        archive, entries = self._archive, self._waiting()
+        archive.forget(expiry_ns, len(entries) + MAX_EXTRA_FORGOTTEN)
+        self._has_more_to_forget = self.has_expired_entries
+        try:
+            if entries:
+                yield from archive.add([(self._running_ns, entry) for entry in entries])
+                self._carried = {}
+                while entries:
+                    self._stop_waiting(entries.pop())
+            yield from self.shelf.write_if_due()
+            yield from self._replace_log(snapshot)
+        except DiskError:
+            archive.forget(expiry_ns, NEVER)
+            self._carried = {e: self._carried.get(e, self._running_ns) for e in entries}
+            if entries:  # The idle log has space of its own, and the other may be large.
+                with suppress(DiskError):
+                    yield from self._replace_log(snapshot)
+            archive.drop_forgotten()
+            yield self._free_space
+            raise
+
+    def _free_space(self) -> None:
+        self._archive.tidy()
+        with suppress(DiskError):
+            self._logs.erase_idle(spare_bytes=0)
+
+    def _stop_waiting(self, entry: ArchivedOrder) -> bool:
+        """Returns whether the entry was waiting. A later one may have replaced it."""
+        if (by_link := self._unarchived.get(entry.name, {})).get(entry.link) != entry:
+            return False
+        del by_link[entry.link]
+        if not by_link:
+            del self._unarchived[entry.name]
+        return True
+
     def _count_time(self, now: int) -> None:
         if self._counted_until is not None:
             self._running_ns += now - self._counted_until
@@ -254,19 +314,31 @@ class DiskLedger(metaclass=Slotted):
     def _forget_carried(self, before_ns: int) -> None:
         for entry in [entry for entry, since in self._carried.items() if since < before_ns]:
             del self._carried[entry]
-            if (by_link := self._unarchived.get(entry.name, {})).get(entry.link) == entry:
+            if self._stop_waiting(entry):
                 self._archive.forget_unarchived(entry)
-                del by_link[entry.link]
-                if not by_link:
-                    del self._unarchived[entry.name]
 
-    def _replace_log(self, records: Iterable[bytes]) -> None:
-        """Move to the next generation, which starts with `records`."""
-        extent, stock = self._archive.extent, self.shelf.stock
-        head = msgpack.encode(Head(self._running_ns, extent, self.owner, self._waiting(), stock))
-        self._logs.advance(chain([head], records))
-        self._unframed.clear()
-        self._logs.erase_idle()
+    def _replace_log(self, snapshot: Snapshot) -> Jobs:
+        """Move to the next generation, which starts with the snapshot."""
+        logs, archive, shelf = self._logs, self._archive, self.shelf
+        head = Head(self._running_ns, archive.extent, self.owner, self._waiting(), shelf.stock)
+        records, covered = [msgpack.encode(head), *snapshot()], len(self._unframed)
+        old_log, unused = logs.current, shelf.unused_files()
+        archive.drop_forgotten()
+
+        def write() -> None:
+            logs.advance(records)
+            logs.erase_idle()
+            archive.tidy()
+            shelf.remove_files(unused)
+            with suppress(DiskError):
+                self._disk.declare_format()
+
+        try:
+            yield write
+        finally:
+            if logs.current is not old_log:
+                self._is_log_damaged = False
+                del self._unframed[:covered]
 
     def _open_or_start_empty(self) -> list[bytes]:
         try:
@@ -298,7 +370,7 @@ class DiskLedger(metaclass=Slotted):
             self.file(entry)
         if self.owner != head.owner:
             with suppress(DiskError):
-                self._replace_log(records)
+                run(self._replace_log(records.copy))
         return records
 
     def _start_empty(self) -> list[bytes]:
@@ -308,7 +380,7 @@ class DiskLedger(metaclass=Slotted):
             raise Corrupt("the log's checkpoint is damaged or missing")
         self._archive = Archive(self._disk, Extent(self._disk.new_secret()))
         self.shelf = FileShelf(self._disk, Stock())
-        self._replace_log([])
+        run(self._replace_log(list))
         return []
 
 

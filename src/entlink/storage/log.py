@@ -2,9 +2,6 @@
 
 The first frame names the format, the second holds the checkpoint, and each sync adds one more.
 Overwriting zeros changes no file metadata, which makes a flush a third cheaper than appending.
-
-Frames can also be written ahead of their sync. One that follows an unsynced frame is a *sequel*,
-and has a mark of its own, because a power cut may keep it and tear the one before.
 """
 
 import struct
@@ -26,6 +23,7 @@ _ZEROS = memoryview(bytes(MAX_IDLE_BYTES))
 _MAGIC = b"entlink log"
 _FORMAT = struct.Struct(f"!{len(_MAGIC)}sI")
 _USUAL, _SEQUEL = b"\xe7LOG", b"\xe7SEQ"
+"""Only format 4 wrote the second mark."""
 _MARK = struct.Struct("!4sQ")
 _FRAME = struct.Struct(f"!{_MARK.size}sII")
 """Mark, the payload's length, and its checksum, which also covers the mark and the position."""
@@ -53,10 +51,6 @@ class LogFile(metaclass=Slotted):
         """From `_dirty_end` on, the file is known to be all zeros on the disk itself."""
         self.was_blank = not self._found.rstrip(b"\0")
         self._mark = self._found[: _MARK.size]
-        self._sequel_mark = _SEQUEL + self._mark[len(_SEQUEL) :]
-        self.unsynced = b""
-        """The frames that belong after `end`. They never change, so a rewrite cannot tear them."""
-        self._syncing = 0  # how many of those bytes
         self._put_ends = (0, 0)
         """Where the last write's data ended, and where its zeros did."""
         self.end = self.checkpoint_end = 0
@@ -76,6 +70,24 @@ class LogFile(metaclass=Slotted):
         """The length of the file once the write that has been begun is done."""
         return max(self._size, self._put_ends[1])
 
+    @property
+    def next_end(self) -> int:
+        """The `end` once that write is done."""
+        return self._put_ends[0]
+
+    @property
+    def is_in_place(self) -> bool:
+        return self._file.is_in_place()
+
+    def reopen_if_lost(self) -> None:
+        """Use whatever file now has this log's name. Only the idle log may do that."""
+        if not self.is_in_place:
+            self._disk.hold()
+            size = self._disk.size(self._name)
+            lost, self._file = self._file, self._disk.open(self._name)
+            self._size, self._dirty_end, self._put_ends = size, size, (0, 0)
+            lost.close()
+
     def recover(self) -> Recovered:
         """Read the intact prefix. Call `rewrite` before adding to it."""
         payloads = list(self._frames(self._found))
@@ -87,7 +99,7 @@ class LogFile(metaclass=Slotted):
 
     def rewrite(self) -> None:
         """Durably write what was recovered over itself, and zeros over the rest, once."""
-        if self._found:
+        if self._found and self.is_in_place:
             self._file.put(0, self._found[: self.end].ljust(self._size, b"\0"))
             self._found, self._dirty_end = b"", max(self.end, self._put_ends[0])
 
@@ -99,39 +111,20 @@ class LogFile(metaclass=Slotted):
     def begin(self, generation: int, records: Iterable[bytes]) -> None:
         """Durably replace the contents with a checkpoint."""
         self.generation, self._mark = generation, _MARK.pack(_USUAL, generation)
-        self._sequel_mark = _MARK.pack(_SEQUEL, generation)
         data = _frame(self._mark, 0, _FORMAT.pack(_MAGIC, FORMAT_VERSION))
         data += _frame(self._mark, len(data), b"".join([LENGTH.pack(len(r)) + r for r in records]))
-        self._found, self.unsynced, self.end = b"", b"", 0
+        self._found, self.end = b"", 0
         self._prepare(data)()
-        self._advance()
+        self.advance()
         self.checkpoint_end = self.end
 
-    def take(self, records: bytearray) -> None:
-        """Move these records into a new frame, of which a start finds all or none."""
-        if records:
-            mark = self._sequel_mark if self.unsynced else self._mark
-            self.unsynced += _frame(mark, self.end + len(self.unsynced), records)
-            records.clear()
+    def prepare_frame(self, records: bytearray) -> Callable[[], None]:
+        """The work that adds these records, all or none. If that succeeds, call `advance`."""
+        return self._prepare(_frame(self._mark, self.end, records))
 
-    def write(self) -> None:
-        """Write every unsynced frame, since the thread of a sync may not have written its own."""
-        self._dirty_end = max(self._dirty_end, self.end + len(self.unsynced))
-        self._file.write(self.end, self.unsynced)
-
-    def begin_sync(self) -> Callable[[], None]:
-        """The work that makes the unsynced frames durable. After it, call `end_sync`."""
-        self._syncing = len(self.unsynced)
-        return self._prepare(self.unsynced)
-
-    def end_sync(self, succeeded: bool) -> bool:
-        """Returns whether frames were added during the sync."""
-        taken, self._syncing = self._syncing, 0
-        later = self.unsynced[taken:]
-        if succeeded and taken:
-            self.unsynced = later
-            self._advance()
-        return bool(later)
+    def advance(self) -> None:
+        self.end, padded_end = self._put_ends
+        self._size, self._dirty_end = max(self._size, padded_end), self.end
 
     def spoil(self) -> None:
         """Have no start accept this log. It needs less of a full disk than `erase` does."""
@@ -151,7 +144,7 @@ class LogFile(metaclass=Slotted):
 
     def erase(self) -> None:
         """Durably zero the file, so that no frame can revive. This needs no new space."""
-        self._found, self.unsynced, self.end, self._put_ends = b"", b"", 0, (0, 0)
+        self._found, self.end, self._put_ends = b"", 0, (0, 0)
         self._size = self._disk.size(self._name)  # which a failed write may have changed
         size = self._dirty_end = min(self._dirty_end, self._size)
         if size:
@@ -170,12 +163,6 @@ class LogFile(metaclass=Slotted):
         self._put_ends = end, padded_end
         return partial(self._file.put, self.end, data.ljust(padded_end - self.end, b"\0"))
 
-    def _advance(self) -> None:
-        self.end, padded_end = self._put_ends
-        if padded_end > self._size:
-            self._size = padded_end
-        self._dirty_end = self.end + len(self.unsynced)
-
     def _frames(self, found: bytes) -> Iterator[bytes]:
         offset = 0
         while (payload := self._payload_at(found, offset)) is not None:
@@ -187,15 +174,21 @@ class LogFile(metaclass=Slotted):
         if start > len(found):
             return None
         mark, length, _ = _FRAME.unpack_from(found, offset)
-        if mark not in (self._mark, self._sequel_mark):
+        if mark != self._mark and mark != self._sequel_mark:
             return None
         payload = found[start : start + length]
         return payload if found.startswith(_frame(mark, offset, payload), offset) else None
 
-    def _has_frame_after(self, offset: int) -> bool:
-        while (offset := self._found.find(self._mark, offset + 1)) >= 0:
-            if self._payload_at(self._found, offset) is not None:
-                return True
+    @property
+    def _sequel_mark(self) -> bytes:
+        return _SEQUEL + self._mark[len(_SEQUEL) :]
+
+    def _has_frame_after(self, end: int) -> bool:
+        for mark in self._mark, self._sequel_mark:
+            offset = end
+            while (offset := self._found.find(mark, offset + 1)) >= 0:
+                if self._payload_at(self._found, offset) is not None:
+                    return True
         return False
 
 

@@ -4,13 +4,18 @@ The idle log is kept as long as the other, so that a checkpoint can free a disk 
 """
 
 import logging
+import struct
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
+from zlib import crc32
 
-from entlink.storage.disk import LOGS, Disk
+from entlink.storage.disk import LOGS, SYNCED, Disk
 from entlink.storage.interface import DiskError
 from entlink.storage.log import MAX_IDLE_BYTES, LogFile
+
+_REACH = struct.Struct("!QQ")
+"""A generation, and how far its log has been synced."""
 
 _log = logging.getLogger("entlink.storage")
 
@@ -24,10 +29,15 @@ class LogPair:
         self._disk = disk
         self._is_rewritten = self._idle_in_doubt = False
         self._reserved_for = 0
+        self._noted = (0, 0)
 
     @property
     def is_blank(self) -> bool:
         return self.current.was_blank and self._idle.was_blank
+
+    @property
+    def are_in_place(self) -> bool:
+        return self.current.is_in_place and self._idle.is_in_place
 
     def choose(self, generation: int) -> bool:
         """Make the log of this generation the current one. Returns whether there is such a log."""
@@ -38,6 +48,8 @@ class LogPair:
     def recover(self) -> list[bytes]:
         """The current log's intact records."""
         records, damaged_at = self.current.recover()
+        if damaged_at is None and self._read_reach() > (self.current.generation, self.current.end):
+            damaged_at = self.current.end
         if damaged_at is not None:
             _log.error(
                 "%s: the log is damaged at byte %d. Dropping what follows, to catch up from peers",
@@ -46,19 +58,18 @@ class LogPair:
             )
         return records
 
-    def write(self) -> bool:
-        """Write the unsynced frames with no flush. Returns whether that was possible."""
-        if not self._is_rewritten or self._idle_in_doubt:
-            return False  # A frame could revive a torn tail, or be hidden by a failed checkpoint.
-        try:
-            self.current.write()
-        except DiskError:
-            return False
-        return True
+    def note_reach(self, end: int) -> None:
+        """Let a start tell synced frames that are gone from a torn one. This flushes nothing."""
+        reach = self.current.generation, end
+        if self._is_rewritten and reach != self._noted:
+            data = _REACH.pack(*reach)
+            with suppress(DiskError):
+                self._disk.cache(SYNCED, data + crc32(data).to_bytes(4))
+                self._noted = reach
 
-    def begin_sync(self) -> Callable[[], None]:
-        """The work that makes the unsynced frames durable. After it, call `current.end_sync`."""
-        work = self.current.begin_sync()
+    def prepare_frame(self, records: bytearray) -> Callable[[], None]:
+        """The work that makes these records durable. If it succeeds, call `current.advance`."""
+        work = self.current.prepare_frame(records)
         is_ready = self._is_rewritten and not self._idle_in_doubt
         if is_ready and self.current.reach <= self._reserved_for:
             return work
@@ -66,6 +77,7 @@ class LogPair:
 
     def advance(self, records: Iterable[bytes]) -> None:
         """Atomically move to the next generation, which starts with `records`."""
+        self._idle.reopen_if_lost()
         self._rewrite_once()
         self._idle_in_doubt = True
         self._idle.begin(self.current.generation + 1, records)
@@ -74,6 +86,7 @@ class LogPair:
 
     def erase_idle(self, spare_bytes: int = MAX_IDLE_BYTES) -> None:
         """Each file keeps up to `spare_bytes` of its space, or what it needs if that is more."""
+        self._idle.reopen_if_lost()
         self._rewrite_once()
         self._idle.erase()
         self.current.shrink(spare_bytes)
@@ -81,6 +94,13 @@ class LogPair:
         self._idle.shrink(max(spare_bytes, self._reserved_for))
         with suppress(DiskError):
             self._idle.reserve(self._reserved_for)
+
+    def _read_reach(self) -> tuple[int, ...]:
+        with suppress(DiskError):
+            data = self._disk.read(SYNCED)
+            if data[_REACH.size :] == crc32(data[: _REACH.size]).to_bytes(4):
+                return _REACH.unpack_from(data)
+        return 0, 0
 
     def _rewrite_once(self) -> None:
         """Make the disk hold what the start read, before anything builds on that.
@@ -94,6 +114,7 @@ class LogPair:
             self._is_rewritten = True
 
     def _prepare_for(self, work: Callable[[], None]) -> None:
+        self._idle.reopen_if_lost()
         self._rewrite_once()
         if self._idle_in_doubt:  # A failed checkpoint may be whole, and would hide later records.
             self._idle.spoil()

@@ -56,6 +56,12 @@ class MemoryDisk:
             raise DiskError("the disk is full")
         self._files[name].durable.extend(bytes(growth))
 
+    def has(self, file: File) -> bool:
+        return file in self._files.values()
+
+    def hold(self) -> None:
+        pass
+
     def room_for(self, size: int) -> int:
         """How many of so many more bytes fit."""
         if self.capacity is None:
@@ -130,7 +136,7 @@ class MemoryFolder:
 
     def __init__(self, disk: MemoryDisk, prefix: str) -> None:
         self._disk, self._prefix = disk, prefix
-        self.new_secret, self.close = disk.new_secret, disk.close
+        self.new_secret, self.hold, self.close = disk.new_secret, disk.hold, disk.close
         self.check_format, self.declare_format = disk.check_format, disk.declare_format
 
     def __str__(self) -> str:
@@ -193,10 +199,11 @@ class _MemoryFile:
         self._flush()
         if not fits:
             raise DiskError("the disk is full")
+        if not self.is_in_place():
+            raise DiskError("a file was deleted while in use")
 
-    def write(self, offset: int, data: bytes | memoryview) -> None:
-        if self._disk.full or not self._cache(offset, data):
-            raise DiskError("the disk is full")
+    def is_in_place(self) -> bool:
+        return self._disk.has(self)
 
     def _cache(self, offset: int, data: bytes | memoryview) -> bool:
         """Returns whether the disk had room for all of the data."""

@@ -7,8 +7,9 @@ complete lies its listing, which only speeds up a start, and is made again if it
 import re
 import struct
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 from zlib import crc32
 
@@ -17,6 +18,7 @@ from msgspec import msgpack
 from entlink.storage.disk import SEGMENT_PREFIX, Disk, File, read_patiently
 from entlink.storage.index import Listing, Row
 from entlink.storage.interface import ArchivedOrder, DiskError
+from entlink.storage.jobs import Job
 
 _MIN_FILE_BYTES = 64 << 10
 _MAX_FILE_BYTES = 2 << 20
@@ -42,14 +44,26 @@ class Segments:
         self._disk = disk
         self._tail: File | None = None
         self._checksum = 0  # of all that is in the tail
+        self._chores: dict[str, bytes | None] = {}
+        """What `tidy` has yet to write to each file, or None if it is to remove it."""
         self._starts = sorted({int(m[1], 16) for m in map(_NAME.fullmatch, disk.names()) if m})
         while self._starts and self._starts[-1] >= end:
             self._remove(-1)
+        self.tidy()
 
     @property
     def is_file_full(self) -> bool:
         share = (self.end - self._starts[0]) // _FILES
         return self.end - self._starts[-1] >= min(max(share, _MIN_FILE_BYTES), _MAX_FILE_BYTES)
+
+    @property
+    def is_tail_lost(self) -> bool:
+        return self._tail is not None and not self._tail.is_in_place()
+
+    def lost_spans(self, floor: int) -> list[tuple[int, int]]:
+        """The parts of the stream that their files are too short to have."""
+        sizes = ((start, self._disk.size(_name(start)), end) for start, end in self.spans(floor))
+        return [(start + size, end) for start, size, end in sizes if start + size < end]
 
     def spans(self, floor: int) -> Iterator[tuple[int, int]]:
         """The stream from the file that has `floor` on, in parts that are each in one file."""
@@ -71,17 +85,18 @@ class Segments:
         data = data[:size] if size <= len(data) else self.read(place, size)
         return next((entry for at, _, (_, entry) in scan(data, place) if at == place), None)
 
-    def append(self, rows: Iterable[Row]) -> list[int]:
+    def append(self, rows: Iterable[Row]) -> Generator[Job, None, list[int]]:
         """Durably. Returns their places."""
         data, places = bytearray(), []
         for payload in map(_encode, rows):
             places.append(place := self.end + len(data))
             data += _HEADER.pack(_MARK, len(payload), crc32(payload, place)) + payload
         if self._tail is None:
-            self._tail, self._checksum = self._disk.open(_name(self.end)), 0
+            self._checksum = 0
+            self._chores.pop(_name(self.end), None)
             if self.end not in self._starts[-1:]:
                 self._starts.append(self.end)
-        self._tail.put(self.end - self._starts[-1], memoryview(data))
+        yield partial(self._put, self._starts[-1], data)
         self.end += len(data)
         self._checksum = crc32(data, self._checksum)
         return places
@@ -96,8 +111,7 @@ class Segments:
     def save_listing(self, start: int, end: int, listing: Listing, checksum: int) -> None:
         """`checksum` is that of the file's contents."""
         payload = _encode((start, end, listing, checksum))
-        with suppress(DiskError):
-            self._disk.cache(_name(start) + _LISTING, crc32(payload).to_bytes(4) + payload)
+        self._chores[_name(start) + _LISTING] = crc32(payload).to_bytes(4) + payload
 
     def listing(self, start: int, end: int) -> tuple[Listing, int] | None:
         """As it was saved."""
@@ -117,10 +131,24 @@ class Segments:
         if self._starts and floor == self.end and self._tail is None:
             self._remove(0)
 
+    def tidy(self) -> None:
+        """Remove the dropped files, and write the saved listings. Any thread may do this."""
+        for name, data in self._chores.copy().items():
+            if data is None:
+                self._disk.remove(name)
+            else:
+                with suppress(DiskError):
+                    self._disk.cache(name, data)
+            del self._chores[name]
+
+    def _put(self, start: int, data: bytearray) -> None:
+        if self._tail is None:
+            self._tail = self._disk.open(_name(start))
+        self._tail.put(self.end - start, memoryview(data))
+
     def _remove(self, number: int) -> None:
         name = _name(self._starts[number])
-        self._disk.remove(name + _LISTING)
-        self._disk.remove(name)
+        self._chores |= dict.fromkeys((name + _LISTING, name))
         del self._starts[number]
 
 

@@ -8,7 +8,8 @@ import logging
 import re
 import struct
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
+from functools import partial
 from typing import NamedTuple
 from zlib import crc32
 
@@ -16,6 +17,7 @@ from msgspec import Struct, msgpack
 
 from entlink.storage.disk import SHELF_PREFIX, Disk, read_patiently
 from entlink.storage.interface import DiskError
+from entlink.storage.jobs import Jobs
 
 MAX_UNWRITTEN_BYTES = 16 << 10
 
@@ -85,47 +87,58 @@ class FileShelf:
         self._places.pop(key, None)
         self._has_changed = True
 
-    def write_if_due(self) -> None:
+    def write_if_due(self) -> Jobs:
         """Call before a checkpoint takes the `stock`. What the disk refuses stays in that."""
         if sum(map(len, self._unwritten.values())) <= MAX_UNWRITTEN_BYTES:
             return
         data, places, serial = bytearray(), {}, self._serial + 1
-        for key, value in self._unwritten.items():
+        for key, value in (values := dict(self._unwritten)).items():
             payload = msgpack.encode((key, value))
             places[key] = _Place(serial, len(data), _HEADER.size + len(payload))
             data += _HEADER.pack(_MARK, len(payload), crc32(payload)) + payload
         try:
-            self._write(_name(serial), data)
+            yield partial(self._write, _name(serial), data)
         except DiskError:
-            with suppress(DiskError):
-                self._disk.remove(_name(serial))
             return
-        self._places |= places
+        for key, value in values.items():
+            if self._unwritten.get(key) is value:  # It may have changed during the write.
+                del self._unwritten[key]
+                self._places[key] = places[key]
         self._files.add(serial)
-        self._serial, self._unwritten, self._has_changed = serial, {}, True
+        self._serial, self._has_changed = serial, True
 
-    def free_space(self) -> None:
-        """Call after a checkpoint has succeeded."""
-        if self._has_changed:
-            for serial in sorted(self._files - {place.serial for place in self._places.values()}):
-                self._disk.remove(_name(serial))
-                self._files.remove(serial)
-            self._has_changed = False
+    def unused_files(self) -> list[int]:
+        """Those that may be removed once a checkpoint with the present `stock` has succeeded."""
+        if not self._has_changed:
+            return []
+        unused = sorted(self._files - {place.serial for place in self._places.values()})
+        self._has_changed = bool(unused)
+        return unused
+
+    def remove_files(self, serials: list[int]) -> None:
+        for serial in serials:
+            self._disk.remove(_name(serial))
+            self._files.remove(serial)
 
     def _write(self, name: str, data: bytearray) -> None:
-        file = self._disk.open(name)
         try:
-            file.truncate(0)
-            file.put(0, memoryview(data))
-        finally:
-            file.close()
+            with closing(self._disk.open(name)) as file:
+                file.truncate(0)
+                file.put(0, memoryview(data))
+        except DiskError:
+            self._disk.remove(name)
+            raise
 
     def _load(self, serial: int) -> None:
         if serial > self._serial:
             self._disk.remove(_name(serial))
             return
-        for offset, size, (key, _) in _scan(read_patiently(self._disk, _name(serial))):
+        data, intact = read_patiently(self._disk, _name(serial)), 0
+        for offset, size, (key, _) in _scan(data):
             self._places[key] = _Place(serial, offset, size)
+            intact += size
+        if intact < len(data):
+            _log.error("%s: %s is damaged", self._disk, _name(serial))
         self._files.add(serial)
 
 

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec import Raw, msgpack
 
-from entlink.storage.interface import Ledger
+from entlink.storage.ledger import DiskLedger
 from entlink.wire.records import Marks
 
 _BATCH = 4096
@@ -12,7 +12,7 @@ _decode = msgpack.Decoder(tuple[str, Raw]).decode
 
 
 def copy_links(
-    source: Ledger, target_of: Callable[[str], Ledger | None]
+    source: DiskLedger, target_of: Callable[[str], DiskLedger | None]
 ) -> list[tuple[str, bytes]]:
     """Give each link's archive and shelf to its target. Returns the logs' records, by link.
 
@@ -31,7 +31,7 @@ def copy_links(
     return [(link, record) for link, record in linked if target_of(link)]
 
 
-def _copy_archive(link: str, source: Ledger, target: Ledger) -> None:
+def _copy_archive(link: str, source: DiskLedger, target: DiskLedger) -> None:
     position = -1
     while True:
         entries = source.filed_after(link, position, _BATCH)

@@ -19,6 +19,7 @@ from entlink.storage.directory import DATABASE, Directory
 from entlink.storage.disk import FORMAT_VERSION, LOGS, Corrupt, Disk
 from entlink.storage.index import Row
 from entlink.storage.interface import ArchivedOrder, DiskError
+from entlink.storage.jobs import run
 from entlink.storage.ledger import Head, read_checkpoint, set_aside
 from entlink.storage.log import declared_version
 from entlink.storage.log_pair import LogPair
@@ -91,12 +92,19 @@ def _write(disk: Disk, logs: LogPair, old: Head, records: list[bytes], rows: Ite
     _announce(disk, logs)
     records = conversion.log_records(records)
     archive = Archive(disk, replace(old.extent, floor=old.extent.end, holes=[]))
-    while batch := list(islice(rows, _CONVERTED_AT_ONCE)):
-        archive.add([(filed_ns, _converted(entry)) for filed_ns, entry in batch])
+    try:
+        while batch := list(islice(rows, _CONVERTED_AT_ONCE)):
+            run(archive.add([(filed_ns, _converted(entry)) for filed_ns, entry in batch]))
+            archive.tidy()
+    except DiskError:
+        with suppress(DiskError):  # The machine's other nodes may need the space.
+            Segments(disk, old.extent.end)  # This removes the files from there on.
+        raise
     head = replace(old, extent=archive.extent, unarchived=list(map(_converted, old.unarchived)))
     logs.advance([msgpack.encode(head), *records])
+    archive.drop_forgotten()
     with suppress(DiskError):  # The node's first checkpoint tries again.
-        archive.free_space()
+        archive.tidy()
 
 
 def _converted(entry: ArchivedOrder) -> ArchivedOrder:

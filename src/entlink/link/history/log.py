@@ -19,23 +19,20 @@ from entlink.model.limits import (
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import DiskError, Ledger
+from entlink.storage.jobs import Job, Jobs, attempt, next_job
 from entlink.wire.peer_messages import DiskState
 from entlink.wire.records import Marks, OrderArchived
 
 _MAX_UNARCHIVED = 256
 """A checkpoint waits for nothing once this many orders are filed, as in a catch-up."""
 _QUIET_WITHIN_NS, _LOOK_AGAIN_NS = SECOND, 10 * MS
-"""A checkpoint blocks the node, so it waits this long for a moment with no hand-over."""
+"""A checkpoint takes CPU time, so it waits this long for a moment with no hand-over."""
 _SLOW_SYNC_NS, _RETIME_NS = 5 * MS, SECOND // 8
 """A disk that is slower than this is timed even when idle, so that its recovery is seen."""
 _RETIME_WITHIN_NS = SECOND // 2
 """Even a very slow disk is timed this often, since the orders that it stops bring no sync."""
 _REST_PER_SLACK = 64
 """A busy machine's nodes must not slow their disk further by timing it, or by telling of it."""
-_BLOCKING_NS = 20 * MS
-"""A slower sync must not run on the node's own thread, or its peers take it for silent."""
-_BRIEF_NS, _IDLE_FACTOR, _BURST_NS = 2 * MS, 20, SECOND // 4
-"""A log is mostly idle if its syncs take a twentieth of the time, apart from a short burst."""
 _DELAYS_ORDERS_NS = ANSWER_PATIENCE_NS // 4
 SOUND_DISK = DiskState()
 _NOTHING = Marks(0, 0, 0)
@@ -57,10 +54,6 @@ class SharedLog(metaclass=Slotted):
         """The disk's state, as the node tells it to its peers."""
         self.budget = RepeatBudget()
         """The node gives the log the same budget as its channels."""
-        self.is_quick = True
-        self.is_mostly_idle = False
-        """Whether syncs were brief and had taken little of the time, when the last one began."""
-        self._idle_from = now
         self.retry_at = 0
         self.syncs = 0
         self.saves = Saves()
@@ -70,6 +63,9 @@ class SharedLog(metaclass=Slotted):
         self._told_ns = self._read_again_at = 0
         self._sync_at = now  # The first sync only times the disk.
         self._began_at: int | None = None
+        self._stalled_ns = self._stalls_at = 0
+        self._jobs: Jobs | None = None  # of the checkpoint that is under way
+        self._job: Job | None = None  # the next of those, until it has begun
         self._was_due_at = 0  # This is 0 if the last sync was urgent.
         self._taken: dict[str, None] = {}
         self._checkpoint_at = self._checkpoint_by = NEVER
@@ -108,10 +104,16 @@ class SharedLog(metaclass=Slotted):
             if self._unarchived >= _MAX_UNARCHIVED:
                 self._checkpoint_at = self._checkpoint_by = 0
 
-    def write(self) -> None:
-        """Have the entries so far outlive this process. If that fails, a sync finds out why."""
-        if not self.ledger.write():
-            self.hurry()
+    def last_sync(self) -> None:
+        """Try to save the entries so far, on this thread. Nothing may use the log afterwards."""
+        if not (self.is_writing or self._jobs):
+            self.ledger.end_sync(attempt(self.ledger.begin_sync()) is None)
+
+    def prepare_to_stop(self) -> None:
+        """Ask for a last sync, and for a checkpoint if only that would save the entries."""
+        self.hurry()
+        if not self._jobs and (self.trouble or not self.ledger.check_log()):
+            self._checkpoint_at = self._checkpoint_by = self.retry_at = 0
 
     def once_synced(self, then: Callable[[], None]) -> None:
         """Call `then` when the disk has every record so far, and after earlier such calls."""
@@ -126,7 +128,27 @@ class SharedLog(metaclass=Slotted):
         """Why this disk stops every order, if it does."""
         if self.trouble or self.disk.sync_ns < ANSWER_PATIENCE_NS:
             return self.trouble
+        if self._stalled_ns >= self.disk.sync_ns:
+            return f"the disk is too slow: a sync has not ended in {self._stalled_ns // SECOND} s"
         return f"the disk is too slow: a sync takes {self.disk.sync_ns / SECOND:.2g} s"
+
+    @property
+    def is_writing(self) -> bool:
+        return self._began_at is not None
+
+    def note_stall(self, now: int) -> bool:
+        """Call when due during a write. Returns whether the disk's state has changed.
+
+        The time is counted in short steps, so that a pause of the node is not blamed on its disk.
+        """
+        self._stalled_ns += _DELAYS_ORDERS_NS
+        self._stalls_at = now + _DELAYS_ORDERS_NS
+        sync_ns = self._stalled_ns - self._load.sync_excuse_ns(now)
+        if self.complaint or sync_ns < ANSWER_PATIENCE_NS:
+            return False
+        self.disk, self._is_suspect = DiskState(sync_ns=sync_ns), True
+        _logger.error("refusing orders: %s", self.complaint)
+        return True
 
     def is_stuck(self, now: int) -> bool:
         patience_ns = _DELAYS_ORDERS_NS + self._load.sync_excuse_ns(now)
@@ -136,11 +158,14 @@ class SharedLog(metaclass=Slotted):
         self._sync_at = 0
 
     def due_at(self, now: int) -> int:
-        """When to sync, or to checkpoint."""
+        """When to sync or to checkpoint, or to note that a write has stalled."""
         if self._began_at is not None:
-            if not (self._sync_at or self._urgent_since):
+            if not (self._sync_at or self._urgent_since or self._jobs):
                 self._urgent_since = now
-            return NEVER
+            # Housekeeping brings a turn within 2 s, so only a write that is late needs a timer.
+            return self._stalls_at if self._stalled_ns or now >= self._stalls_at else NEVER
+        if self._job:
+            return 0
         if self._wants_sync and self._sync_at == NEVER:
             self._sync_at = now + LAZY_SYNC_NS
         if self.trouble:
@@ -159,15 +184,22 @@ class SharedLog(metaclass=Slotted):
         self._checkpoint_at = min(now + _LOOK_AGAIN_NS, self._checkpoint_by)
         return now < self._checkpoint_at
 
-    def begin_sync(self, now: int) -> Callable[[], None]:
+    def begin_job(self, now: int) -> Job | None:
+        """The next job of the checkpoint, if one is under way. After it, call `end_sync`."""
+        job, self._job = self._job, None
+        if job:
+            self._begin_write(now)
+        return job
+
+    def begin_sync(self, now: int) -> Job:
         if self._wants_sync:
             self._changed_since_checkpoint = True
         elif not self._has_unsynced:
             self.ledger.append(_encode(("", _NOTHING)))
         self._taken, self.links, self._wants_sync = self.links, {}, False
         self._followers_taken = len(self._followers)
-        self._began_at, self._was_due_at, self._sync_at = now, self._sync_at, NEVER
-        self.is_mostly_idle = now >= self._idle_from and self._times.delay.usual_ns <= _BRIEF_NS
+        self._was_due_at, self._sync_at = self._sync_at, NEVER
+        self._begin_write(now)
         self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
         return self.ledger.begin_sync()
 
@@ -175,6 +207,12 @@ class SharedLog(metaclass=Slotted):
         """Returns whether the disk's speed has changed by much, or more of it can be read."""
         assert self._began_at is not None
         took_ns, self._began_at = now - self._began_at, None
+        stalled_ns, self._stalled_ns = self._stalled_ns, 0
+        if self._jobs:
+            self._go_on_with_checkpoint(error, now)
+            if self.complaint:  # Only a sync can show that the disk works again.
+                self._sync_at = min(self._sync_at, now)
+            return False
         self.ledger.end_sync(error is None)
         self._has_unsynced = error is not None
         taken, self._taken = self._taken, {}
@@ -188,8 +226,6 @@ class SharedLog(metaclass=Slotted):
                 then()
             del self._followers[: self._followers_taken]
         self.syncs += 1
-        self._idle_from = max(self._idle_from, now - _BURST_NS) + _IDLE_FACTOR * took_ns
-        self._idle_from = min(self._idle_from, now + SECOND)
         before = self._times.delay
         has_changed = self._times.add(took_ns, now)
         is_news = (
@@ -197,10 +233,10 @@ class SharedLog(metaclass=Slotted):
             and self._saves_are_news()
         )
         if has_changed or took_ns > _SLOW_SYNC_NS or self._is_suspect:
-            is_news |= self._review_disk(took_ns, before.slow_ns, now)
+            is_news |= self._review_disk(took_ns, stalled_ns, before.slow_ns, now)
         return (self.ledger.has_unreadable_entries and self._read_again(now)) or is_news
 
-    def _review_disk(self, took_ns: int, slow_ns: int, now: int) -> bool:
+    def _review_disk(self, took_ns: int, stalled_ns: int, slow_ns: int, now: int) -> bool:
         """Returns whether there is news for the peers. `slow_ns` is from before this sync."""
         complaint, self.trouble = self.complaint, None
         self._is_suspect = max(took_ns, self._times.delay.slow_ns) > _SLOW_SYNC_NS
@@ -210,8 +246,10 @@ class SharedLog(metaclass=Slotted):
                 idle_ns += self._load.rest_ns(self.budget.idle_pause_ns)
                 idle_ns += min(_REST_PER_SLACK * self._load.slack_ns, _RETIME_WITHIN_NS)
             self._sync_at = min(self._sync_at, now + idle_ns)
-        self.is_quick, was = took_ns < _BLOCKING_NS, self.disk
+        was = self.disk
         sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
+        if stalled_ns >= ANSWER_PATIENCE_NS > sync_ns:
+            sync_ns, self._sync_at = took_ns, min(self._sync_at, now)
         sync_ns -= self._load.sync_excuse_ns(now)
         self.disk = (
             SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else DiskState(sync_ns=coarse(sync_ns))
@@ -240,22 +278,45 @@ class SharedLog(metaclass=Slotted):
     def keep_house(self, now: int) -> None:
         ledger = self.ledger
         ledger.keep_house(self._running_ns(now))
+        if self._jobs:
+            return
         is_stale = self._changed_since_checkpoint and now - self._checkpointed_at >= CHECKPOINT_NS
         is_stale |= ledger.has_expired_entries and now - self._expired_at >= CHECKPOINT_NS
-        if not is_stale and now - max(self._checkpointed_at, self._checked_at) >= CHECKPOINT_NS:
-            self._checked_at, is_stale = now, not ledger.is_log_intact()  # Idle logs rot too.
+        if now - max(self._checkpointed_at, self._checked_at) >= CHECKPOINT_NS:
+            self._checked_at = now
+            ledger.check_log()
         if self.trouble:  # A checkpoint may free the space that a sync needs.
             self._checkpoint_at = self._checkpoint_by = now
         elif self._checkpoint_at == NEVER and (is_stale or ledger.wants_checkpoint):
             self._checkpoint_at, self._checkpoint_by = now, now + _QUIET_WITHIN_NS
 
-    def checkpoint(self, entries: Iterable[tuple[str, Entry]], now: int) -> None:
+    def checkpoint(self, snapshot: Callable[[], Iterable[tuple[str, Entry]]], now: int) -> None:
+        """Begin a checkpoint, whose jobs then take the place of syncs."""
+
+        def records() -> Iterable[bytes]:
+            self._changed_since_checkpoint = self._unarchived > 0
+            return map(_encode, snapshot())
+
         self._unarchived, self._checkpoint_at = 0, NEVER
         self._has_unsynced = False
         if self.ledger.has_expired_entries:
             self._expired_at = now
-        self.ledger.checkpoint(map(_encode, entries), self._running_ns(now))
-        self._checkpointed_at, self._changed_since_checkpoint = now, False
+        self._jobs = self.ledger.checkpoint_jobs(records, self._running_ns(now))
+        self._job = next_job(self._jobs)
+
+    def _go_on_with_checkpoint(self, error: DiskError | None, now: int) -> None:
+        assert self._jobs
+        try:
+            self._job = next_job(self._jobs, error)
+        except DiskError as failure:
+            self._jobs, self._changed_since_checkpoint = None, True
+            self.report(failure, now)
+        else:
+            if self._job is None:
+                self._jobs, self._checkpointed_at = None, now
+
+    def _begin_write(self, now: int) -> None:
+        self._began_at, self._stalls_at = now, now + _DELAYS_ORDERS_NS
 
     def report(self, error: DiskError, now: int) -> None:
         """Refuse work until a later sync succeeds."""

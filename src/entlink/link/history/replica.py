@@ -4,9 +4,6 @@
 
 Each session between the ends starts by catching up, and serves once an epoch is safe in it.
 The end of a removed link can also serve alone, and then needs only its own disk.
-
-A verdict that no client waits for *rests*: it shares the next syncs, unless it is hurried.
-It is written to the log's file at once, so that it outlives the process.
 """
 
 from collections import deque
@@ -27,7 +24,7 @@ from entlink.link.stages import Stage, stage_of
 from entlink.model.delays import Samples
 from entlink.model.time import MS, NEVER
 from entlink.wire.channel import Channel, Pace
-from entlink.wire.peer_messages import Hurry, Synced
+from entlink.wire.peer_messages import Synced
 from entlink.wire.records import (
     STAMP_BITS,
     Accepted,
@@ -108,8 +105,6 @@ class Replica:
         self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
         """The orders whose verdicts may not be on both disks, each with the last one that was."""
         self.resting: set[str] = set()
-        """The orders whose verdicts were left to rest, until those are safe."""
-        self._is_unhurried = False
         self._syncing_verdicts: dict[str, int] = {}  # this session's, by order
         self._channel = channel
         self._log = log
@@ -143,13 +138,8 @@ class Replica:
         return stage_of(order.record, self.safe_stamp, is_open=order.name in self.book.open)
 
     def safe_verdict(self, order: LinkOrder) -> RecordedVerdict | None:
-        """The verdict that applications may be told. An archived order's is always safe.
-
-        Whoever asks this wants to know, so a resting verdict is hurried.
-        """
+        """The verdict that applications may be told. An archived order's is always safe."""
         if order.name in self.unsafe_verdicts and order.name in self.book.open:
-            if order.name in self.resting:
-                self.hurry()
             return self.unsafe_verdicts[order.name]
         return order.record.verdict
 
@@ -170,7 +160,7 @@ class Replica:
         self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
         self.is_alone, self.lent_through = False, 0
-        self._syncing_verdicts, self.resting, self._is_unhurried = {}, set(), False
+        self._syncing_verdicts = {}
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
             self.unsafe_verdicts.setdefault(name, order.record.verdict)
         if self._channel.session:
@@ -238,20 +228,6 @@ class Replica:
             self._log.hurry()
             self._channel.probe()
 
-    def hurry(self, pace: Pace = Pace.URGENT) -> None:
-        """Have both ends sync the resting verdicts now."""
-        if self._is_unhurried:
-            self._await_all()
-            self._channel.send(Hurry(), LATER if self._awaits_own_disk else pace)
-
-    def peer_hurries(self, hurry: Hurry) -> None:
-        """An answer brings the peer this end's last `Synced`, and hurries any later verdict."""
-        if self._is_unhurried:
-            self._await_all()
-        elif hurry.is_answer:
-            return
-        self._channel.send(Hurry(is_answer=True), LATER if self._awaits_own_disk else TWICE)
-
     def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
 
@@ -290,7 +266,6 @@ class Replica:
                 if stamp:
                     self.safe_stamp = stamp
                 if type(fact) is Decided:
-                    self.resting.discard(fact.name)
                     if (others := syncing.pop(fact.name) - 1) > 0:
                         syncing[fact.name] = others
                     else:
@@ -303,15 +278,6 @@ class Replica:
     @property
     def _awaits_own_disk(self) -> bool:
         return self._own.awaited > self._own.here or self._received.awaited > self._received.here
-
-    def _await_all(self) -> None:
-        self._is_unhurried = False
-        for facts in (self._own, self._received):
-            if facts.unsafe:
-                facts.awaited = facts.unsafe[-1][0]
-                self.awaits_peer |= facts.there < facts.awaited
-        if self._awaits_own_disk:
-            self._log.hurry()
 
     def _keep_safe_verdict(self, name: str) -> None:
         if name not in self.unsafe_verdicts:
@@ -333,8 +299,6 @@ class Replica:
             is_urgent = self._watch(fact, facts)  # type: ignore[arg-type]
         order = APPLIERS[kind](book, fact)
         self._log.append(book.link, fact, is_urgent)
-        if kind is Decided and not is_urgent:
-            self._log.write()
         return order
 
     def _watch(self, fact: _Watched, facts: _Facts) -> bool:
@@ -351,9 +315,5 @@ class Replica:
         elif type(fact) is not Noted:
             stamp = _STAMP_OF.get(type(fact), _OWN_STAMP)(fact)
         facts.unsafe.append((facts.count, stamp, fact))
-        if type(fact) is Decided and fact.may_rest:
-            self.resting.add(fact.name)
-            self._is_unhurried = True
-            return False
         facts.awaited, self.awaits_peer = facts.count, not self.is_alone
         return True

@@ -1,27 +1,28 @@
 """Times how long applications hold their qubits at one end of a link.
 
 A hold can outlast its order's record, and only this end sees it end. So each end has rows of its
-own, which it brings up to date in its housekeeping. They need no sync, and reach the peer with the
-next datagram. A hold that is lost in a kill is never guessed: its qubits stay counted as untimed.
+own, which it brings up to date in its housekeeping. They go with the next sync, and the next
+datagram. A hold that is lost in a kill is never guessed: its qubits stay counted as untimed.
 """
 
 from msgspec import msgpack
 
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.book import Book
+from entlink.link.history.log import SharedLog
 from entlink.model.time import SECOND, US
-from entlink.storage.interface import Ledger
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.usage import FOLLOWER_HOLDS, LEAD_HOLDS, NOTHING, Figures, UsageRows
 
-_SAVE_GAP_NS = 5 * SECOND
+_SAVE_GAP_NS = 3 * SECOND
+"""With the waits for housekeeping and for a sync, a hold is on the disk within 6 s."""
 _NO_ORDERS = NOTHING[: Figures._fields.index("held_us")]
 
 
 class HoldTimes:
-    def __init__(self, book: Book, ledger: Ledger, channel: Channel, *, leads: bool) -> None:
+    def __init__(self, book: Book, log: SharedLog, channel: Channel, *, leads: bool) -> None:
         self._book = book
-        self._ledger = ledger
+        self._log = log
         self._channel = channel
         self._part = LEAD_HOLDS if leads else FOLLOWER_HOLDS
         self._save_at = 0
@@ -51,7 +52,6 @@ class HoldTimes:
             self.save()
 
     def save(self, pace: Pace = Pace.LATER) -> None:
-        """The new rows outlive a kill at once, and a power cut from the next sync on."""
         book, rows = self._book, []
         for (hour, flow, receiver), (qubits, held_ns) in self.unsaved.items():
             amount = *_NO_ORDERS, held_ns // US, -qubits
@@ -60,12 +60,11 @@ class HoldTimes:
                 rows.append(row)
         self.unsaved.clear()
         if rows:
-            self._ledger.append(msgpack.encode((book.link, message := UsageRows(rows))))
-            self._ledger.write()
+            self._log.append(book.link, message := UsageRows(rows), urgent=False)
             if self._channel.session:
                 self._channel.send(message, pace)
 
     def peer_says(self, message: UsageRows, now: int) -> None:
         for key, value in message.rows:
             self._book.meter.put(key, value)
-        self._ledger.append(msgpack.encode((self._book.link, message)))
+        self._log.ledger.append(msgpack.encode((self._book.link, message)))

@@ -165,7 +165,7 @@ class Verdicts:
         else:
             self.unrecorded[order.name] = [holder]
         if verdict != record.verdict:
-            self._steps.decide(order, verdict, now, is_patient=holder.is_patient)
+            self._steps.decide(order, verdict, now)
         else:
             end.changed(order, now)
 

@@ -29,6 +29,7 @@ class SideThread(Generic[Result]):
         self._name = jobs
         self._done = done
         self._jobs: SimpleQueue[Callable[[], Result]] = SimpleQueue()
+        self._error: BaseException | None = None
         self._has_thread = self._has_complained = False
         self._finished = os.eventfd(0, os.EFD_CLOEXEC)
         loop.watch(self._finished, self.finish)
@@ -51,7 +52,7 @@ class SideThread(Generic[Result]):
         return self._has_thread
 
     def submit(self, job: Callable[[], Result]) -> None:
-        """The job must not raise."""
+        """Whatever the job raises is raised again on the loop's thread."""
         assert self._has_thread
         self.is_busy = True
         self._jobs.put(job)
@@ -59,13 +60,18 @@ class SideThread(Generic[Result]):
     def finish(self, _events: int = 0) -> None:
         """Waits for the job that was submitted."""
         os.read(self._finished, 8)  # Unlike `eventfd_read`, it goes on after a signal.
-        self.is_busy = False
+        self.is_busy, error, self._error = False, self._error, None
+        if error:
+            raise error
         self._done(self._result, now_ns())
 
     def _work(self) -> None:
         libc.sigprocmask(signal.SIG_BLOCK, _ALL_SIGNALS, None)  # Only a job may wake it.
         while True:
-            self._result = self._jobs.get()()
+            try:
+                self._result = self._jobs.get()()
+            except BaseException as error:
+                self._error = error
             os.eventfd_write(self._finished, 1)
 
 

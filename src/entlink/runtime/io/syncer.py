@@ -1,4 +1,4 @@
-"""Runs a node's syncs on a thread, so that the node can hand pairs over meanwhile."""
+"""Runs all of a node's writes on a thread, so that the node answers however slow its disk is."""
 
 from collections.abc import Callable
 from functools import partial
@@ -7,8 +7,7 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.side_thread import SideThread
 from entlink.runtime.linux import now_ns
 from entlink.storage.interface import DiskError
-
-Sync = Callable[[], None]
+from entlink.storage.jobs import Job, attempt
 
 
 class Syncer(SideThread[DiskError | None]):
@@ -17,17 +16,9 @@ class Syncer(SideThread[DiskError | None]):
     def __init__(self, loop: Loop, done: Callable[[DiskError | None, int], None]) -> None:
         super().__init__(loop, "syncs", done)
 
-    def run(self, sync: Sync) -> None:
-        """Here and now, which saves two wake-ups."""
-        self._done(_attempt(sync), now_ns())
+    def run(self, sync: Job) -> None:
+        """Here and now, for a process that cannot have another thread."""
+        self._done(attempt(sync), now_ns())
 
-    def start(self, sync: Sync) -> None:
-        self.submit(partial(_attempt, sync))
-
-
-def _attempt(sync: Sync) -> DiskError | None:
-    try:
-        sync()
-    except DiskError as error:
-        return error
-    return None
+    def start(self, sync: Job) -> None:
+        self.submit(partial(attempt, sync))

@@ -93,7 +93,7 @@ class NodeHost:
             self._send(out, now)
             if out.checkpoint:
                 node.checkpoint(now)
-            elif out.sync and (node.may_block_on_sync or not self._syncer.get_thread()):
+            elif out.sync and not self._syncer.get_thread():
                 self._syncer.run(out.sync)
                 node.note_blocked(now_ns())
             elif not out.more:

@@ -31,7 +31,7 @@ class SlowDisk(Directory):
 class _SlowFile:
     def __init__(self, real: File, wait: Callable[[], None]) -> None:
         self._real, self._wait = real, wait
-        self.write, self.truncate, self.close = real.write, real.truncate, real.close
+        self.is_in_place, self.truncate, self.close = real.is_in_place, real.truncate, real.close
 
     def put(self, offset: int, data: bytes | memoryview) -> None:
         self._real.put(offset, data)
