@@ -113,5 +113,5 @@ class Site:
 
     def is_whole(self) -> bool:
         """Whether every link serves, and both of its ends have all its orders."""
-        status = command(self.first, "status")
+        status = command(self.first, "status", *NODES)  # whether or not a host is lost
         return not status.returncode and "copying" not in status.stdout

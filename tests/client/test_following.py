@@ -6,6 +6,7 @@ import time
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.client import following
 from entlink.client.connection import Connection
@@ -26,6 +27,7 @@ class PlayedNode:
 
     def __init__(self, incarnation):
         self.incarnation, self.clients, self._writers = incarnation, [], []
+        self.delay_s, self.former_tokens = 0, {}
 
     async def listen(self, host, port):
         self._server = await asyncio.start_server(self._serve, host, port)
@@ -39,8 +41,10 @@ class PlayedNode:
         self._writers.append(writer)
         with suppress(OSError, ValueError):
             self.clients.append((hello := json.loads(await reader.readline()))["client"])
+            await asyncio.sleep(self.delay_s)
             if self.incarnation is not None:
-                welcome = {"type": "welcome", "node": hello["token"], "version": 1}
+                node = self.former_tokens.get(hello["token"], hello["token"])
+                welcome = {"type": "welcome", "node": node, "version": 1}
                 writer.write(json.dumps(welcome | {"incarnation": self.incarnation}).encode())
                 writer.write(b"\n")
 
@@ -54,11 +58,16 @@ class Stage:
         self._stack.callback(node.die)
         return node
 
-    def session(self, node="a"):
-        credential = Credential("alice", node, HOST, self._port, node, standby=STANDBY)
-        connection = Connection(credential, lambda _: None)
+    def credential(self, node="a"):
+        return Credential("alice", node, HOST, self._port, node, standby=STANDBY)
+
+    def connection(self, source):
+        connection = Connection(source, lambda _: None)
         self._stack.push_async_callback(connection.close)
-        return connection.session
+        return connection
+
+    def session(self, node="a"):
+        return self.connection(self.credential(node)).session
 
 
 @asynccontextmanager
@@ -82,6 +91,49 @@ def test_a_client_turns_to_the_standby(former):
             if former == "dead":
                 old.die()
             new = await stage.node(STANDBY, 1)
+            await until(lambda: session.client_id in new.clients and session.connected)
+
+    asyncio.run(play())
+
+
+@pytest.mark.parametrize(("former", "present"), [(HOST, STANDBY), (STANDBY, HOST)])
+def test_a_new_client_does_not_settle_for_a_replaced_node_that_is_quicker(
+    monkeypatch, former, present
+):
+    for limit in ("REACH_WITHIN_S", "LOOK_FOR_S", "ANSWER_WITHIN_S"):
+        monkeypatch.setattr(following, limit, PATIENCE_S, raising=False)
+
+    async def play():
+        async with staged() as stage:
+            await stage.node(former, 0)
+            (new := await stage.node(present, 1)).delay_s = 0.1
+            await (connection := stage.connection(stage.credential())).ready(PATIENCE_S)
+            assert connection.session.incarnation == 1
+            assert connection.session.client_id in new.clients
+
+    asyncio.run(play())
+
+
+def test_a_new_client_does_not_wait_for_ever_for_a_paused_standby():
+    async def play():
+        async with staged() as stage:
+            await stage.node(HOST, 1)
+            await stage.node(STANDBY, None)
+            await (connection := stage.connection(stage.credential())).ready(1000)
+            assert connection.session.connected
+
+    asyncio.run(play())
+
+
+@pytest.mark.parametrize("outdated", [{"standby": "127.0.9.3"}, {"token": "a.old"}])
+def test_a_connected_client_knocks_with_its_rewritten_credential(tmp_path, outdated):
+    async def play():
+        async with staged() as stage:
+            (await stage.node(HOST, 0)).former_tokens = {"a.old": "a"}
+            replace(stage.credential(), **outdated).save(path := tmp_path / "alice.json")
+            await (connection := stage.connection(path)).ready(PATIENCE_S)
+            stage.credential().save(path)
+            new, session = await stage.node(STANDBY, 1), connection.session
             await until(lambda: session.client_id in new.clients and session.connected)
 
     asyncio.run(play())

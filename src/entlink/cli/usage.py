@@ -22,6 +22,7 @@ from entlink.cli.asking import add_network_options
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.model.names import NAME_PATTERN, app_of, ends_of, link_name
+from entlink.monitor.hosts import survey_hosts
 from entlink.monitor.usage import ALL_HOURS, Question
 from entlink.monitor.usage_report import Per, UsageReport
 from entlink.monitor.usage_survey import UsageSurvey
@@ -76,7 +77,8 @@ def run(args: argparse.Namespace) -> int:
 
     raise_open_file_limit()
     gc.disable()  # Millions of rows would start the collector again and again.
-    network = load_network(layout := layout_of(args))
+    survey_hosts(layout := layout_of(args), args.timeout)  # A node may have been taken over.
+    network = load_network(layout)
     question = Question(range(args.since, args.until), is_hourly=args.per == "hour")
     survey = UsageSurvey(layout, network, question, args.timeout)
     links = asyncio.run(survey.of(_links(network, args), args.at))

@@ -47,7 +47,7 @@ class Connection:
         self._on_event = on_event
         self._is_alone = lock is None
         self._tls = dialling.tls_context(credential.ca)
-        self._lookout = Lookout(self.session)
+        self._lookout = Lookout(self.session, self._latest_credential)
         self._loop = asyncio.get_running_loop()
         self._line: Line | None = None
         self._timers, self._timer_at = timers_of(self._loop), NEVER
@@ -66,11 +66,17 @@ class Connection:
         """Wait until the node has accepted the credential. The time runs from the first dial."""
         session, who = self.session, self.session.credential
         await self._has_dialled.wait()
-        if not await self._until(lambda: session.connected or session.closed, timeout_s):
+        give_up_s = self._loop.time() + timeout_s
+        if await self._until(self._is_answered, timeout_s):
+            await self._lookout.look_round((give_up_s - self._loop.time()) / 2)
+        if not await self._until(self._is_answered, give_up_s - self._loop.time()):
             why = session.complaint or self._trouble
             places = " or ".join(f"{host}:{who.port}" for host in (who.host, who.standby) if host)
             raise NodeUnreachable(f"cannot reach node {who.node} at {places}: {why}")
         session.ensure_open()
+
+    def _is_answered(self) -> bool:
+        return self.session.connected or self.session.closed
 
     async def close(self, *, detach: bool = False) -> None:
         """Close the session, and wait briefly to have its verdicts and last words recorded."""
@@ -219,6 +225,7 @@ class Connection:
                 await self._keep_dialling(self._lookout.resolver)
             if self._dialler is not asyncio.current_task():
                 return  # A move broke this task off, which was taken for its cancellation.
+            self._reload_credential()
 
     async def _keep_dialling(self, resolver: dialling.BackgroundResolver) -> None:
         """Dial one host until the client is rejected, or has a new credential."""
@@ -269,18 +276,24 @@ class Connection:
 
     def _reload_credential(self) -> None:
         """The operator may have rotated the token or the certificate in the file."""
+        if (new := self._latest_credential()) != self.session.credential:
+            self._tls = dialling.tls_context(new.ca)
+            self._lookout.use(new)
+
+    def _latest_credential(self) -> Credential:
+        latest, trouble = self.session.credential, ""
         if isinstance(self._source, Credential):
-            return
-        trouble = ""
+            return latest
         try:
-            old, new = self.session.credential, Credential.load(self._source)
-            if new != old and (new.node, new.app) == (old.node, old.app):
-                self._tls = dialling.tls_context(new.ca)
-                self._lookout.use(new)
+            new = Credential.load(self._source)
+            if new != latest and (new.node, new.app) == (latest.node, latest.app):
+                dialling.tls_context(new.ca)  # which raises if that is no certificate
+                latest = new
         except CredentialError as error:
             if (trouble := str(error)) != self._credential_trouble:
                 logger.warning("%s; dialling with the credential as it was", trouble)
         self._credential_trouble = trouble
+        return latest
 
     async def _until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
         with suppress(TimeoutError):

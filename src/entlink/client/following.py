@@ -8,7 +8,7 @@ there, so an idle client never wakes its node. journal/take-over.md compares thi
 import asyncio
 import math
 import secrets
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, nullcontext, suppress
 from weakref import WeakValueDictionary
 
@@ -24,6 +24,8 @@ from entlink.wire import client_messages as wire
 
 KNOCK_EVERY_S = 0.5
 ANSWER_WITHIN_S = 3.0
+REACH_WITHIN_S, LOOK_FOR_S = 0.25, 1.0
+"""A new client waits so long to reach its node's other host, and then for a welcome there."""
 _MAX_WELCOME_BYTES = 2048
 _CALM_GAP_S, _HURRIED_GAP_S, _HURRY_FOR_S = 0.25, 0.005, 5.0
 
@@ -38,7 +40,7 @@ class _Street:
     def __init__(self) -> None:
         self.doors = WeakValueDictionary[tuple[str, int], "_Door"]()
         self.sessions: set[Session] = set()
-        self._turn = asyncio.Lock()
+        self._turn, self._first_turn = asyncio.Lock(), asyncio.Lock()
         self._now_s = asyncio.get_running_loop().time
         self._knocked_at_s = self._hurried_until_s = -math.inf
 
@@ -62,21 +64,34 @@ class _Door:
         self._street = street
         self._resolver = dialling.BackgroundResolver(host, port)
         self._turn = asyncio.Lock()
-        self._found = NO_INCARNATION
+        self.found = NO_INCARNATION
+        self.was_tried = asyncio.Event()
+        self._unreached: asyncio.TimerHandle | None = None
         self._due_s = 0.0
 
-    async def await_successor(self, session: Session) -> int:
-        """Return once a later incarnation answers here than the session has known."""
+    async def await_successor(
+        self, session: Session, who: Credential, latest: Callable[[], Credential]
+    ) -> bool:
+        """Wait until a later incarnation answers here than the session has known.
+
+        Returns False instead once the `latest` credential is no longer `who`.
+        """
         loop = asyncio.get_running_loop()
         while True:
             async with self._turn:
+                if latest() != who:
+                    return False
                 if loop.time() >= self._due_s:
-                    await self._street.await_turn()
-                    self._found = await self._knock(session.credential)
+                    if self.was_tried.is_set():
+                        await self._street.await_turn()
+                    else:  # A new client waits for this knock.
+                        self._unreached = loop.call_later(REACH_WITHIN_S, self.was_tried.set)
+                    self.found = await self._knock(who)
                     self._due_s = loop.time() + KNOCK_EVERY_S
-                if self._found > session.incarnation:
+                    self.was_tried.set()
+                if self.found > session.incarnation:
                     self._street.hurry()
-                    return self._found
+                    return True
                 await asyncio.sleep(self._due_s - loop.time())
 
     async def _knock(self, credential: Credential) -> int:
@@ -97,6 +112,8 @@ class _Door:
                 line.abort()
 
         with closing(Line(await dialling.connect(address), nullcontext())) as line:
+            if self._unreached:
+                self._unreached.cancel()
             if tls := dialling.tls_context(who.ca):
                 await line.secure(tls, self._resolver.host)
             client = secrets.token_hex(8)
@@ -113,47 +130,64 @@ _streets = WeakValueDictionary[tuple[asyncio.AbstractEventLoop, str, str], _Stre
 class Lookout:
     """Knows which of a credential's hosts to dial. Create it in a running loop."""
 
-    def __init__(self, session: Session) -> None:
-        self._session = session
+    def __init__(self, session: Session, latest: Callable[[], Credential]) -> None:
+        """`latest` reads the credential again, which may have a new standby or new secrets."""
+        self._session, self._latest = session, latest
+        self._welcomed_token = ""
+        self._door: _Door | None = None
         self._turn_to(session.credential.host)
 
     def use(self, credential: Credential) -> None:
         """Take on a rewritten credential, which may be older than the node's last move."""
         session, host = self._session, self.resolver.host
-        if credential.token != session.credential.token:  # It may be of a new network.
-            session.incarnation = NO_INCARNATION
+        if credential.token not in (session.credential.token, self._welcomed_token):
+            session.incarnation = NO_INCARNATION  # It may be of a new network.
         session.credential = credential
         self._turn_to(host if host == credential.standby else credential.host)
+
+    async def look_round(self, at_most_s: float) -> None:
+        """Wait until the other host has had its say, as a replaced node may be the quicker."""
+        session = self._session
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(at_most_s, LOOK_FOR_S)):
+                while session.credential.standby and not session.closed:
+                    if door := self._door:
+                        await door.was_tried.wait()
+                        if door is self._door and door.found <= session.incarnation:
+                            return
+                    await asyncio.sleep(_HURRIED_GAP_S)
 
     @asynccontextmanager
     async def until_moved(self) -> AsyncIterator[None]:
         """Break off the block once the node runs on its other host, and turn to that."""
-        who = self._session.credential
-        if not who.standby:
+        if not self._session.credential.standby:
             yield
             return
-        other = who.host if self.resolver.host == who.standby else who.standby
         with suppress(TimeoutError):
             async with asyncio.timeout(None) as limit:
-                watch = start_chore(asyncio.get_running_loop(), self._watch(other, limit))
+                watch = start_chore(asyncio.get_running_loop(), self._watch(limit))
                 try:
                     yield
                 finally:
                     watch.cancel()
 
-    async def _watch(self, host: str, limit: asyncio.Timeout) -> None:
-        session, who = self._session, self._session.credential
-        street = _streets.setdefault(
-            (asyncio.get_running_loop(), self.resolver.host, host), _Street()
-        )
-        door = street.doors.setdefault((who.node, who.port), _Door(street, host, who.port))
-        street.sessions.add(session)
-        try:
-            session.incarnation = await door.await_successor(session)
-        finally:
-            street.sessions.discard(session)
+    async def _watch(self, limit: asyncio.Timeout) -> None:
+        session, here, has_moved = self._session, self.resolver.host, False
+        while not has_moved:
+            who = self._latest()
+            host = (who.standby or here) if here == who.host else who.host
+            street = _streets.setdefault((asyncio.get_running_loop(), here, host), _Street())
+            door = street.doors.setdefault((who.node, who.port), _Door(street, host, who.port))
+            self._door = door
+            street.sessions.add(session)
+            try:
+                has_moved = await door.await_successor(session, who, self._latest)
+            finally:
+                street.sessions.discard(session)
+        session.incarnation, self._welcomed_token = door.found, who.token
         self._turn_to(host)
         limit.reschedule(0)
 
     def _turn_to(self, host: str) -> None:
         self.resolver = dialling.BackgroundResolver(host, self._session.credential.port)
+        self._door = None

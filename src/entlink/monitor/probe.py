@@ -42,6 +42,8 @@ class NodeProbe:
 
     def __init__(self, layout: Layout, node: str, timeout_s: float) -> None:
         self.node = node
+        self.incarnation = 0
+        """That of the process which has last answered."""
         self._credential = layout.credential(node, OPERATOR)
         self._stopped = layout.hold(node, "stopped")
         self._lock, self._successor = layout.lock(node), layout.successor(node)
@@ -91,7 +93,9 @@ class NodeProbe:
                 if self._client is None:
                     client = AsyncClient(self._credential, timeout_s=self._timeout_s)
                     self._client = await client.connect()
-                return await question(self._client)
+                answer = await question(self._client)
+                self.incarnation = self._client._connection.session.incarnation
+                return answer
             except EntlinkError as error:
                 await self._hang_up()  # or the client would go on redialling a dead node
                 self._silence = self._no_answer(error)

@@ -72,6 +72,8 @@ class UsageSurvey:
         pages = await probe.ask(lambda client: self._pages(client, peer))
         if isinstance(pages, NoAnswer):
             return self._silent.setdefault(node, pages.why)
+        if self._network.takeover and probe.incarnation < self._network.incarnation(node).number:
+            return self._silent.setdefault(node, "only a process that has been replaced answers")
         if not (pages and pages[-1].gaps):
             return "it has no record of the link"
         if not usage.pages or all(page.is_verified for page in pages):
