@@ -93,8 +93,10 @@ def test_it_runs_on_a_running_network_which_shows_no_states(cluster, tmp_path):
 
 
 def test_a_role_that_waits_for_a_pair_in_vain_says_so(tmp_path):
-    done = command(pair_of(tmp_path, "pass", "epr.recv_keep()"), "--timeout=0.2")
-    assert done.returncode == 1 and "bob waited 0.2 s for another role to create" in done.stderr
+    done = command(
+        pair_of(tmp_path, "import time; time.sleep(600)", "epr.recv_keep()"), "--timeout=0.2"
+    )
+    assert done.returncode == 1 and "bob waited 0.2 s for alice to create" in done.stderr
 
 
 def test_results_that_are_no_numbers_are_still_json(tmp_path):

@@ -13,14 +13,20 @@ import traceback
 from contextlib import ExitStack
 from importlib.util import find_spec
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import entlink
 from entlink.cli.errors import CommandError
 from entlink.cli.options import credential_of
 from entlink.cli.signals import tidying_on_signals
 from entlink.model.physics import Calibration
-from entlink.model.processor import ProcessorSettings
-from entlink.netqasm.application import Application, ApplicationError
+from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
+from entlink.system.paths import exists
+
+if TYPE_CHECKING:
+    from entlink.netqasm.application import Application
 
 OWN_APP = "netqasm"
 NO_DECAY_MS = 1e9
@@ -56,7 +62,16 @@ def run(args: argparse.Namespace) -> int:
     if not 0 < args.timeout <= 86_400:
         raise CommandError(f"--timeout must be above 0 and at most 86400, not {args.timeout}")
     from entlink.netqasm import runner
+    from entlink.netqasm.application import Application, ApplicationError
+    from entlink.netqasm.pairs import PairSource
+    from entlink.netqasm.roles import NetqasmRole
 
+    # A role may change the working directory.
+    args.dir, args.logs, args.results = (
+        path and path.absolute() for path in (args.dir, args.logs, args.results)
+    )
+    if args.results and (args.results.is_dir() or not args.results.parent.is_dir()):
+        raise CommandError(f"--results must name a file in a folder that exists: {args.results}")
     if args.verbose:
         logging.getLogger("NetQASM").setLevel(logging.INFO)
     try:
@@ -67,12 +82,13 @@ def run(args: argparse.Namespace) -> int:
             if args.dir is None:
                 args.dir = scratch / "network"
                 nodes = _start_network(application, args, stack)
-            clients = {
-                role: stack.enter_context(entlink.Client(credential_of(args, node, args.app)))
-                for role, node in nodes.items()
-            }
+            roles = []
+            for number, (role, node) in enumerate(nodes.items()):
+                client = stack.enter_context(entlink.Client(credential_of(args, node, args.app)))
+                room = _qubits_at(Layout(args.dir), node) // [*nodes.values()].count(node)
+                roles.append(NetqasmRole(role, number, client, room))
             (logs := args.logs or scratch).mkdir(parents=True, exist_ok=True)
-            results = runner.run(application, clients, logs, args.timeout)
+            results = runner.run(application, PairSource(roles, args.timeout, args.seed), logs)
     except runner.RoleFailed as failure:
         if not isinstance(failure.__cause__, ApplicationError | entlink.EntlinkError):
             traceback.print_exception(failure.__cause__)
@@ -87,8 +103,15 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
+def _qubits_at(layout: Layout, node: str) -> int:
+    """One application may have so many in the processor. A folder may hold credentials alone."""
+    has_file = exists(layout.network_file)
+    settings = load_network(layout).node(node).processor if has_file else DEFAULT_PROCESSOR
+    return min(settings.qubits, settings.qubits_per_application)
+
+
 def _start_network(
-    application: Application, args: argparse.Namespace, stack: ExitStack
+    application: "Application", args: argparse.Namespace, stack: ExitStack
 ) -> dict[str, str]:
     """Returns each role's node. The only noise is that of the links' fidelities."""
     from entlink.runtime.setup import create_network

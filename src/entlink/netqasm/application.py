@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
 import msgspec
+import yaml
 from msgspec import Meta, Struct
 
 T = TypeVar("T")
@@ -13,6 +14,19 @@ T = TypeVar("T")
 
 class ApplicationError(Exception):
     """The application cannot run. The text says why."""
+
+
+class _Loader(yaml.SafeLoader):
+    """NetQASM writes tuples and complex numbers with Python's own tags."""
+
+
+_Loader.add_constructor(
+    "tag:yaml.org,2002:python/tuple",
+    lambda loader, node: tuple(loader.construct_sequence(node, deep=True)),
+)
+_Loader.add_constructor(
+    "tag:yaml.org,2002:python/complex", lambda loader, node: complex(loader.construct_scalar(node))
+)
 
 
 class _LinkSettings(Struct):
@@ -56,7 +70,11 @@ class Application(Struct):
         """The fidelity of each link between the roles' nodes. With no file, all are perfect."""
         nodes = sorted({*self.nodes.values()})
         if described := _read(self.folder / "network.yaml", _NetworkFile):
-            links = {(link.node_name1, link.node_name2): link.fidelity for link in described.links}
+            links: dict[tuple[str, str], float] = {}
+            for link in described.links:
+                a, b = sorted((link.node_name1, link.node_name2))
+                if links.setdefault((a, b), link.fidelity) != link.fidelity:
+                    raise ApplicationError(f"network.yaml gives {a} and {b} two fidelities")
             return {ends: fidelity for ends, fidelity in links.items() if {*ends} <= {*nodes}}
         return dict.fromkeys(combinations(nodes, 2), 1.0)
 
@@ -67,7 +85,7 @@ def _read(path: Path, kind: type[T]) -> T | None:
 
 def _decode(text: bytes, kind: type[T], source: str) -> T | None:
     try:
-        value = msgspec.yaml.decode(text)
+        value = yaml.load(text, _Loader)
         return None if value is None else msgspec.convert(value, kind)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, yaml.YAMLError, ValueError, RecursionError) as error:
         raise ApplicationError(f"{source}: {error}") from None

@@ -9,9 +9,12 @@ from netqasm.backend import executor, network_stack
 from netqasm.sdk.shared_memory import SharedMemoryManager
 
 import entlink
+from entlink.client.qlink_bases import BasisChoice
+from entlink.model.physics import Z
 from entlink.model.processor import MAX_OPERATIONS
 from entlink.netqasm.application import ApplicationError
-from entlink.netqasm.pairs import ROTATION_AXES, NetqasmRole, PairSource
+from entlink.netqasm.pairs import ROTATION_AXES, PairSource
+from entlink.netqasm.roles import NetqasmRole
 
 _MEASUREMENTS = dict(
     zip(("meas_basis", "meas_basis_yzy", "meas_basis_zxz"), ROTATION_AXES, strict=True)
@@ -44,6 +47,8 @@ class Executor(executor.Executor):
         self._collected: entlink.Program | None = None
         self._calls = 0
         self._instruction_handlers |= dict.fromkeys(_MEASUREMENTS, self._measure_after_turns)
+        self._instruction_handlers["breakpoint"] = self._refuse_breakpoint
+        self._basis = Z
 
     @property
     def node_id(self) -> int:
@@ -53,9 +58,9 @@ class Executor(executor.Executor):
         self._collected, self._calls = None, 0
         self._open.close()
 
-    def state_of(self, app_id: int, address: int, whole: bool) -> list[list[complex]]:
-        qubit = self._qubit_at(self._get_position(address=address, app_id=app_id))
-        state = self._program().state(qubit, whole=whole)
+    def state_of(self, app_id: int, addresses: list[int], whole: bool) -> list[list[complex]]:
+        qubits = [self._qubit_at(self._get_position(address=at, app_id=app_id)) for at in addresses]
+        state = self._program().state(*qubits, whole=whole)
         self.run_collected()
         return state
 
@@ -104,22 +109,32 @@ class Executor(executor.Executor):
             positions = self._get_positions(subroutine_id, addresses)
             self._qubits.update(zip(positions, (second, first), strict=True))
 
-    def _do_controlled_qubit_rotation(self, instr: Any, *_: Any, **__: Any) -> None:
-        raise ApplicationError(f"`{instr.mnemonic}` is not of NetQASM's vanilla flavour")
+    def _do_controlled_qubit_rotation(
+        self, instr: Any, subroutine_id: int, *addresses: int, angle: float
+    ) -> None:
+        """The target turns by the angle if the control is 0, and the other way if it is 1."""
+        control, target = (self._qubit(subroutine_id, address) for address in addresses)
+        program = self._program()
+        program.cz(control, target)
+        program.rotate(target, instr.mnemonic.removeprefix("crot_"), angle)
+        program.cz(control, target)
+
+    def _refuse_breakpoint(self, *_: Any) -> None:
+        raise ApplicationError("`insert_breakpoint` is not served: use `get_qubit_state`")
 
     def _do_meas(self, subroutine_id: int, q_address: int) -> int | None:
         qubit = self._qubit(subroutine_id, q_address)
-        bits = self._program().measure(qubit, keep=True)
+        bits = self._program().measure(qubit, basis=self._basis, keep=True)
         self.run_collected()
         return bits[0]
 
     def _measure_after_turns(self, subroutine_id: int, instr: Any) -> Iterator[None]:
-        address = self._get_register(self._get_app_id(subroutine_id), instr.qreg)
-        qubit, program = self._qubit(subroutine_id, address), self._program()
-        axes: Any = _MEASUREMENTS[instr.mnemonic]
-        for axis, steps in zip(axes, (instr.imm0, instr.imm1, instr.imm2), strict=True):
-            program.rotate(qubit, axis, steps.value * math.pi / 2**instr.imm3.value)
+        """The turns only name a basis, in which the qubit is then left."""
+        steps = instr.imm0, instr.imm1, instr.imm2
+        angles = tuple(each.value * math.pi / 2**instr.imm3.value for each in steps)
+        self._basis = BasisChoice(angles=angles, axes=_MEASUREMENTS[instr.mnemonic]).bases()["Z"]
         yield from self._instr_meas(subroutine_id, instr)
+        self._basis = Z
 
     def _clear_phys_qubit_in_memory(self, physical_address: int) -> None:
         if qubit := self._qubits.pop(physical_address, None):
@@ -135,6 +150,28 @@ class Executor(executor.Executor):
         super()._clear_shared_memory(app_id)
         SharedMemoryManager._MEMORIES.pop((self._name, app_id))
 
+    def _do_create_epr(self, **request: int) -> None:
+        super()._do_create_epr(**request)
+        self._finish_unless_awaited(self._epr_create_requests, **request)
+
+    def _do_recv_epr(self, **request: int) -> None:
+        super()._do_recv_epr(**request)
+        self._finish_unless_awaited(self._epr_recv_requests, **request)
+
+    def _finish_unless_awaited(
+        self, requests: Any, remote_node_id: int, epr_socket_id: int, **_: int
+    ) -> None:
+        """For a node of one qubit, the SDK writes a request, and nothing that waits for it."""
+        request = requests[remote_node_id, epr_socket_id][-1]
+        awaited = (
+            each.operands[0].address.address
+            for each in self._subroutines[request.subroutine_id].instructions
+            if each.mnemonic.startswith("wait_")
+        )
+        if request.ent_results_array_address not in awaited:
+            while request.pairs_left:
+                self._do_wait()
+
     def _do_wait(self) -> None:
         waiting = len(self._pending_epr_responses)
         self._handle_pending_epr_responses()
@@ -147,8 +184,18 @@ class Executor(executor.Executor):
             {key: queue[0] for key, queue in requests.items() if queue and key not in blocked}
             for requests in (self._epr_create_requests, self._epr_recv_requests)
         )
+        if not (creating or receiving):
+            raise ApplicationError("it waits for a pair that has no free qubit, or no request")
         requests = [each.request for each in creating.values()]
         arrival = self._source.next_arrival(self._role, receiving, requests)
+        if (response := arrival.response).directionality_flag:
+            asked = receiving[response.remote_node_id, response.purpose_id]
+            if (asked.q_array_address is None) != (arrival.qubit is None):
+                far, use = (
+                    self._source.roles[response.remote_node_id],
+                    "keep" if arrival.qubit else "measure",
+                )
+                raise ApplicationError(f"{far.name} has created a pair for it to {use}")
         if arrival.qubit:
             self._qubits[arrival.response.logical_qubit_id] = arrival.qubit
         self._handle_epr_response(arrival.response)

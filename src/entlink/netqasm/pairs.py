@@ -8,29 +8,30 @@ import itertools
 import math
 import secrets
 import time
-from collections import defaultdict, deque
-from collections.abc import Iterable
-from contextlib import suppress
-from random import SystemRandom
-from threading import Condition, Lock
+from collections.abc import Collection
+from contextlib import ExitStack
+from functools import partial
+from random import Random
+from threading import Condition
 from typing import Any
 
-from msgspec import Struct
 from netqasm import qlink_compat as qlink
 
 import entlink
 from entlink.client.qlink_bases import BasisChoice, draw
 from entlink.netqasm.application import ApplicationError
+from entlink.netqasm.roles import Arrival, NetqasmRole, SocketKey
 
 HOLD_MS = 500
-ORDER_MS = 10_000
 RETRY_S = 0.05
-MAX_WAITING = 8
-"""A requester runs at most this many kept pairs ahead of a receiver's EPR socket."""
 FIDELITY_MARGIN = 0.03
 """Unless its EPR socket names a minimum, a pair may be this much worse than a new one."""
 ROTATION_AXES = ("xyx", "yzy", "zxz")
 _STEP = math.pi / 16
+_FULLY_MIXED = 0.25
+_LONGEST_ORDER_S = 3600
+_OFFER_S = 10
+"""An order that its receiver has not been offered by then is placed again."""
 _ERRORS_OF_ONE_TRY = (
     entlink.Unanswered,
     entlink.NoOrder,
@@ -40,98 +41,100 @@ _ERRORS_OF_ONE_TRY = (
 )
 
 
-class Arrival(Struct):
-    """One end of a pair: NetQASM's response, and the qubit if this end keeps it."""
-
-    response: Any
-    qubit: entlink.Qubit | None = None
-
-
-class EprSocket(Struct):
-    remote_id: int
-    min_fidelity: float | None
-
-
-class NetqasmRole:
-    def __init__(self, name: str, number: int, client: entlink.Client) -> None:
-        self.name, self.number, self.client = name, number, client
-        self.sockets: dict[tuple[int, int], EprSocket] = {}
-        """By the remote role's number and the local socket's, as is `arrivals`."""
-        self.arrivals: dict[tuple[int, int], deque[Arrival]] = defaultdict(deque)
-        self.receiving = Lock()
-        """Held while an order comes in, so that `receive` returns that order."""
-        self.left_over: list[entlink.Qubit] = []
-        """The qubits of its closed connections. Another role may still read their joint state."""
-
-    def release_left_over(self) -> None:
-        while self.left_over:
-            with suppress(entlink.QubitGone), self.client.program() as program:
-                program.release(self.left_over.pop())
-
-
 class PairSource:
-    def __init__(self, clients: dict[str, entlink.Client], timeout_s: float) -> None:
-        self.roles = [
-            NetqasmRole(name, number, clients[name]) for number, name in enumerate(clients)
-        ]
+    def __init__(self, roles: list[NetqasmRole], timeout_s: float, seed: int | None) -> None:
+        self.roles = roles
         self._timeout_s = timeout_s
         self._prefix = f"netqasm-{secrets.token_hex(8)}-"
         self._numbers = itertools.count(1)
         self._changed = Condition()
-        self._rng = SystemRandom()
+        self._draws = [Random(None if seed is None else f"{seed}/{each.name}") for each in roles]
         self._fidelities: dict[tuple[str, str], float] = {}
-        for name, client in clients.items():
-            client.accept(f"*/{client.credential.app}/{self._prefix}", max_periods=0)
+        for role in roles:
+            client = role.client
+            client.accept(f"*/{client.credential.app}/{self._prefix}{role.number}-", max_periods=0)
             for link in client.links():
-                self._fidelities[name, link.peer] = link.calibration.fidelity
+                self._fidelities[role.name, link.peer] = link.calibration.fidelity
 
     def role(self, name: str) -> NetqasmRole:
         if role := next((role for role in self.roles if role.name == name), None):
             return role
         raise ApplicationError(f"there is no role {name!r}, as no app_{name}.py exists")
 
+    def reserve(self, role: NetqasmRole, max_qubits: int) -> None:
+        with self._changed:
+            role.max_qubits = max_qubits
+            self._changed.notify_all()
+
+    def end(self, role: NetqasmRole) -> None:
+        with self._changed:
+            role.has_ended = True
+            self._changed.notify_all()
+
     def next_arrival(
-        self, role: NetqasmRole, awaited: Iterable[tuple[int, int]], requests: list[Any]
+        self, role: NetqasmRole, awaited: Collection[SocketKey], requests: list[Any]
     ) -> Arrival:
         """A pair that came to one of the `awaited` sockets, or else a new one for a request."""
 
         def has_room(request: Any) -> bool:
-            waiting = self._far_arrivals(role, request)
-            return sum(each.qubit is not None for each in waiting) < MAX_WAITING
+            far, key = self._far_socket(role, request)
+            return request.type is qlink.RequestType.M or far.has_room(key)
 
-        queues = [role.arrivals[key] for key in awaited]
+        def can_go_on() -> bool:
+            return any(role.arrivals[key] for key in awaited) or any(map(has_room, requests))
+
+        give_up_at = time.monotonic() + self._timeout_s
+        numbers = {number for number, _ in awaited} | {each.remote_node_id for each in requests}
+        others = [self.roles[number] for number in sorted(numbers)]
         with self._changed:
-            if not self._changed.wait_for(
-                lambda: any(queues) or any(map(has_room, requests)), self._timeout_s
-            ):
-                raise ApplicationError(
-                    f"{role.name} waited {self._timeout_s:g} s for another role to "
-                    f"{'receive its pairs' if requests else 'create a pair'}"
-                )
-            if queue := next(filter(None, queues), None):
-                self._changed.notify_all()
-                return queue.popleft()
-            request = next(filter(has_room, requests))
-        near, far = self._make(role, request)
-        with self._changed:
-            self._far_arrivals(role, request).append(far)
+            role.awaited = {*awaited}
             self._changed.notify_all()
-        return near
+            is_in_time = self._changed.wait_for(
+                lambda: can_go_on() or all(each.has_ended for each in others), self._timeout_s
+            )
+            role.awaited = set()
+            if not can_go_on():
+                names = " or ".join(each.name for each in others)
+                task = "receive its pairs" if requests else "create a pair"
+                raise ApplicationError(
+                    f"{role.name} waits for {names} to {task}, but that role has ended"
+                    if is_in_time
+                    else f"{role.name} waited {self._timeout_s:g} s for {names} to {task}"
+                )
+            if key := next((key for key in awaited if role.arrivals[key]), None):
+                return self._receive(role, key)
+            request = next(filter(has_room, requests))
+            far, key = self._far_socket(role, request)
+            far.untaken[key] += request.type is not qlink.RequestType.M
+        own, theirs = self._make(role, request, give_up_at)
+        with self._changed:
+            far.arrivals[key].append(theirs)
+            self._changed.notify_all()
+        return own
 
-    def _far_arrivals(self, role: NetqasmRole, request: Any) -> deque[Arrival]:
+    def _receive(self, role: NetqasmRole, key: SocketKey) -> Arrival:
+        arrival, minimum = role.arrivals[key].popleft(), role.sockets[key].min_fidelity
+        role.untaken[key] -= arrival.qubit is not None
+        self._changed.notify_all()
+        if minimum and arrival.fidelity < minimum:
+            raise ApplicationError(
+                f"{role.name} asks for a fidelity of {minimum:g}, but {self.roles[key[0]].name} "
+                f"made a pair of {arrival.fidelity:.3f} before that EPR socket was open"
+            )
+        return arrival
+
+    def _far_socket(self, role: NetqasmRole, request: Any) -> tuple[NetqasmRole, SocketKey]:
         socket = role.sockets[request.remote_node_id, request.purpose_id]
-        far: NetqasmRole = self.roles[request.remote_node_id]
-        return far.arrivals[role.number, socket.remote_id]
+        return self.roles[request.remote_node_id], (role.number, socket.remote_id)
 
-    def _make(self, role: NetqasmRole, request: Any) -> tuple[Arrival, Arrival]:
+    def _make(self, role: NetqasmRole, request: Any, give_up_at: float) -> tuple[Arrival, Arrival]:
         """It orders again after a fault, or a refusal that names a time to retry."""
-        far, give_up_at = self.roles[request.remote_node_id], time.monotonic() + self._timeout_s
+        far = self.roles[request.remote_node_id]
         while True:
-            wait_s, cause = RETRY_S, "a pair was lost"
+            wait_s, cause = RETRY_S, "none came in time, or it was lost"
             try:
-                with far.receiving:
-                    if made := self._try(role, far, request):
-                        return made
+                if made := self._try(role, request, give_up_at):
+                    return made
             except entlink.Refused as refusal:
                 cause = f"its order was refused: {refusal}"
                 retry_ms = refusal.quote.retry_after_ms
@@ -142,84 +145,98 @@ class PairSource:
                 raise ApplicationError(f"{role.name} got no pair with {far.name}: {cause}")
             time.sleep(wait_s)
 
-    def _try(
-        self, role: NetqasmRole, far: NetqasmRole, request: Any
-    ) -> tuple[Arrival, Arrival] | None:
-        socket, peer = role.sockets[far.number, request.purpose_id], far.client.credential
-        if (role.name, peer.node) not in self._fidelities:
+    def _min_fidelity(self, role: NetqasmRole, request: Any) -> float:
+        """A pair meets the terms of both sockets."""
+        far, key = self._far_socket(role, request)
+        node, peer = role.client.credential.node, far.client.credential.node
+        if (role.name, peer) not in self._fidelities:
             raise ApplicationError(
                 f"{role.name} wants a pair with {far.name}, but no link joins their nodes "
-                f"{role.client.credential.node} and {peer.node}"
+                f"{node} and {peer}"
             )
-        number, began = next(self._numbers), time.monotonic()
-        usual = self._fidelities[role.name, peer.node] - FIDELITY_MARGIN
-        order = role.client.create_keep(
-            peer.node,
-            peer.app,
-            pairs=1,
-            min_fidelity=socket.min_fidelity or usual,
-            deadline_ms=max(ORDER_MS, min(self._timeout_s, 3600) * 1000),
-            hold_ms=HOLD_MS,
-            id=f"{self._prefix}{number}",
-        )
+        own = role.sockets[far.number, request.purpose_id].min_fidelity
+        if own is None:
+            own = self._fidelities[role.name, peer] - FIDELITY_MARGIN
+        theirs = socket.min_fidelity if (socket := far.sockets.get(key)) else None
+        return max(own, theirs or 0, _FULLY_MIXED)
+
+    def _try(
+        self, role: NetqasmRole, request: Any, give_up_at: float
+    ) -> tuple[Arrival, Arrival] | None:
+        far, (_, far_purpose) = self._far_socket(role, request)
+        peer, number, began = far.client.credential, next(self._numbers), time.monotonic()
         arrivals: list[Arrival] = []
-        try:
-            while (
-                incoming := far.client.receive_keep(timeout_s=ORDER_MS / 1000)
-            ).name != order.name:
-                incoming.cancel()  # An earlier try left it behind.
+        with ExitStack() as undo:
+            with far.receiving:
+                left_s = max(give_up_at - time.monotonic(), RETRY_S)
+                order = role.client.create_keep(
+                    peer.node,
+                    peer.app,
+                    pairs=1,
+                    min_fidelity=self._min_fidelity(role, request),
+                    deadline_ms=min(left_s, _LONGEST_ORDER_S) * 1000,
+                    hold_ms=HOLD_MS,
+                    id=f"{self._prefix}{far.number}-{number}",
+                )
+                undo.callback(order.cancel)
+                receive = partial(far.client.receive_keep, timeout_s=min(left_s, _OFFER_S))
+                while (incoming := receive()).name != order.name:
+                    incoming.cancel()  # An earlier try left it behind.
             blocks = [next(iter(each), None) for each in (order, incoming)]
-            ends = zip(
-                (role, far),
-                (far, role),
-                (request.purpose_id, socket.remote_id),
-                blocks,
-                strict=True,
-            )
-            for end, other, purpose, block in ends:
+            pair = {
+                "create_id": number,
+                "sequence_number": number,
+                "goodness": round((time.monotonic() - began) * 1e6),  # NetQASM reads it so.
+                "bell_state": qlink.BellState.PHI_PLUS,
+            }
+            ends = (role, far, request.purpose_id), (far, role, far_purpose)
+            for (end, other, purpose), block in zip(ends, blocks, strict=True):
                 if block is None or block.lost:
                     return None
-                common = {
-                    "create_id": number,
+                common = pair | {
                     "directionality_flag": int(end is far),
-                    "sequence_number": number,
                     "purpose_id": purpose,
                     "remote_node_id": other.number,
-                    "goodness": round((time.monotonic() - began) * 1e6),  # NetQASM reads it so.
-                    "bell_state": qlink.BellState.PHI_PLUS,
                 }
-                if not (arrival := self._take(end, next(iter(block)), request, common)):
+                half, draws = next(iter(block)), self._draws[role.number]
+                if not (arrival := _take(end, half, request, common, draws)):
                     return None
                 arrivals.append(arrival)
-            return arrivals[0], arrivals[1]
-        finally:
-            if len(arrivals) < 2:
-                order.cancel()
-                role.left_over += [each.qubit for each in arrivals if each.qubit]
-                role.release_left_over()
+                if arrival.qubit:
+                    undo.callback(_release, end, arrival.qubit)
+            undo.pop_all()
+        return arrivals[0], arrivals[1]
 
-    def _take(
-        self, end: NetqasmRole, pair: entlink.StoredPair, request: Any, common: dict[str, Any]
-    ) -> Arrival | None:
-        """Moves this end's half into the processor, or measures it. The pair becomes Φ+."""
-        side = "remote" if common["directionality_flag"] else "local"
-        if request.type is qlink.RequestType.K or (
-            request.type is qlink.RequestType.R and side == "remote"
-        ):
-            with end.client.program() as program:
-                qubit = program.move(pair, phi_plus=True)
-            # Negative addresses keep clear of those that NetQASM allocates.
-            return Arrival(
-                qlink.LinkLayerOKTypeK(logical_qubit_id=-common["create_id"], **common), qubit
-            )
-        bases = BasisChoice(
-            qlink.RandomBasis(getattr(request, f"random_basis_{side}")).name,
-            tuple(getattr(request, f"rotation_{side}_{n}") * _STEP for n in (1, 2, 3)),
-            axes=ROTATION_AXES[getattr(request, f"rotation_axes_{side}")],
-        ).bases()
-        name = draw(bases, self._rng)
-        (bit,) = end.client.measure([pair], bases[name], phi_plus=True)
-        if bit is None:
-            return None
-        measured = {"measurement_outcome": bit, "measurement_basis": qlink.Basis[name]}
-        return Arrival(qlink.LinkLayerOKTypeM(**measured, **common))
+
+def _release(end: NetqasmRole, qubit: entlink.Qubit) -> None:
+    with end.client.program() as program:
+        program.release(qubit)
+
+
+def _take(
+    end: NetqasmRole, pair: entlink.StoredPair, request: Any, common: dict[str, Any], draws: Random
+) -> Arrival | None:
+    """Moves this end's half into the processor, or measures it. The pair becomes Φ+."""
+    side = "remote" if common["directionality_flag"] else "local"
+    if request.type is qlink.RequestType.K or (
+        request.type is qlink.RequestType.R and side == "remote"
+    ):
+        with end.client.program() as program:
+            qubit = program.move(pair, phi_plus=True)
+        # Negative addresses keep clear of those that NetQASM allocates.
+        return Arrival(
+            qlink.LinkLayerOKTypeK(logical_qubit_id=-common["create_id"], **common),
+            pair.fidelity,
+            qubit,
+        )
+    bases = BasisChoice(
+        qlink.RandomBasis(getattr(request, f"random_basis_{side}")).name,
+        tuple(getattr(request, f"rotation_{side}_{n}") * _STEP for n in (1, 2, 3)),
+        axes=ROTATION_AXES[getattr(request, f"rotation_axes_{side}")],
+    ).bases()
+    name = draw(bases, draws)
+    (bit,) = end.client.measure([pair], bases[name], phi_plus=True)
+    if bit is None:
+        return None
+    measured = {"measurement_outcome": bit, "measurement_basis": qlink.Basis[name]}
+    return Arrival(qlink.LinkLayerOKTypeM(**measured, **common), pair.fidelity)
