@@ -151,7 +151,7 @@ class _Part:
         if name.startswith(PROCESSOR_PREFIX):
             from entlink.runtime.parts.processor_host import ProcessorHost
 
-            return ProcessorHost(loop, layout, name)
+            return ProcessorHost(loop, layout, name, self._options.seed)
         if is_hardware(name):
             from entlink.runtime.parts.station_host import StationHost
 

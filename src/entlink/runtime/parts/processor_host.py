@@ -26,11 +26,11 @@ from entlink.simulator.processor.register import Register
 
 
 class ProcessorHost:
-    def __init__(self, loop: Loop, layout: Layout, name: str) -> None:
+    def __init__(self, loop: Loop, layout: Layout, name: str, seed: int | None) -> None:
         self._layout = layout
         self._name = name
         self._entry = self._read_files(None)
-        self._register = Register.seeded(os.urandom(16))
+        self._register = Register.seeded(os.urandom(16) if seed is None else b"%d" % seed)
         self._processors = Processors(self._open, os.urandom)
         self._names = NameBook(loop, self._entry.host, self._configure)
         self.udp = UdpPort(loop, listening_address(self._entry), self._processors.datagram_received)
