@@ -37,6 +37,11 @@ static bool is_open(Port *self) {
     return self->receive || PyErr_Format(PyExc_ValueError, "the port has no socket");
 }
 
+/* The error costs only datagrams, which channels repeat. Returns false with an exception set. */
+static bool report(Port *self, const char *doing, int error) {
+    return succeeded(PyObject_CallMethod((PyObject *)self, "_note_error", "si", doing, error));
+}
+
 /* Returns how many datagrams there were, or -1 with an exception set. */
 static int read_batch(Port *self, Batch *batch) {
     if (!is_open(self)) return -1;
@@ -53,7 +58,8 @@ static int read_batch(Port *self, Batch *batch) {
     }
     int count = recvmmsg(self->fd, batch->messages, BATCH, MSG_DONTWAIT, NULL);
     if (count >= 0 || errno == EAGAIN) return (int)most(count, 0);
-    return PyErr_SetFromErrno(PyExc_OSError), -1;
+    if (errno == EBADF || errno == ENOTSOCK) return PyErr_SetFromErrno(PyExc_OSError), -1;
+    return report(self, "receive", errno) ? 0 : -1;
 }
 
 /* Most datagrams come twice in a row. */
@@ -138,19 +144,22 @@ static socklen_t read_address(PyObject *route, Address *address) {
     return 0;
 }
 
-/* A full buffer or a missing route is loss, which channels repair. */
-static void send_batch(int fd, struct mmsghdr *messages, int count) {
-    for (int at = 0; at < count;)
-        at += (int)most(sendmmsg(fd, messages + at, (unsigned)(count - at), MSG_DONTWAIT), 1);
+/* Skips each datagram that cannot be sent, and keeps the last such error. */
+static void send_batch(int fd, struct mmsghdr *messages, int count, int *error) {
+    for (int at = 0; at < count;) {
+        int sent = sendmmsg(fd, messages + at, (unsigned)(count - at), MSG_DONTWAIT);
+        if (sent < 0) *error = errno;
+        at += (int)most(sent, 1);
+    }
 }
 
-/* It calls no Python code, so the list and its bytes stay as they are. */
+/* It calls no Python code until all are sent, so the list and its bytes stay as they are. */
 static PyObject *send_all(Port *self, PyObject *datagrams) {
     struct mmsghdr messages[BATCH];
     struct iovec vectors[BATCH];
     Address addresses[BATCH];
     Py_ssize_t total = PyList_Size(datagrams);
-    int count = 0;
+    int count = 0, error = 0;
     if (!is_open(self)) return NULL;
     for (Py_ssize_t i = 0; i < total; i++) {
         PyObject *pair = PyList_GetItem(datagrams, i), *route = PyTuple_GetItem(pair, 0);
@@ -167,11 +176,11 @@ static PyObject *send_all(Port *self, PyObject *datagrams) {
         };
         if (!messages[count].msg_hdr.msg_namelen) return NULL;
         if (++count == BATCH || i == total - 1) {
-            send_batch(self->fd, messages, count);
+            send_batch(self->fd, messages, count, &error);
             count = 0;
         }
     }
-    return total < 0 ? NULL : none();
+    return total < 0 || (error && !report(self, "send", error)) ? NULL : none();
 }
 
 bool port_send(PyObject *port, PyObject *datagrams, Ns now) {

@@ -29,6 +29,18 @@ def test_only_a_copy_that_directly_follows_its_original_is_dropped():
     assert received == [b"", b"one", b"two", b"one"]
 
 
+def test_a_sending_error_is_logged_once_and_spares_the_other_datagrams(caplog):
+    address, received = (LOOPBACK, next(free_ports(LOOPBACK))), []
+    route = Route(address, "a:b", ("a", "b"), classical=True)
+    with contextlib.closing(Loop()) as loop:
+        port = UdpPort(loop, address, lambda data, _now: received.append(data))
+        for data in (b"one", b"two"):
+            port.send([(route, bytes(100_000)), (route, data)], now_ns())
+        loop.wait(now_ns() + 30 * SECOND)
+    assert received == [b"one", b"two"]
+    assert caplog.messages == ["cannot send some datagrams: Message too long"]
+
+
 def test_an_answer_goes_to_where_its_datagram_came_from():
     address = LOOPBACK, next(free_ports(LOOPBACK))
     senders = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(3)]

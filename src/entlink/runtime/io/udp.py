@@ -1,5 +1,7 @@
 """A part's one UDP socket."""
 
+import logging
+import os
 import socket
 from collections.abc import Callable
 from time import time_ns
@@ -22,6 +24,9 @@ _SO_TIMESTAMP = 29
 _BRIEF_WAIT_NS = MS
 """A stamp that is younger than this needs no check for jumps of the wall clock."""
 _CLOCKS_EVERY_NS = SECOND
+_COMPLAINTS_EVERY_NS = 60 * SECOND
+
+log = logging.getLogger(__name__)
 
 Place = Address | socket.socket
 """An address to listen at, or a socket that is bound already."""
@@ -37,6 +42,7 @@ class UdpPort(BatchPort):
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         super().__init__(self._socket.fileno(), receive)
         self._impairment: Impairment | None = None
+        self._complains_at = 0
         self.fileno = self._socket.fileno
         loop.watch(self._socket.fileno(), self._drain)
 
@@ -56,6 +62,12 @@ class UdpPort(BatchPort):
     def close(self, loop: Loop) -> None:
         loop.forget(self._socket.fileno())
         self._socket.close()
+
+    def _note_error(self, doing: str, number: int) -> None:
+        """A firewall or a missing route would otherwise look like a dead peer."""
+        if (now := now_ns()) >= self._complains_at:
+            self._complains_at = now + _COMPLAINTS_EVERY_NS
+            log.warning("cannot %s some datagrams: %s", doing, os.strerror(number))
 
     def _impair(self, datagrams: list[Datagram], now: int) -> list[Datagram]:
         impairment = self._impairment
