@@ -14,6 +14,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.link.history import untold
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
+from entlink.wire.records import Notes, Record, Seat, Ticket
 from tests.support.backlogs import unread_order
 from tests.support.disks import ENDS, acknowledged
 from tests.support.raw_client import RawClient
@@ -176,7 +177,29 @@ def test_a_successor_hears_the_outcome_of_an_order_whose_pairs_were_all_saved():
     assert run_to_end(cluster, resumed) == ["fulfilled"]
 
 
+def test_a_receiver_learns_any_number_of_outcomes_late(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
+    cluster = forgetful()
+    orders = [acknowledged(cluster, "a", "b", key(1000, 60_000)) for _ in range(8)]
+    cluster.inject("disconnect", "b", for_s=0.001)
+    cluster.inject("pause_app", "b", for_s=2 * FORGOTTEN_S)
+    cluster.run(2 * FORGOTTEN_S + 10)
+    told = recorded(cluster, records.Outcome, "b")
+    assert [each.state for each in told] == ["failed"] * len(orders)
+
+
+def test_many_absent_clients_share_one_bound(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
+    orders = untold.UntoldOrders("b")
+    for opened, client in enumerate("xxxxxyyzzz"):
+        ticket = Ticket(f"a/app/{opened}", "app", ONE_PAIR, (), 1.0)
+        notes = Notes((Seat(), Seat(client=client)))
+        orders.add(Record(ticket, 1.0, opened, opened, 0, Seat(), notes=notes))
+    assert [record.opened for record in orders] == [0, 1, 2, 3, 4, 7, 8, 9]
+
+
 def test_what_is_kept_is_bounded_and_the_rest_is_said_to_be_forgotten(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_FOR_ONE_CLIENT", 3)
     monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
     cluster = forgetful(lifelines=False)
     orders = []

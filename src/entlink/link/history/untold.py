@@ -5,11 +5,13 @@ They outlast the archive, so a client that is cut off for any time still learns 
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from entlink.link.history.entries import Untold
+from entlink.model.limits import MAX_OPEN_PER_LINK
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 
@@ -18,6 +20,8 @@ MAX_UNTOLD = 1024
 
 Past this limit, the orders of the earliest such client are dropped first.
 """
+MAX_FOR_ONE_CLIENT = MAX_UNTOLD + MAX_OPEN_PER_LINK
+"""The client that is owed the most has this limit instead. It may have had every open order."""
 
 Client = tuple[str, str]
 """An application, and one of its clients."""
@@ -32,6 +36,10 @@ class EncodedUntold(Untold, frozen=True, gc=False):
 
     def decoded(self) -> Record:
         return _decode(self.record)
+
+
+class UnreadUntold(EncodedUntold, frozen=True, gc=False):
+    """The receiver has acknowledged none of the order's pairs, and may never have heard of it."""
 
 
 class UntoldOrders:
@@ -50,7 +58,7 @@ class UntoldOrders:
     def add(self, record: Record) -> None:
         """A holder knows its outcome, so it is owed only what one of the ends has lost."""
         name = record.ticket.name
-        if origin_of(name) != self._node:
+        if is_receiver := origin_of(name) != self._node:
             client = record.ticket.receiver, record.seat(RECEIVER).client
         elif _has_losses(record):
             client = app_of(flow_of(name)), record.seat(REQUESTER).client
@@ -60,12 +68,13 @@ class UntoldOrders:
             return
         if record.opened in self.by_client.get(client, ()):
             self.drop(client, (record.opened,))
-        if self._sizes.get(group := self._group(client), 0) >= MAX_UNTOLD:
-            self._make_room(group, 1)
-            group = self._group(client)
-        entry = EncodedUntold(Raw(_encode(_slim(record) if record.commits else record)))
-        self.by_client.setdefault(client, {})[record.opened] = entry
-        self._sizes[group] = self._sizes.get(group, 0) + 1
+        is_unread = is_receiver and record.committed and not record.cursors[RECEIVER].through
+        encoded = Raw(_encode(_slim(record) if record.commits else record))
+        entries, group = self.by_client.setdefault(client, {}), self._group(client)
+        entries[record.opened] = UnreadUntold(encoded) if is_unread else EncodedUntold(encoded)
+        self._sizes[group] = size = self._sizes.get(group, 0) + 1
+        if size > MAX_UNTOLD:
+            self._trim(group)
 
     def size(self, client: Client) -> int:
         """How many orders count towards the same limit as this client's."""
@@ -76,9 +85,9 @@ class UntoldOrders:
         if is_away != (client in self._away) and (records := self.by_client.get(client)):
             size = len(records)
             self._sizes[self._group(client)] -= size
-            self._make_room((client[0], is_away), size)
             self._away ^= {client}
             self._sizes[self._group(client)] += size
+            self._trim(self._group(client))
 
     def find(self, app: str, name: str, opened: int) -> Record | None:
         found = (each.get(opened) for client, each in self.by_client.items() if client[0] == app)
@@ -99,10 +108,18 @@ class UntoldOrders:
     def _group(self, client: Client) -> tuple[str, bool]:
         return client[0], client in self._away
 
-    def _make_room(self, group: tuple[str, bool], size: int) -> None:
-        while self._sizes[group] and self._sizes[group] + size > MAX_UNTOLD:
-            earliest = next(each for each in self.by_client if self._group(each) == group)
-            self.drop(earliest, (next(iter(self.by_client[earliest])),))
+    def _trim(self, group: tuple[str, bool]) -> None:
+        owed = {who: each for who, each in self.by_client.items() if self._group(who) == group}
+        greatest = max(reversed(owed), key=lambda who: len(owed[who]))
+        most = owed.pop(greatest)
+        self._drop_oldest(greatest, len(most) - MAX_FOR_ONE_CLIENT)
+        for who in owed:
+            if (excess := self._sizes[group] - len(most) - MAX_UNTOLD) <= 0:
+                return
+            self._drop_oldest(who, excess)
+
+    def _drop_oldest(self, client: Client, count: int) -> None:
+        self.drop(client, list(islice(self.by_client[client], max(count, 0))))
 
 
 def _has_losses(record: Record) -> bool:
