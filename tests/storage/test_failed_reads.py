@@ -61,7 +61,8 @@ def test_a_log_that_cannot_be_read_stops_the_start_and_is_left_alone(directory, 
 def test_an_archive_that_cannot_be_read_is_asked_for_again(directory, monkeypatch, code):
     fail_reads(monkeypatch, "archive", code)
     with opened(directory) as ledger:
-        assert (ledger.recover(), ledger.lacking) == ([b"outcomes"], {"a:b": 0})
+        assert ledger.recover() == [b"outcomes"]
+        assert [*ledger.lacking] == [*ledger.unread_links] == ["a:b"]
 
 
 @pytest.mark.parametrize("times", [1, 3, 10**6])

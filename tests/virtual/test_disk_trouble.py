@@ -81,6 +81,30 @@ def test_a_write_that_does_not_end_is_named_at_both_ends(node, write, caplog):
     assert cluster.inspect(node).disk_trouble is None
 
 
+def test_a_disk_error_does_not_drop_the_stations_later_messages():
+    cluster, handled = Cluster([link()]), []
+    end = cluster.nodes["a"].node.links.get("a:b").end
+
+    def handle(message, _):
+        handled.append(message)
+        raise DiskError("the archive cannot be read")
+
+    end._handlers[int] = handle
+    with pytest.raises(DiskError):
+        end.receive(end.hardware.station, [1, 2], 0)
+    assert handled == [1, 2]
+
+
+@pytest.mark.parametrize("stalled", "ac")
+def test_a_neighbours_stalled_disk_holds_up_no_chosen_id_on_another_link(stalled):
+    cluster = Cluster([link(), link("b", "c")])
+    cluster.nodes[stalled].slow_syncs_ns.append(200_000 * MS)
+    cluster.inject("kill", "b", for_s=0.1)
+    cluster.run(4)
+    order = cluster.app("b").order("ac".replace(stalled, ""), key(1, 1000), id="chosen")
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
 def test_a_pause_during_a_sync_is_not_blamed_on_the_disk(caplog):
     cluster = Cluster([link()])
     cluster.inject("disk_slow", "a", for_s=0.05, value=100)
@@ -207,7 +231,6 @@ def test_two_unreadable_archives_are_merged_whenever_they_can_be_read(nodes, lat
     assert answers(cluster, 1) == {"fulfilled"}
 
 
-@pytest.mark.xfail(reason="it takes its peer's gap for its own", raises=AssertionError, strict=True)
 def test_one_of_two_unreadable_archives_is_enough_once_it_can_be_read(monkeypatch):
     cluster = Cluster([link()])
     with monkeypatch.context() as passing:

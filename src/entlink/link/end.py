@@ -39,6 +39,7 @@ from entlink.model.orders import Reason
 from entlink.model.slot import HANDOVER_LIMIT_NS, Slot
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
+from entlink.storage.interface import DiskError
 from entlink.wire import peer_messages as peer
 from entlink.wire import records
 from entlink.wire import station_messages as station
@@ -204,13 +205,24 @@ class End(metaclass=Slotted):
             self.follow_sessions(now)
         self.receive(channel, messages, now)
 
-    def receive(self, _: Channel, messages: list[Any], now: int) -> None:
+    def receive(self, channel: Channel, messages: list[Any], now: int) -> None:
+        """A `DiskError` ends the peer's session. No other sender would repeat its messages."""
         if not self.clock.known:  # Its readings may have contradicted each other.
             self.hardware.station.probe()
+        failure = None
         for message in messages:
-            if self.unnoted:
-                self.note_herald()
-            self._handlers[type(message)](message, now)
+            try:
+                try:
+                    if self.unnoted:
+                        self.note_herald()
+                finally:
+                    self._handlers[type(message)](message, now)
+            except DiskError as error:
+                if channel is self.peer:
+                    raise
+                failure = error
+        if failure:
+            raise failure
 
     def note_herald(self) -> None:
         """Do the part of a herald's work that can wait until its pairs have left, but no longer."""

@@ -212,7 +212,7 @@ class Archive:
         self._note_holes(known_holes)
         if self._unread:
             self._report("a file of the archive cannot be read")
-            self.lacking.update(dict.fromkeys(self._forgotten, 0))
+            self.lacking.update(dict.fromkeys(self._forgotten, NEVER) | self.lacking)
             self.unread_links |= self._highest
         for start, _ in self._unread:  # so that it expires, but no sooner than its entries
             later_ns = (batch.filed_ns for batch in self._batches if batch.place > start)

@@ -85,8 +85,10 @@ class CatchUp:
         self._usage = UsageExchange(book, save)
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
+        self._unread_through = 0
+        """This end has the archive up to here, and asks for that only as it cannot read it."""
         if book.link in book.unread_links:
-            after = 0
+            self._unread_through, after = 0 if book.lacks.uncopied else after, 0
         is_restored = book.lacks.is_restored or not marks.epoch
         marks = replace(marks, filed_through=after)
         self._mine = Summary(
@@ -110,6 +112,7 @@ class CatchUp:
             case Summary():
                 self._begin(message)
             case ArchiveBacklog(filed, known, more, gap_after, sheets):
+                gap_after = max(gap_after, self._unread_through)
                 self._take_archive(filed, gap_after)
                 for sheet in sheets:
                     self._save(sheet)
@@ -146,6 +149,8 @@ class CatchUp:
         book, marks, self._theirs = self._book, theirs.marks, theirs
         if _descends(marks, book.marks) and not _may_have_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
+        if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
+            self._unread_through = 0
         self._plan_copy(theirs)
         self._usage.begin(theirs.usage)
         self._they_are_left = _has_been_left(theirs, self._mine)
