@@ -77,8 +77,9 @@ def test_a_write_that_does_not_end_is_named_at_both_ends(node, write, caplog):
     assert answers(cluster, 2) == {("disk_trouble", None)}
     assert "has not ended" in cluster.inspect(node).disk_trouble and "has not ended" in caplog.text
     process.slow_syncs_ns.clear()
-    cluster.run(200)
-    assert cluster.inspect(node).disk_trouble is None
+    cluster.run_until(lambda: "works again" in caplog.text, within_s=200)
+    cluster.run(1)
+    assert answers(cluster, 1) == {"fulfilled"}
 
 
 def test_a_disk_error_does_not_drop_the_stations_later_messages():

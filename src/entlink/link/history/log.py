@@ -239,8 +239,10 @@ class SharedLog(metaclass=Slotted):
     def _review_disk(self, took_ns: int, stalled_ns: int, slow_ns: int, now: int) -> bool:
         """Returns whether there is news for the peers. `slow_ns` is from before this sync."""
         complaint, self.trouble = self.complaint, None
-        self._is_suspect = max(took_ns, self._times.delay.slow_ns) > _SLOW_SYNC_NS
-        if self._times.delay.slow_ns > _SLOW_SYNC_NS or took_ns > _SLOW_SYNC_NS > slow_ns:
+        was_stalled = self.saves.delay.slow_ns > _DELAYS_ORDERS_NS
+        seems_slow = was_stalled or self._times.delay.slow_ns > _SLOW_SYNC_NS
+        self._is_suspect = seems_slow or took_ns > _SLOW_SYNC_NS
+        if seems_slow or took_ns > _SLOW_SYNC_NS > slow_ns:
             idle_ns = min(max(_RETIME_NS, 4 * took_ns), _RETIME_WITHIN_NS)
             if took_ns < _DELAYS_ORDERS_NS:  # The sync may only have waited for a CPU.
                 idle_ns += self._load.rest_ns(self.budget.idle_pause_ns)
