@@ -4,7 +4,10 @@ import json
 import shutil
 from unittest.mock import Mock
 
+from entlink.cli import reload
+from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import Etcd, Put
+from entlink.runtime.config.network import Revision
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover.timers import Timers
 from tests.support.cluster import PATIENCE_S, eventually
@@ -110,3 +113,19 @@ def test_standbys_stay_while_a_link_waits_for_its_nodes_to_return(make_site, cap
     eventually(lambda: waits(site, "a") and waits(site, "b"))
     said = site.said(capsys, "takeover", "setup", "--standby", SPARE, status=2)
     assert f"a:b waits for {A} and {B}" in said and site.latest.lost_hosts_of("a:b") == (A, B)
+
+
+def test_an_edit_fails_while_a_host_that_has_lost_only_etcd_serves_on(site, capsys, monkeypatch):
+    monkeypatch.setattr(reload, "TIMEOUT_S", 1)
+    real = Board.notices
+
+    def without_a(board):
+        """Its lease has lapsed and its report is old, but no other host finds it silent."""
+        notices = real(board)
+        notices.leased.discard(A)
+        notices.reports[A].revision = Revision()
+        return notices
+
+    monkeypatch.setattr(Board, "notices", without_a)
+    said = site.said(capsys, "app", "remove", "alice", status=2)
+    assert f"serve as before: {A}" in said

@@ -111,3 +111,10 @@ def test_a_host_finds_out_that_its_disk_is_full_or_broken(site, capsys, monkeypa
     full = shutil.disk_usage(layout.directory)._replace(free=4096)
     monkeypatch.setattr(shutil, "disk_usage", lambda _: full)
     assert "MB free" in room.Room(layout, SPARE, versions.newest(layout)).trouble
+
+
+def test_nothing_is_retired_while_a_running_host_lacks_the_new_secrets(site, capsys):
+    rotate(site, PHASES[:2], B, C, SPARE)
+    assert f"First export to {A}" in site.said(capsys, "rotate", "retire", status=2)
+    site.export(A)
+    eventually(lambda: command(site.first, "rotate", "retire") == 0)

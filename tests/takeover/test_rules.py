@@ -81,6 +81,7 @@ def test_a_take_over_empties_the_host_and_needs_no_new_secret_or_port(seed, spar
 OBSTACLES = {
     "it has a lease": lambda notices: notices.leased.add(LOST),
     "it was stopped cleanly": lambda notices: notices.resting.add(LOST),
+    "it has never reported": lambda notices: notices.reports.pop(LOST),
     "it answers probes": lambda notices: notices.reports[SPARE].silent.clear(),
     "the standby has no lease": lambda notices: notices.leased.remove(SPARE),
     "the standby is behind": lambda notices: setattr(

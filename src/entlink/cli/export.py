@@ -1,6 +1,6 @@
 """Copy the files that one host needs: the network file, and its own secrets and credentials.
 
-entlink export 10.0.0.2 out/ && rsync -a out/ 10.0.0.2:/var/lib/entlink/
+entlink export 10.0.0.2 out/10.0.0.2 && rsync -a out/10.0.0.2/ 10.0.0.2:/var/lib/entlink/
 """
 
 import argparse

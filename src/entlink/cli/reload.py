@@ -13,7 +13,7 @@ from contextlib import ExitStack
 from entlink.cli import numbers
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.monitor.hosts import views
+from entlink.monitor.hosts import running_hosts, views
 from entlink.runtime import linux
 from entlink.runtime.config import changes, publishing, upkeep
 from entlink.runtime.config.board import Board
@@ -154,19 +154,20 @@ def _await_hosts(layout: Layout, network: Network) -> None:
     board, number = Board(layout, network), network.revision.number
     deadline_s = time.monotonic() + TIMEOUT_S
     while True:
-        hosts = views(network, board.notices())
+        hosts = views(network, notices := board.notices())
         behind = [host for host in hosts if (host.version or 0) < number]
-        late = [host for host in behind if host.state == "up"]
+        late = [host for host in behind if host.name in running_hosts(network, notices)]
         if not late or time.monotonic() > deadline_s:
             break
         time.sleep(5 * POLL_S)
     print(f"{len(hosts) - len(behind)} of {len(hosts)} hosts have version {number}.")
     if away := [host.name for host in behind if host not in late]:
-        print(f"These are not running, and get it when they start: {', '.join(away)}.")
+        print(f"These do not answer, and get it when they are back: {', '.join(away)}.")
     if needy := [host.name for host in hosts if host.needs_secrets or host.state == "unseen"]:
         print(f"These hosts need new secrets, so export to them: {', '.join(needy)}.")
     if late:
         names = ", ".join(host.name for host in late)
         raise CommandError(
-            f"these running hosts have not taken it on: {names}. See `entlink status`"
+            f"these running hosts have not taken it on, and serve as before: {names}. "
+            "See `entlink status`"
         )

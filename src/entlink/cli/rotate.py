@@ -9,10 +9,18 @@ every application must have its rewritten credential.
 """
 
 import argparse
+import time
 
+from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
+from entlink.monitor.hosts import survey_hosts
+from entlink.runtime.config.board import COMMAND_TIMEOUT_S
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.rotation import Phase, rotate
+from entlink.runtime.config.vault import load_rotation
+
+_NOTICED_WITHIN_S = 2.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,5 +30,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
+    if args.phase == Phase.RETIRE:
+        _check_exports(layout)
     announce(layout, rotate(layout, Phase(args.phase)))
     return 0
+
+
+def _check_exports(layout: Layout) -> None:
+    """With etcd, the old secrets stop working at once, also on a host that has no others."""
+    rotation, deadline_s = load_rotation(layout), time.monotonic() + _NOTICED_WITHIN_S
+    while rotation and rotation.phase == Phase.SWITCH:
+        hosts = found.hosts if (found := survey_hosts(layout, COMMAND_TIMEOUT_S)) else []
+        if not (
+            needy := [host.name for host in hosts if host.state == "up" and host.needs_secrets]
+        ):
+            return
+        if time.monotonic() > deadline_s:
+            raise CommandError(f"nothing was retired. First export to {', '.join(needy)}")
+        time.sleep(_NOTICED_WITHIN_S / 20)

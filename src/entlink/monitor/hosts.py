@@ -130,12 +130,19 @@ def unfit_destinations(
         time.sleep(_REPORT_WITHIN_S / 20)
 
 
+def running_hosts(network: Network, notices: Notices) -> set[str]:
+    """Those with a lease, and those with parts that have lost only etcd, and so answer probes."""
+    lapsed, reports = rules.lapsed_hosts(network, notices), rules.current_reports(network, notices)
+    heard = {host for report in reports.values() for host in lapsed.difference(report.silent)}
+    return notices.leased | {*filter(notices.has_seen, heard)}
+
+
 def _state(host: str, notices: Notices) -> HostState:
     if host in notices.leased:
         return "up"
     if host in notices.resting:
         return "stopped"
-    return "lost" if host in notices.reports or host in notices.shut_out else "unseen"
+    return "lost" if notices.has_seen(host) else "unseen"
 
 
 def host_table(hosts: list[HostView]) -> list[str]:

@@ -23,7 +23,7 @@ from entlink.model.names import ends_of, link_name
 from entlink.model.time import MS, SECOND
 from entlink.node.api.reports import link_report
 from entlink.runtime.config.board import HostReport, Notices
-from entlink.runtime.config.network import Network, Takeover
+from entlink.runtime.config.network import Network, Revision, Takeover
 from entlink.runtime.faults import Fault
 from entlink.runtime.setup import TakeoverPlan, plan_network
 from entlink.runtime.takeover import rules
@@ -177,6 +177,7 @@ class VirtualHosts:
             if report := reports.get(network.nodes[node].host):
                 peers = (end.peer for end in self._links_of(node) if end.has_whole_history)
                 report.whole[node] = [link_name(node, peer) for peer in peers]
+        reports |= {host: HostReport(Revision()) for host in self._outages}
         cooling = {
             part for part, at in self._taken_at.items() if now < at + _SETTINGS.rest_s * SECOND
         }
@@ -196,7 +197,7 @@ class VirtualHosts:
 
     def _send_back(self, notices: Notices) -> None:
         """The nodes are not drained, as if the warden had given that up."""
-        for host in notices.reports:
+        for host in rules.current_reports(self.network, notices):
             unserved = {
                 node: links
                 for node in rules.may_return(self.network, notices, host)

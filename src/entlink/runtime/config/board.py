@@ -101,6 +101,9 @@ class Notices(NamedTuple):
     offered: Mapping[str, Revision] = MappingProxyType({})
     """By host, the version that it offers because etcd has lost it."""
 
+    def has_seen(self, host: str) -> bool:
+        return host in self.reports or host in self.shut_out
+
     def has_lost(self, known: Revision) -> bool:
         """Whether etcd lacks a version that someone has had, as it does after a restore."""
         revisions = known, *(report.revision for report in self.reports.values())

@@ -63,6 +63,8 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
         standby, is_node = part.standby, name in network.nodes
         if not standby:
             found[name] = "real hardware cannot move"
+        elif not notices.has_seen(part.host):  # Its parts may serve without a warden.
+            found[name] = "it has yet to start with etcd"
         elif why := unfitness(reports.get(standby), [name]):
             found[name] = f"the standby {standby} {why}"
         elif part.host not in reports[standby].silent:
