@@ -18,6 +18,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from tests.runtime.test_setup import APPS, accepts, assert_consistent, channels, configs
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
@@ -225,3 +226,45 @@ def test_what_root_writes_belongs_to_the_folders_owner(layout):
 def test_every_unit_reloads_by_the_command_that_fails_if_a_part_has_not(unit):
     text = (Path(__file__).parents[2] / "deploy" / f"{unit}@.service").read_text()
     assert "\nExecReload=/opt/entlink/bin/entlink reload\n" in text
+
+
+TAKING_EFFECT = {
+    "nothing": lambda layout: None,
+    "a reload": changes.follow_addresses,
+    "an export": lambda layout: export_host(layout, "127.0.0.1", layout.directory / "out"),
+    "the node's start": lambda layout: read_node_settings(layout, "b"),
+}
+
+
+@pytest.mark.parametrize("between", TAKING_EFFECT)
+def test_an_application_that_is_added_again_is_new_once_its_removal_has_taken_effect(
+    layout, between
+):
+    def generation():
+        return configs(layout)[0]["b"].applications["carol"].generation
+
+    changes.add_application(layout, "carol")
+    first = generation()
+    changes.add_application(layout, "carol", weight=2)
+    changes.remove_application(layout, "carol")
+    TAKING_EFFECT[between](layout)
+    changes.add_application(layout, "carol")
+    assert generation() == first + (between != "nothing")
+
+
+def test_a_links_new_station_shares_no_secret_with_the_former_one(layout):
+    def of_station():
+        keyring = load_keyring(layout, load_network(layout).links["b:c"].station)
+        return {secret for secrets in keyring.shared.values() for secret in secrets}
+
+    former = of_station()
+    changes.use_drivers(layout, "b:c", changes.Drivers("simulator", None, {}))
+    assert_consistent(layout)
+    assert not former & of_station()
+
+
+def test_no_host_is_exported_to_a_folder_with_anothers_secrets(tmp_path, capsys):
+    layout = create_network(tmp_path / "net", CHAIN, APPS, hosts=["10.0.0.1", "10.0.0.2"])
+    had = (out := export_host(layout, "10.0.0.1", tmp_path / "out")).parts_with_secrets()
+    assert command(layout, "export", "10.0.0.2", out.directory) == 2
+    assert "another host's secrets" in capsys.readouterr().err and out.parts_with_secrets() == had

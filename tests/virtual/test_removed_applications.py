@@ -6,7 +6,8 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.growth import census
-from tests.support.virtual import ONE_PAIR, key, link
+from tests.support.processors import PERFECT, Programmer, op
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 BY_APPLICATION = (
     "Clients._wildcards",
@@ -69,3 +70,65 @@ def test_their_orders_are_cancelled_though_they_are_added_again_at_once(node):
     cluster.run(6)
     found = cluster.operator("b").ask(wire.LookUp, order=order.name)
     assert (found.state, found.reason) == ("failed", "cancelled")
+
+
+def replace_application(cluster, node):
+    cluster.reload(node, without=["old"])
+    cluster.run(0.01)
+    cluster.reload(node)
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_their_orders_are_cancelled_although_the_link_had_yet_to_catch_up(node):
+    cluster, (peer,) = Cluster([link()], ["app", "old"], seed=1), {*"ab"} - {node}
+    order = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    cluster.run(1)
+    for each in "ab":
+        cluster.nodes[each].kill()
+    cluster.nodes[node].revive()
+    cluster.run(1)
+    replace_application(cluster, node)
+    cluster.nodes[peer].revive()
+    cluster.run(30)
+    found = cluster.operator("b").ask(wire.LookUp, order=order.name)
+    assert (found.state, found.reason) == ("failed", "cancelled")
+
+
+@pytest.mark.parametrize("fault", ["none", "restart", "lost disk"])
+@pytest.mark.parametrize("node", "ab")
+def test_a_namesake_reaches_none_of_their_orders_and_keeps_its_own(node, fault):
+    cluster, (peer,) = Cluster([link()], ["app", "old"], seed=1), {*"ab"} - {node}
+    finished = cluster.app("a", "old").order("b", key(20, 10_000))
+    assert run_to_end(cluster, finished) == ["fulfilled"]
+    unread = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    cluster.run(1)
+    (app := cluster.app(node, "old")).pause()
+    cluster.run(0.5)
+    app.kill()
+    replace_application(cluster, node)
+    app.revive()
+    app.resume()
+    cluster.run(2)
+    own = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    cluster.run(1)
+    if fault != "none":
+        cluster.nodes[node].kill()
+        if fault == "lost disk":
+            cluster.nodes[node].disk.wipe()
+        cluster.nodes[node].revive()
+    cluster.run(3)
+    assert [each.order for each in app.ask(wire.GetOrders, peer=peer).orders] == [own.name]
+    namesake = Programmer(cluster, node, "old")
+    for order in (finished, unread):
+        assert app.ask(wire.LookUp, order=order.name).state == "unknown"
+        namesake.send("resume", order=order.name, peer=peer, through=0, take_over=True, claim=1)
+    cluster.run(2)
+    told = {(each["type"], each.get("state")) for each in namesake.events if "order" in each}
+    assert told == {("status", "unknown")}
+
+
+def test_a_namesake_finds_none_of_their_qubits():
+    cluster = Cluster([link()], ["app", "old"], processor=PERFECT)
+    Programmer(cluster, "a", "old").run(op("new", "q"), op("x", "q"))
+    replace_application(cluster, "a")
+    assert Programmer(cluster, "a", "old", "namesake").run(op("measure", "q")) == [None]

@@ -71,6 +71,8 @@ class ApplicationConfig(Struct, frozen=True):
     """SHA-256 of each token that is accepted."""
     weight: float = 1.0
     operator: bool = False
+    generation: int = 0
+    """A later application of the same name has a higher one."""
 
     @property
     def usable_weight(self) -> float:
@@ -112,6 +114,8 @@ class NodeConfig(Struct, frozen=True):
     removed_links: tuple[LinkEnd, ...] = ()
     processor: ProcessorEnd | None = None
     incarnation: int = 0
+    last_generation: int = 0
+    """The highest that any application had been given when these files were written."""
     follows_clean_stop: bool = False
     clock: str = ""
     """The name of the node's clock, if a client can tell that it reads the same one."""

@@ -118,6 +118,7 @@ class NodeLinks(metaclass=Slotted):
     def configure(self, config: NodeConfig, now: int) -> None:
         self._take_on(config, now)
         for link in self:
+            link.end.book.follow_applications(config)
             link.removal.follow(now)
         self.stirred |= dict.fromkeys(self)
 

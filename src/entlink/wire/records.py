@@ -22,7 +22,7 @@ STAMP_BITS = 32
 """The lead stamps each of its decisions: the epoch's number above this many bits of count."""
 
 
-class Ticket(Struct, frozen=True, array_like=True):
+class Ticket(Struct, frozen=True, array_like=True, omit_defaults=True):
     """What was ordered. It never changes."""
 
     name: str
@@ -30,6 +30,8 @@ class Ticket(Struct, frozen=True, array_like=True):
     terms: Terms
     bases: tuple[Basis, ...]
     weight: float
+    generation: int = 0
+    """It tells the requesting application from any other that has had its name."""
 
 
 class Grant(Struct, frozen=True, array_like=True):
@@ -150,6 +152,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """As `short`, but on the word of a receiver, whose successor an old disk may lack."""
     in_doubt: tuple[Span, Span] = (NO_SPAN, NO_SPAN)
     """By side: where its application may have pairs that count as lost or unacknowledged."""
+    receiver_generation: int = 0
+    """That of the application which has accepted the order."""
 
     @classmethod
     def of_voids(cls, side: int, through: int, doubt: Span) -> "Notes":
@@ -308,6 +312,7 @@ class Accepted(Struct, frozen=True, array_like=True, tag=8):
     bases: tuple[Basis, ...]
     client: str = ""
     lifeline: str = ""
+    generation: int = 0
 
 
 class Acked(Struct, frozen=True, array_like=True, tag=9):

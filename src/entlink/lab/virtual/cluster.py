@@ -136,7 +136,8 @@ class Cluster:
     def reload(self, node: str, without: Collection[str] = ()) -> None:
         """Give a node its first configuration, less the links and applications of these names.
 
-        Each such link is removed with its other node, and the configuration counts that.
+        Each such link is removed with its other node, and the configuration counts that. An
+        application that comes back is a new one, which only has the same name.
         """
         config, last = self._configs[node], self.nodes[node].config
         had = {end.peer: end for end in (*last.links, *last.removed_links)}
@@ -148,10 +149,13 @@ class Cluster:
             else:
                 links.append(replace(end, removals=was.removals))
         config = replace(config, links=tuple(links), removed_links=tuple(removed))
+        new = last.last_generation + 1
         applications = {
-            name: app for name, app in config.applications.items() if name not in without
+            name: last.applications.get(name) or replace(app, generation=new)
+            for name, app in config.applications.items()
+            if name not in without
         }
-        self.nodes[node].reload(replace(config, applications=applications))
+        self.nodes[node].reload(replace(config, applications=applications, last_generation=new))
         self.run(0)
 
     def recalibrate(self, link: Link, parts: Collection[str] | None = None) -> None:

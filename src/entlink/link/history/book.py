@@ -22,9 +22,11 @@ from entlink.link.history.entries import (
     SavedOutcomes,
     Untold,
 )
+from entlink.link.history.owners import Owners
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
 from entlink.link.usage.meter import Meter
+from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.names import ends_of, origin_of
 from entlink.model.slotted import Slotted
@@ -82,6 +84,7 @@ class Book(metaclass=Slotted):
         self.meter = Meter(link, ledger)
         self.open: dict[str, LinkOrder] = {}
         self.open_by_flow: Counter[str] = Counter()
+        self.owners = Owners()
         self.epoch = 0
         self.noisy: Epoch | None = None
         """The latest epoch, if it has a fidelity loss."""
@@ -180,7 +183,15 @@ class Book(metaclass=Slotted):
         if order := self.open.get(name):
             return order
         filed = self.filed(name)
-        return LinkOrder.at(self._node, filed.record) if filed else None
+        return self.order_of(filed.record) if filed else None
+
+    def order_of(self, record: Record) -> LinkOrder:
+        return self.owners.label(LinkOrder.at(self._node, record))
+
+    def follow_applications(self, config: NodeConfig) -> None:
+        self.owners.configure(config)
+        for order in self.open.values():
+            self.owners.label(order)
 
     def filed(self, name: str) -> OrderArchived | None:
         """The archived order. A damaged one counts as none, so the peer's copy replaces it."""
@@ -311,7 +322,7 @@ class Book(metaclass=Slotted):
                 order.record = rules.merge(order.record, record)
                 self.meter.note(order.record)
                 order.erase_acknowledged_outcomes()
-                return order
+                return self.owners.label(order)
             self._close(name)
         elif (filed := self.filed(name)) and filed.record.opened == record.opened:
             record = rules.merge(filed.record, record)
@@ -321,7 +332,7 @@ class Book(metaclass=Slotted):
 
     def _open(self, record: Record) -> LinkOrder:
         name = record.ticket.name
-        order = self.open[name] = LinkOrder.at(self._node, replace(record))
+        order = self.open[name] = self.order_of(replace(record))
         self.open_by_flow[order.flow] = self.open_by_flow.get(order.flow, 0) + 1
         self._link_of_order[name] = self.link
         return order

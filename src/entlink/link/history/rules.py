@@ -73,6 +73,8 @@ def apply(record: Record, change: Change) -> None:
         if not reader.generation and change.client > reader.client:
             seat = Seat(0, change.client, change.lifeline)
             record.notes = replace(record.notes, seats=(successor, seat))
+        if change.generation:
+            record.notes = replace(record.notes, receiver_generation=change.generation)
 
 
 def is_usual(record: Record, applied: Change) -> bool:
@@ -368,6 +370,7 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         waived=one.waived | other.waived,
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
+        receiver_generation=max(one.receiver_generation, other.receiver_generation),
     )
 
 

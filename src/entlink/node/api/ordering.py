@@ -98,8 +98,9 @@ class Ordering:
         receiver: str,
         bases: tuple[Basis, ...],
     ) -> Ticket:
-        weight = self._clients.config.applications[connection.app].usable_weight
-        return Ticket(name, receiver, terms, bases if terms.mode == "measure" else (), weight)
+        app = self._clients.config.applications[connection.app]
+        bases = bases if terms.mode == "measure" else ()
+        return Ticket(name, receiver, terms, bases, app.usable_weight, app.generation)
 
 
 def _may_have_been_forgotten(

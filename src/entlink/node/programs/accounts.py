@@ -71,6 +71,8 @@ class Account:
     repeats: Repeats = field(default_factory=Repeats)
     forgotten_refs: ForgottenRefs = field(default_factory=dict)
     """These are of programs that allocate, whose repeat could bring back a qubit that is gone."""
+    generation: int = 0
+    """That of the application which last ran a program under this name."""
     asked_at: int = 0
     paid_until: int = 0
     """Programs are paid for with time that passes."""

@@ -13,7 +13,7 @@ from msgspec import msgpack
 
 from entlink.hardware.processor import Executed, Free, Ready, Result, Step
 from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
-from entlink.link.hardware.repeats import RememberedRequest
+from entlink.link.hardware.repeats import RememberedRequest, Repeats
 from entlink.model.config import ProcessorEnd
 from entlink.model.names import link_of
 from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, Limit
@@ -57,6 +57,10 @@ class Programs:
             return
         app, asker, ref = connection.app, connection.client, request.ref
         account, operations = self._accounts[app], request.operations
+        if not self._clear_for(app, now):
+            why = "a removed application of this name still has programs"
+            connection.send(client.Error("busy", why, ref))
+            return
         asked = RememberedRequest(hash(msgpack.encode(operations)), now, connection.send)
         if account.repeats.answer_if_repeat(asker, ref, asked):
             return
@@ -76,6 +80,15 @@ class Programs:
         account.waiting.append(program)
         self._processor.use(now)
         self._start_waiting(account, now)
+
+    def _clear_for(self, app: str, now: int) -> bool:
+        """Free the qubits of a removed namesake. Returns whether nothing of it is left."""
+        account, generation = self._accounts[app], self._clients.config.applications[app].generation
+        if account.generation != generation:
+            self._reclaim(app, account.idle_qubits(), now)
+            if not (account.waiting or account.started):
+                account.generation, account.repeats = generation, Repeats()
+        return account.generation == generation
 
     def _review(self, now: int) -> None:
         """A run has begun or ended, or some time has passed."""

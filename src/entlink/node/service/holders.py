@@ -62,7 +62,7 @@ class Holders:
     def cancel_for_removed_applications(self, now: int) -> None:
         """No client can come back for such orders, which would keep their part of the link."""
         for order in list(self._end.book.open.values()):
-            if not (order.record.ended or order.app in self._clients.config.applications):
+            if not order.record.ended and self._end.book.owners.is_removed(order):
                 self._end.cancel(order, Reason.CANCELLED, now)
 
     def keep_house(self) -> None:

@@ -50,7 +50,8 @@ class OwedReports:
         end, which = self._end, (connection.app, request.order, request.opened)
         if (record := end.book.untold.find(*which) or end.book.untold_copies.find(*which)) is None:
             return False
-        order = LinkOrder.at(end.host.node, record)
+        if (order := end.book.order_of(record)).app != connection.app:
+            return False
         state, reason = stages.report(record, record.verdict, is_open=False)
         found = described(end, order, state, reason, None)
         found.holding = order.side == RECEIVER or connection.client == record.holder.client

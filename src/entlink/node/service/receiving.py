@@ -82,8 +82,9 @@ class Receiving:
 
     def _accept(self, order: LinkOrder, receiver: ClientConnection, pace: Pace) -> None:
         assert receiver.acceptance is not None
+        generation = self._clients.config.applications[receiver.app].generation
         accepted = Accepted(
-            order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline
+            order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline, generation
         )
         self._end.replica.publish(accepted, pace)
 

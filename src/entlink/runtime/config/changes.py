@@ -25,6 +25,7 @@ from entlink.runtime import setup
 from entlink.runtime.config import (
     addresses,
     files,
+    generations,
     incarnations,
     placement,
     publishing,
@@ -96,7 +97,7 @@ def match_links(
         del network.nodes[node]
     common = set.intersection(*({*node.applications} for node in before.nodes.values()))
     for app in sorted(common - {OPERATOR}):
-        _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
+        _add_application(layout, network, app, network.nodes.keys() - before.nodes.keys(), None)
     check_network(network)
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
@@ -193,7 +194,7 @@ def add_application(
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
     with _editing(layout) as (network, left):
-        _add_application(network, app, nodes or network.nodes, weight)
+        _add_application(layout, network, app, nodes or network.nodes, weight)
         return _save(layout, network, left)
 
 
@@ -204,10 +205,14 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
         nodes = nodes or [name for name, node in network.nodes.items() if app in node.applications]
         if not nodes and all(app != each for _, each in left.applications):
             raise NetworkError(f"no node has the application {app!r}")
+        removed = {}
         for node in nodes:
-            had = network.node(node).applications.pop(app, None)
-            if had is None and (node, app) not in left.applications:
+            if had := network.node(node).applications.pop(app, None):
+                removed[node] = had.generation
+            elif (node, app) not in left.applications:
                 raise NetworkError(f"{node} has no application {app!r}")
+        if not network.takeover:  # With etcd, it takes effect at once.
+            generations.note_removal(layout, app, removed)
         return _save(layout, network, left)
 
 
@@ -275,6 +280,7 @@ def follow_moves(layout: Layout) -> None:
 def follow_addresses(layout: Layout) -> list[str]:
     """After an edit by hand. Returns the nodes whose credentials were rewritten."""
     with files.locked(layout.directory):
+        generations.make_removals_final(layout)
         rewritten = upkeep.follow_addresses(layout, network := load_network(layout))
         if publishing.is_draft(layout, network):
             publishing.publish(layout)
@@ -391,7 +397,7 @@ def _add_processors(network: Network) -> None:
 
 
 def _add_application(
-    network: Network, app: str, nodes: Iterable[str], weight: float | None
+    layout: Layout, network: Network, app: str, nodes: Iterable[str], weight: float | None
 ) -> None:
     weights = {
         name: node.applications[app].weight
@@ -399,9 +405,13 @@ def _add_application(
         if app in node.applications
     }
     usual = statistics.mode(weights.values() or [1.0])
+    new = network.last_generation + 1
     for node in nodes:
         chosen = weights.get(node, usual) if weight is None else weight
-        setup.add_application(network, node, app, chosen)
+        kept = generations.kept_generation(layout, node, app)
+        setup.add_application(network, node, app, chosen, new if kept is None else kept)
+        given = network.nodes[node].applications[app].generation
+        network.last_generation = max(network.last_generation, given)
 
 
 def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from entlink.runtime.config import files, incarnations, publishing, upkeep
+from entlink.runtime.config import files, generations, incarnations, publishing, upkeep
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -32,6 +32,7 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
             network, published = publishing.publish(layout)
         else:
             upkeep.follow_addresses(layout, network)
+        generations.make_removals_final(layout)
         for host, directory in directories.items():
             _export_secrets(layout, network, host, directory)
             data = published or layout.network_file.read_bytes()
@@ -42,6 +43,10 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
     target = Layout(directory)
     if _is_anothers_first_folder(target, network):
         raise NetworkError(f"{directory} holds another network, whose files this would replace")
+    if not target.is_for(host):
+        raise NetworkError(
+            f"{directory} holds another host's secrets: give {host} a folder of its own"
+        )
     if host not in incarnations.former_hosts(layout, network):
         network.placed_on(host)
     parts = network.parts_held_by(host)

@@ -141,7 +141,10 @@ def node_config(
         links.append(end)
     applications = {
         app: ApplicationConfig(
-            _required(name, keyring.token_digests, app), entry.weight, entry.operator
+            _required(name, keyring.token_digests, app),
+            entry.weight,
+            entry.operator,
+            entry.generation,
         )
         for app, entry in network.node(name).applications.items()
     }
@@ -156,6 +159,7 @@ def node_config(
         removed_links=removed,
         processor=processor,
         incarnation=network.incarnation(name).number,
+        last_generation=network.last_generation,
     )
 
 

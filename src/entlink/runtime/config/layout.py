@@ -90,6 +90,13 @@ class Layout:
     def credential_files(self) -> list[Path]:
         return matching(self.directory, "credentials/*/*.json")
 
+    def removal_note(self, node: str, app: str) -> Path:
+        """It exists from an application's removal until that takes effect."""
+        return self.directory / "removals" / node / f"{app}.json"
+
+    def removal_notes(self, node: str = "*") -> list[Path]:
+        return matching(self.directory, f"removals/{node}/*.json")
+
     def parts_with_secrets(self) -> set[str]:
         return {path.stem for path in matching(self.directory, "secrets/*.json")}
 

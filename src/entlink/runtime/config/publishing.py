@@ -144,5 +144,12 @@ def _date_secrets(network: Network, latest: Network) -> None:
     for name, node in network.nodes.items():
         apps = latest.nodes[name].applications if name in latest.nodes else {}
         for app, entry in node.applications.items():
-            since = apps[app].since if app in apps else number
-            node.applications[app] = msgspec.structs.replace(entry, since=since)
+            if known_app := apps.get(app):
+                since, least = known_app.since, known_app.generation
+            else:  # It may have been added by hand.
+                since, least = number, latest.last_generation + 1
+            generation = max(entry.generation, least)
+            network.last_generation = max(network.last_generation, generation)
+            node.applications[app] = msgspec.structs.replace(
+                entry, generation=generation, since=since
+            )

@@ -71,7 +71,8 @@ def issue_secrets(
         if network.takeover
     }
     for key, end, other in shared_keys(network):
-        secrets = had[end].shared.get(key) or derived.get(key) or (random_bytes(SECRET_BYTES),)
+        kept = had[end].shared.get(key) if other in (old or ()) else ()  # not a former part's
+        secrets = kept or derived.get(key) or (random_bytes(SECRET_BYTES),)
         vault.keyrings[end].shared[key] = vault.keyrings[other].shared[key] = secrets
 
     for name, node in network.nodes.items():

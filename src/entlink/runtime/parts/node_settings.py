@@ -1,11 +1,13 @@
 """What a node's process reads from the network's files."""
 
 import ssl
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from entlink.model.config import NodeConfig
+from entlink.runtime.config import generations
 from entlink.runtime.config.addresses import Endpoint, is_loopback
 from entlink.runtime.config.incarnations import check_is_current
 from entlink.runtime.config.keyring import Keyring, Locate, node_config
@@ -61,6 +63,8 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     node_config(network, name, keyring)  # raises if a secret is missing
+    with suppress(OSError):  # A reload does this too, and says if it cannot.
+        generations.note_read(layout, network, name)
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))

@@ -1,0 +1,43 @@
+"""Which application an order belongs to at one end, now that names can be used again."""
+
+from collections.abc import Mapping
+
+from entlink.link.order import LinkOrder
+from entlink.model.config import ApplicationConfig, NodeConfig
+from entlink.model.names import app_of
+from entlink.wire.records import REQUESTER
+
+
+class Owners:
+    """An application is its name and its generation, and the order's record has both."""
+
+    def __init__(self) -> None:
+        self._applications: Mapping[str, ApplicationConfig] = {}
+        self._last_generation = 0
+
+    def configure(self, config: NodeConfig) -> None:
+        self._applications, self._last_generation = config.applications, config.last_generation
+
+    def label(self, order: LinkOrder) -> LinkOrder:
+        """A namesake's order gets an `app` that no client can have, so none can reach it."""
+        name, generation = _owner_of(order)
+        present = self._applications.get(name)
+        is_namesakes = present and generation not in (present.generation, None)
+        order.app = f"{name}.{generation}" if is_namesakes else name
+        return order
+
+    def is_removed(self, order: LinkOrder) -> bool:
+        """An application that is newer than this node's files is not."""
+        name, generation = _owner_of(order)
+        if present := self._applications.get(name):
+            return generation is not None and generation < present.generation
+        return (generation or 0) <= self._last_generation
+
+
+def _owner_of(order: LinkOrder) -> tuple[str, int | None]:
+    """An order that no receiver has accepted yet is for any generation."""
+    record = order.record
+    if order.side == REQUESTER:
+        return app_of(order.flow), record.ticket.generation
+    is_accepted = record.receiver_bases is not None
+    return record.ticket.receiver, record.notes.receiver_generation if is_accepted else None
