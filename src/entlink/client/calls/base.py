@@ -1,7 +1,6 @@
 """What the two clients share."""
 
 from abc import ABC, abstractmethod
-from collections import deque
 from collections.abc import Callable, Iterable
 
 from entlink.client import events
@@ -9,15 +8,13 @@ from entlink.client.blocks import StoredBlock, StoredPair
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
+from entlink.client.inbox import Inbox
 from entlink.client.leg import Leg
-from entlink.client.order import ClientOrder
 from entlink.client.session import Session
 from entlink.client.unrecorded import Unrecorded
 from entlink.system.clock import now_ns
 
 DEFAULT_TIMEOUT_S = 5.0
-MAX_UNRECEIVED = 4_096
-"""Incoming orders that wait for `receive`. Past this, the oldest is forgotten."""
 
 Pairs = StoredPair | Iterable[StoredPair]
 
@@ -39,7 +36,7 @@ class BaseClient(ABC):
         self._on_event = on_event
         self._session: Session | None = None
         self._answers: dict[int, events.Answer | None] = {}
-        self._incoming: deque[ClientOrder] = deque(maxlen=MAX_UNRECEIVED)
+        self._incoming = Inbox()
         self._accepting = self._receives_groups = False
         self._leftover_legs: list[Leg] = []
         self._accept_turn = self._accept_sent = 0
@@ -123,7 +120,7 @@ class BaseClient(ABC):
             if order.is_over and order.context:
                 order.context.collect_late()
         elif type(event) is events.OrderIncoming:
-            self._incoming.append(event.order)
+            self._incoming.add(event.order, self.session)
             self._wake(self)
         elif isinstance(event, events.OrderEvent):
             if type(event) is not events.PairsReported:
