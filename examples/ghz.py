@@ -51,8 +51,11 @@ async def join(hub: entlink.AsyncClient, group: entlink.Group) -> list[list[int]
 
 
 async def sense(sensor: entlink.AsyncClient, axes: list[str]) -> list[int | None]:
-    group = await sensor.receive_group()
-    return await sensor.measure(group.blocks[0], [BASES[axis] for axis in axes])
+    while True:
+        group = await sensor.receive_group()
+        bits = await sensor.measure(group.blocks[0], [BASES[axis] for axis in axes])
+        if (await sensor.group_outcome(group)).fulfilled:
+            return bits
 
 
 def sign(stabiliser: str, found: tuple[int, ...], turns: list[int]) -> int:
@@ -62,8 +65,15 @@ def sign(stabiliser: str, found: tuple[int, ...], turns: list[int]) -> int:
     return STABILISERS[stabiliser] * (1 - 2 * (sum(bits) % 2))
 
 
+def estimate(signs: dict[str, list[int]]) -> tuple[float, float]:
+    """The fidelity and its error. Four imagined signs keep a few equal ones from seeming exact."""
+    fidelity = (1 + sum(map(statistics.fmean, signs.values()))) / 8
+    padded = [[*found, 1, 1, -1, -1] for found in signs.values()]
+    return fidelity, math.sqrt(sum(statistics.pvariance(each) / len(each) for each in padded)) / 8
+
+
 async def main(credentials: list[str], states: int) -> None:
-    signs: list[int] = []
+    signs: dict[str, list[int]] = {stabiliser: [] for stabiliser in STABILISERS}
     coming = itertools.cycle(STABILISERS)
     async with AsyncExitStack() as stack:
         hub, *sensors = [
@@ -71,7 +81,7 @@ async def main(credentials: list[str], states: int) -> None:
         ]
         for sensor in sensors:
             await sensor.accept(f"{hub.credential.node}/{hub.credential.app}")
-        while len(signs) < states:
+        while sum(map(len, signs.values())) < states or not all(signs.values()):
             checks = list(itertools.islice(coming, PAIRS))
             sensing = asyncio.gather(
                 *(sense(each, [check[n] for check in checks]) for n, each in enumerate(sensors)),
@@ -84,10 +94,9 @@ async def main(credentials: list[str], states: int) -> None:
             readings = [each if isinstance(each, list) else [] for each in await sensing]
             for check, turn, *found in zip(checks, turns, *readings, strict=False):
                 if None not in found:
-                    signs.append(sign(check, tuple(found), turn))
-    fidelity = (1 + 7 * statistics.fmean(signs)) / 8
-    error = 7 / 8 * statistics.pstdev(signs) / math.sqrt(len(signs))
-    print(f"{len(signs)} GHZ states, fidelity = {fidelity:.3f} ± {error:.3f}")
+                    signs[check].append(sign(check, tuple(found), turn))
+    (fidelity, error), count = estimate(signs), sum(map(len, signs.values()))
+    print(f"{count} GHZ states, fidelity = {fidelity:.3f} ± {error:.3f}")
     if fidelity - 3 * error <= 0.5:
         raise SystemExit("that does not show that all three sensors are entangled")
     print("all three sensors are entangled")

@@ -118,12 +118,16 @@ def test_an_interrupt_between_two_verdicts_counts_the_whole_round_and_frees_it(
 
 
 def test_an_interrupt_while_a_set_is_taken_frees_it(cluster, clients, monkeypatch):
-    def hand_over(original, *args):
-        original(*args)
-        raise KeyboardInterrupt
+    def hand_over(original, leg, now):
+        block = original(leg, now)
+        if leg.is_requester:
+            raise KeyboardInterrupt
+        return block
 
     wrap(monkeypatch, LiveOrder, "_hand_over", hand_over)
-    with pytest.raises(KeyboardInterrupt):
+    with ThreadPoolExecutor() as pool, pytest.raises(KeyboardInterrupt):
+        for sensor in clients[1]:
+            pool.submit(sensor.receive_group, timeout_s=PATIENCE_S)
         once_admitted(lambda: clients[0].create_group(RECEIVERS, **TERMS | {"hold_ms": 50_000}))
     eventually(lambda: not clients[0].open_orders())
     monkeypatch.setattr("tests.support.cluster.PATIENCE_S", 1)

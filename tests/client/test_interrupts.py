@@ -26,6 +26,10 @@ decode = msgspec.json.Decoder(wire.Request).decode
 encode_lines = msgspec.json.Encoder().encode_lines
 
 
+def chosen(name):
+    return msgspec.structs.replace(stored(name, 0, 2, now_ns(), within_ns=60 * SECOND), chosen=True)
+
+
 class Node:
     """It gives each order its two pairs at once, and keeps all requests by their type."""
 
@@ -55,13 +59,15 @@ class Node:
                 name = f"a/alice/{request.id}"
                 pairs = stored(name, 0, 2, now_ns(), within_ns=60 * SECOND)
                 return [wire.Acknowledged(name, 0.99, opened=1), pairs, wire.Complete(name, 2)]
+            case wire.Choose():
+                return [chosen(request.order)]
             case wire.Resume(take_over=True, claim=claim):
                 order = {"peer": "b", "terms": MEASURE, "remaining_ms": 60_000, "opened": 1}
                 return [wire.Status(OWN, "running", holding=True, claim=claim, **order)]
             case wire.Accept(ref=ref, again=False):
                 pairs = stored(INCOMING, 0, 2, now_ns(), within_ns=60 * SECOND)
                 leg = wire.Incoming(INCOMING, "b", LEG, (), opened=1)
-                return [leg, pairs, wire.Ok(ref)]
+                return [leg, pairs, chosen(INCOMING), wire.Ok(ref)]
             case wire.Ack(through=2) | wire.Resume(through=2) if request.order == INCOMING:
                 return [wire.Ended(INCOMING, "failed" if request.lost else "fulfilled", through=2)]
             case wire.Verdict():

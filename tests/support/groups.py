@@ -3,7 +3,7 @@
 from random import Random
 
 from entlink.client.errors import GroupFailed, Refused
-from entlink.client.groups.gathering import Group
+from entlink.client.groups.handing import Group
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from tests.support.virtual import SENSING, key, link

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from entlink.client.errors import GroupFailed, Refused, Unanswered
 from entlink.client.groups import rounds
-from entlink.client.groups.gathering import Group
+from entlink.client.groups.handing import Group
 from entlink.lab.audit import records
 from entlink.lab.audit.promises.chances import tail
 from entlink.lab.audit.report import Doubt

@@ -82,6 +82,7 @@ class AsyncClient(BaseClient):
     receive_keep = _order_method(orders.receive_keep)
     receive_measure = _order_method(orders.receive_measure)
     receive_group = _method(groups.receive_group)
+    group_outcome = _method(groups.group_outcome)
     operate = _method(qubits.operate)
     measure = _method(qubits.measure)
     rotate = _method(qubits.rotate)

@@ -24,7 +24,7 @@ from entlink.client.errors import (
     Unanswered,
 )
 from entlink.client.events import Outcome
-from entlink.client.groups.gathering import Group
+from entlink.client.groups.handing import Group
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms

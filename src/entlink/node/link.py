@@ -17,6 +17,7 @@ from entlink.model.orders import Quote
 from entlink.model.slotted import Slotted
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
+from entlink.node.service.choices import Choices
 from entlink.node.service.claims import Claims
 from entlink.node.service.crowding import ask_for_room
 from entlink.node.service.holders import Holders
@@ -43,6 +44,7 @@ class ServedLink(metaclass=Slotted):
         self.removal = Removal(end)
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
+        self.choices = Choices(end, self.readers, clients.lags)
         self.placing = Placing(end, self.readers, self.tally, parking)
         self.verdicts = Verdicts(end, self.steps, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
@@ -58,7 +60,7 @@ class ServedLink(metaclass=Slotted):
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
         self.sealed = self.readers.sealed
-        end.join(self.lead or Follower(end), self, self.steps.handlers())
+        end.join(self.lead or Follower(end), self, self.steps.handlers() | self.choices.handlers())
 
     # What its end tells it
 

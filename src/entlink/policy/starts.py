@@ -72,12 +72,13 @@ def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: 
     """As `Queue.forecast`, for a timed set.
 
     A leg often completes near its end. Quick hand-overs then gain as much as slow ones lose, so it
-    is served until a usual one would just be in time.
+    is served until a usual one would just be in time. Its holder's choice comes before that.
     """
     position, expires = queue.position_of(rank), job.deadline - plan.closing_ns
     if job.terms.round is not None:
         hand_over = HandOver(job.delays)
         expires += (hand_over.slow_ns - hand_over.usual_ns) * 2 // 3
+        expires -= job.delays.peer_ns // 2 + 2 * job.delays.taking.usual_ns
     ahead, begins = queue.ahead(position, now), max(_start(job), now)
     in_front = queue.entries[:position]
     holds = _holds(queue, in_front, "", max(begins, now + ahead[0]), now)

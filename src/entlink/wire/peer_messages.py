@@ -128,6 +128,13 @@ class Echo(Struct, frozen=True, array_like=True, tag=39):
     is_answer: bool = False
 
 
+class Chosen(Struct, frozen=True, array_like=True, tag=83):
+    """A leg's holder has chosen its round, and the sender keeps its halves until this new T."""
+
+    name: str
+    limit: int
+
+
 class Strain(Struct, frozen=True, array_like=True, tag=36):
     """How short of CPU the sender is, until it says otherwise. A session starts with none."""
 
@@ -326,6 +333,7 @@ PeerMessage = (
     | DiskState
     | QubitsHeld
     | Echo
+    | Chosen
     | Strain
     | UsageRows
     | Drains

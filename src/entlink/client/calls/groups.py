@@ -6,12 +6,15 @@ from contextlib import closing
 from functools import partial
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.waiting import after
+from entlink.client.calls.questions import look_up
+from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
 from entlink.client.errors import InvalidRequest, NoOrder
-from entlink.client.groups.gathering import Gathering, Group
+from entlink.client.groups.gathering import Gathering
+from entlink.client.groups.handing import Group, hand_over, next_chosen
 from entlink.client.leg import Leg
+from entlink.client.order import Outcome
 from entlink.client.reader import Steps
-from entlink.model.orders import Terms
+from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER
 from entlink.system.clock import now_ns
 
@@ -55,36 +58,50 @@ def create_group(
 
 
 def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> Steps[Group]:
-    """This end's set of the next group that succeeds. The sets of other rounds are released.
+    """This end's set of the next round that a hub chooses. Other rounds' sets are given up.
 
-    Raises `NoOrder` after `timeout_s`. From the first call on, `receive` passes over groups' legs.
+    The round can still fail, which `group_outcome` tells. Raises `NoOrder` after `timeout_s`. From
+    the first call on, `receive` passes over groups' legs.
     """
     session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     client._receives_groups = True
     session.hurry(now_ns())
     while True:
-        legs = [order for order in client._incoming if isinstance(order, Leg)]
-        for leg in legs:
-            while leg.has_blocks and session.take(leg, now_ns()) is not None:
-                pass
-            if leg.outcome:
-                if counts := leg.outcome.fulfilled and leg.block:
-                    client._unless_returned(partial(_release_if_unlisted, client, leg))
-                client._incoming.remove(leg)
-                if counts:
-                    return Group.of([leg], None)
+        while leg := next_chosen(client._incoming):
+            client._unless_returned(partial(_release, leg))
+            if group := hand_over(session, [leg], None, now_ns()):
+                return group
         session.ensure_open()
-        if not client._accepting and all(leg.outcome for leg in legs):
+        legs = [order for order in client._incoming if isinstance(order, Leg)]
+        if not (client._accepting or legs):
             raise InvalidRequest("no order can come in: call `accept` first")
         if now_ns() >= give_up_at:
-            raise NoOrder(f"no group succeeded in {timeout_s} s")
+            raise NoOrder(f"no group came in {timeout_s} s")
         yield from _news_of_any(client, [client, *legs], give_up_at)
 
 
-def _release_if_unlisted(client: BaseClient, leg: Leg) -> None:
-    """A leg that is still listed keeps its set, as the next call will return it."""
-    if leg not in client._incoming:
-        leg.release(now_ns())
+def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
+    """Wait for the outcome of a received group. It is `fulfilled` if every end has its sets."""
+    if not isinstance(group, Group):
+        raise InvalidRequest(f"expected a group, not a {type(group).__name__}")
+    name = group.blocks[0].order
+    if leg := client.session.open_order(name):
+        while leg.outcome is None:
+            client.session.ensure_open()
+            yield leg, NEVER
+        return leg.outcome
+    while True:
+        status = yield from look_up(client, name)
+        match status.state:
+            case "fulfilled" | "failed" | "unconfirmed":
+                return Outcome(status.state, status.reason, now_ns())
+            case "unknown":
+                return Outcome("unconfirmed", Reason.FORGOTTEN, now_ns())
+        yield from pause(client, ASK_AGAIN_S)
+
+
+def _release(leg: Leg) -> None:
+    leg.release(now_ns())
 
 
 def _news_of_any(client: BaseClient, subjects: Sequence[object], until: int) -> Steps[None]:

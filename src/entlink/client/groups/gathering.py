@@ -1,19 +1,20 @@
 """One group at its requester: book every round, state the chance, and take the first whole round.
 
+    a set waits on every link -> choose the round -> every receiver takes its set -> hand over
+
 The nodes know only the legs. A leg's outcome tells its receiver whether the round counted.
 """
 
 import math
 from collections.abc import Callable, Sequence
 
-from msgspec import Struct
 from msgspec.structs import replace
 
-from entlink.client.blocks import DECAY_PER_NS, StoredBlock
 from entlink.client.codec import check
 from entlink.client.errors import GroupFailed, InvalidRequest, Refused, Unanswered
 from entlink.client.groups import rounds
 from entlink.client.groups.asking import Answers, Asker, GroupSteps
+from entlink.client.groups.handing import Group, hand_over
 from entlink.client.groups.offers import OfferSearch
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
@@ -32,27 +33,6 @@ _BUSY = 0.9
 """A round met busy links if it has less than this part of its chance on free ones."""
 _IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
 _MAY_HAVE_OFFERS = *_IMPOSSIBLE, Reason.HOPELESS, Reason.OVERLOADED
-
-
-class Group(Struct, frozen=True):
-    """The sets of the round that counted. A receiver has only its own."""
-
-    name: str
-    """`node/application/id` of the requester. It is the same at every end."""
-    round: int
-    blocks: tuple[StoredBlock, ...]
-    """At the requester, there is one block for each receiver, in the order given."""
-    good_until_ns: int
-    """Until then, all these pairs are held and have at least the group's fidelity."""
-    chance: float | None
-    """The chance with which the group was admitted. A receiver's is None."""
-
-    @classmethod
-    def of(cls, legs: Sequence[Leg], chance: float | None) -> "Group":
-        terms, blocks = legs[0].terms, tuple(leg.block for leg in legs if leg.block)
-        assert len(blocks) == len(legs) and terms.round is not None
-        good_until = min(_good_until(block, terms) for block in blocks)
-        return cls(group_of(legs[0].name), terms.round, blocks, good_until, chance)
 
 
 class Gathering:
@@ -168,29 +148,34 @@ class Gathering:
             yield [*running, *probes], max(min(times), self._clock() + MS)
 
     def _tend_legs(self) -> None:
-        """Take the sets that have come, and give up the rounds that have lost a leg.
+        """Give up the rounds that have lost a leg.
 
         A round that fails after its start runs out, so that no leg's bad luck is hidden.
         """
         for legs in self._rounds:
-            for leg in legs:
-                while leg.has_blocks and self._session.take(leg, self._clock()) is not None:
-                    pass
             if ended := [leg for leg in legs if leg.is_over]:
                 has_begun = self._clock() >= self._submitted + legs[0].terms.start_ns
                 if not has_begun or any(leg.chance is None for leg in ended):
                     self._abandon(legs)
 
     def _count_a_round(self) -> Group | None:
-        for legs in filter(_is_whole, self._rounds):
-            group, now = Group.of(legs, self.chance), self._clock()
-            is_good = now + (self._terms.use_within_ms or 0) * MS < group.good_until_ns
-            if is_good and now < self._submitted + legs[0].terms.deadline_ns:
-                self._winner = legs
-                self._count_the_winner(now)
-                self._dismiss_the_rest(now)
-                return group
-        return None
+        if not (legs := next(filter(_is_whole, self._rounds), None)):
+            return None
+        if not legs[0].is_chosen:
+            self._choose(legs)
+        if not all(leg.is_complete for leg in legs):
+            return None
+        if group := hand_over(self._session, legs, self.chance, now := self._clock()):
+            self._winner = legs
+            self._count_the_winner(now)
+            self._dismiss_the_rest(now)
+        return group
+
+    def _choose(self, legs: Sequence[Leg]) -> None:
+        last = max(legs, key=lambda leg: leg.waiting_set.born[-1] if leg.waiting_set else 0)
+        for leg in legs:
+            leg.choose(self._clock(), came_last=leg is last)
+            self._session.review(leg)
 
     def _count_the_winner(self, now: int) -> None:
         for leg in self._winner:
@@ -199,7 +184,7 @@ class Gathering:
             self._session.review(leg)
 
     def _dismiss_the_rest(self, now: int) -> None:
-        self._abandon([leg for leg in self.legs if leg.is_unanswered or leg.block])
+        self._abandon([leg for leg in self.legs if leg.is_unanswered or leg.waiting_set])
         self._leftovers[:] = [leg for leg in self.legs if not leg.is_over]
         for leg in self._leftovers:
             leg.dismiss(min(now + _DISMISS_AFTER_NS, self._submitted + leg.terms.start_ns))
@@ -325,18 +310,9 @@ def _has_had_no_answer(leg: Leg) -> bool:
 
 
 def _is_whole(legs: Sequence[Leg]) -> bool:
-    return all(leg.is_complete and not leg.is_over for leg in legs)
+    return all(leg.waiting_set and not leg.is_over for leg in legs)
 
 
 def _chance(legs: Sequence[Leg]) -> float:
     """A leg that has failed by itself keeps its chance, as a failure is no refusal."""
     return math.prod(0.0 if _is_given_up(leg) else leg.chance or 0.0 for leg in legs)
-
-
-def _good_until(block: StoredBlock, terms: Terms) -> int:
-    """The other end's hold may have begun as soon as the set's last pair was made."""
-    held_until = max(block.born_ns) + terms.hold_ns
-    if terms.min_fidelity <= 0.25:
-        return held_until
-    decays = math.log((terms.min_fidelity - 0.25) / (min(block.fidelities) - 0.25))
-    return min(block.at_ns + int(decays * block.decay_ms / DECAY_PER_NS), held_until)

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from entlink.client import events
 from entlink.client.errors import EntlinkError
 from entlink.client.groups.asking import Answers
-from entlink.client.groups.gathering import Gathering, Group
+from entlink.client.groups.gathering import Gathering
+from entlink.client.groups.handing import Group
 from entlink.client.leg import Leg
 from entlink.client.session import Session
 from entlink.lab.virtual.player import QuirkyPlayer
@@ -58,3 +59,5 @@ class VirtualGroup:
         for leg in self.gathering.legs[self._noted :]:
             self._player.note_leg(leg)
         self._noted = len(self.gathering.legs)
+        if isinstance(self.result, Group):
+            self._player.keep_group(self.result, self.gathering.legs)

@@ -12,6 +12,9 @@ from msgspec import Struct, structs
 
 from entlink.client import events
 from entlink.client.blocks import Block, MeasuredBlock
+from entlink.client.groups import handing
+from entlink.client.groups.handing import Group
+from entlink.client.inbox import Inbox
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Question, Session
@@ -55,6 +58,8 @@ class Habits(Struct, frozen=True):
     """The chance that it moves its qubits to the processor, and teleports or swaps them."""
     hands_in: bool = False
     """Whether it hands in what its predecessor left unrecorded on closing."""
+    reads_legs: float = 0
+    """The chance that it reads an incoming leg as any order, and does not wait for its group."""
 
 
 class Placed(NamedTuple):
@@ -64,6 +69,14 @@ class Placed(NamedTuple):
     id: str
     bases: Sequence[Basis]
     submitted: int
+
+
+class ReceivedGroup(NamedTuple):
+    """Its times are true ones."""
+
+    group: Group
+    at: int
+    good_until: int
 
 
 class Notebook:
@@ -81,6 +94,7 @@ class Notebook:
         """What its closed clients have left for a later one to hand in."""
         self.voids: list[tuple[str, range]] = []
         """The positions that it was told are void, by order."""
+        self.received: list[ReceivedGroup] = []
 
 
 class QuirkyPlayer(Player):
@@ -101,6 +115,7 @@ class QuirkyPlayer(Player):
         self._rng = rng
         self._chores: list[tuple[int, int, Callable[[], object]]] = []
         self._tie_breaker = itertools.count()
+        self._legs = Inbox()
         self._parked: dict[Basis, str] = {}
         self._on_answer: dict[int, Callable[[events.Answer], object]] = {}
 
@@ -141,6 +156,16 @@ class QuirkyPlayer(Player):
         assert leg.submitted_ns is not None
         self._open[leg.name] = leg
         self._record_submission(leg, self._app, leg.terms, leg.submitted_ns)
+
+    def keep_group(self, group: Group, legs: Sequence[Leg]) -> None:
+        """A call has returned the group. Whatever its blocks say, this is their delivery."""
+        terms = next(leg.terms for leg in legs if leg.terms.round == group.round)
+        for block in group.blocks:
+            pairs = block.prefix, block.seqs, bytes(block.bells), block.fidelities
+            self._record(records.Stored(*self._about(block.order), *pairs, None))
+            release_at = max(block.born_ns) + terms.hold_ns
+            heapq.heappush(self._holds, (release_at, block.order, block.ids))
+            self.wake_at = min(self.wake_at, release_at)
 
     def cancel(self, order: ClientOrder) -> None:
         now = self._clock()
@@ -203,16 +228,32 @@ class QuirkyPlayer(Player):
             self._notebook.voids.append((event.order.name, event.positions))
         elif isinstance(event, events.OrderEnded) and _is_cancelled_by_its_group(event):
             self._record(records.Cancelled(*self._about(event.order.name, event.at_ns)))
+        elif isinstance(event, events.OrderIncoming) and isinstance(event.order, Leg):
+            if self._does(self.habits.reads_legs):
+                event.order.context = self
+            else:
+                self._legs.add(event.order, self._session)
         if isinstance(event, events.Answered) and event.ref in self._on_answer:
             self._on_answer.pop(event.ref)(event.answer)
+        elif isinstance(event, events.PairsReady) and _awaits_its_round(event.order):
+            pass
         elif isinstance(event, events.PairsReady) and not self._session.closed:
             take, last_moment = partial(super().handle, event), event.order.stream.expires_at
+            if _is_for_a_group(event.order):
+                take = partial(self._receive_groups)
             if last_moment < NEVER and self._does(self.habits.brink):
                 self._put_off(take, last_moment - self._rng.randint(1, BRINK_NS))
             else:
                 self._sooner_or_later(take)
         else:
             super().handle(event)
+
+    def _receive_groups(self) -> None:
+        while leg := handing.next_chosen(self._legs):
+            if group := handing.hand_over(self._session, [leg], None, self._clock()):
+                self.keep_group(group, [leg])
+                times = map(self._true_time, (self._clock(), group.good_until_ns))
+                self._notebook.received.append(ReceivedGroup(group, *times))
 
     def _place(self, placed: Placed) -> ClientOrder:
         peer, receiver, terms, id, bases, submitted = placed
@@ -251,7 +292,7 @@ class QuirkyPlayer(Player):
                 records.Measured(*about, *pairs, bytes(block.bases), bytes(block.outcomes))
             )
             self._sooner_or_later(partial(self._save, order, block.end))
-        else:
+        elif block.lost or not _is_for_a_group(order):
             super()._keep(order, block)
             if order.name in self._notebook.cursors and order.terms.periods:
                 self._notebook.cursors[order.name] = order.cursor
@@ -325,6 +366,16 @@ class QuirkyPlayer(Player):
 
     def _does(self, chance: float) -> bool:
         return chance > 0 and self._rng.random() < chance
+
+
+def _is_for_a_group(order: ClientOrder) -> bool:
+    """A leg that is read as any order has its reader for a context."""
+    return isinstance(order, Leg) and order.context is None
+
+
+def _awaits_its_round(order: ClientOrder) -> bool:
+    is_ready = isinstance(order, Leg) and order.is_chosen and not order.is_requester
+    return _is_for_a_group(order) and not is_ready
 
 
 def _is_cancelled_by_its_group(ended: events.OrderEnded) -> bool:

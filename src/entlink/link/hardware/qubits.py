@@ -54,6 +54,10 @@ class Hold:
     """The one client that may hand the pairs over. Until there is one, nobody can use them."""
     taken_at: int = NEVER
     """When the application said that it has the pairs."""
+    chosen_limit: int = 0
+    """A leg's holder has chosen its round, so either end may hand the set over until then."""
+    chosen_at: int = NEVER
+    """When this end sent that set to its client again."""
     waived_here: bool = False
     """The application has lost the pairs, and none of its clients can yet hand them over."""
     waived_there: bool = False
@@ -62,6 +66,8 @@ class Hold:
     """When this end first found that the other application has the pairs."""
     is_orphaned: bool = False
     """The peer has restarted, which resets the other halves."""
+    is_outdated: bool = False
+    """The link has changed since the herald, so the pairs are not handed over again."""
     is_spare: bool = False
     """Only the other end may hand the pairs over."""
     overstays: bool = False
@@ -119,6 +125,10 @@ class Qubits:
         hold = self.by_pair.get(pair)
         return hold if hold and hold.sent_to and hold.order.app == app else None
 
+    def sent_set(self, order: LinkOrder) -> Hold | None:
+        holds = self.by_pair.values()
+        return next((hold for hold in holds if hold.order is order and hold.sent_to), None)
+
     def hold(
         self, order: LinkOrder, grant: Grant, end: int, herald: Herald, is_kept: bool, now: int
     ) -> Hold:
@@ -164,6 +174,7 @@ class Qubits:
     def stop_handing_over(self, now: int) -> None:
         """The pairs that no client has been sent are lost."""
         for hold in self.by_pair.values():
+            hold.is_outdated = True
             if not hold.sent_to:
                 hold.limit = min(hold.limit, now)
 
@@ -224,6 +235,7 @@ class Qubits:
             used_until = 0
         else:
             used_until = min(hold.taken_at, limit) + hold.hold_ns if hold.sent_to else limit
+        limit = max(limit, hold.chosen_limit)
         far = hold.order.far_cursor
         is_there = far.through >= hold.end and not covers(far.lost, hold.position)
         reclaim_at = max(used_until, 0 if is_there or hold.waived_there else limit)

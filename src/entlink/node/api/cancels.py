@@ -65,11 +65,16 @@ def _cancel(
     end = link.end
 
     def has_ended(order: LinkOrder) -> bool:
-        is_safe = order.record.ended and end.replica.is_safe(order)
+        """A leg that has its set goes on until its holder has decided the round."""
+        record = order.record
+        is_over = record.ended and (record.ticket.terms.round is None or bool(record.failure))
+        is_safe = is_over and end.replica.is_safe(order)
         return is_safe or bool(end.replica.safe_verdict(order)) or order.name not in end.book.open
 
     def answer(in_time: bool, _: int) -> None:
-        trouble = f"node {end.config.peer} has yet to record the cancel: ask again"
+        is_recorded = order.record.ended and end.replica.is_safe(order)
+        who = "the order's holder" if is_recorded else f"node {end.config.peer}"
+        trouble = f"{who} has yet to record the cancel: ask again"
         connection.send(Ok(ref) if in_time else Error("busy", trouble, ref))
 
     end.cancel(order, Reason.CANCELLED, now)

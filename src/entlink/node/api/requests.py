@@ -42,6 +42,7 @@ class Requests:
             None: self._greet,
             client.Order: self._order,
             client.Ack: self._ack,
+            client.Choose: self._choose,
             client.Verdict: self._verdict,
             client.Resume: self._resume,
             client.LetGo: self._let_go,
@@ -132,6 +133,10 @@ class Requests:
         for name in _links_of(request.pairs):
             if link := self._links.use(name):
                 link.end.qubits.release(connection.app, request.pairs, now)
+
+    def _choose(self, connection: ClientConnection, request: client.Choose, now: int) -> None:
+        if link := self._links.to(request.peer):
+            link.choices.choose(connection, request, now)
 
     def _quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         if _is_valid(connection, request.terms.objection, request.ref):

@@ -15,8 +15,10 @@ from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, Store
 from entlink.wire.records import RECEIVER, Commit
 
 
-def stored_pairs(end: End, hold: Hold, connection: ClientConnection, now: int) -> StoredPairs:
-    """The line for a hold's pairs, with T on the client's clock. Each time errs early."""
+def stored_pairs(
+    end: End, hold: Hold, limit: int, connection: ClientConnection, now: int
+) -> StoredPairs:
+    """The line for a hold's pairs, with the limit on the client's clock. Each time errs early."""
     grant, halves, calibration = hold.grant, hold.herald.halves, end.calibration
     clock, first = connection.clock, hold.position - grant.position
     born = clock.births(halves, end.clock.local_before(halves[0]), now)
@@ -36,7 +38,7 @@ def stored_pairs(end: End, hold: Hold, connection: ClientConnection, now: int) -
         hold.prefix,
         list(range(grant.seq + first, grant.seq + first + len(halves))),
         list(grant.bells[first : first + len(halves)]),
-        min(clock.at_least(hold.limit), good_until),
+        min(clock.at_least(limit), good_until),
         born,
         fidelity,
         decay_ms,

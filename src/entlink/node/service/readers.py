@@ -166,15 +166,27 @@ class Readers(metaclass=Slotted):
             reader.unsent.append(hold)
             if reader.announced:
                 self._send_stored(order, reader, now)
+            if order.record.verdict:  # The outcome has waited for a late herald.
+                self._end.alarms[self.report, order] = now
 
     def taken(self, order: LinkOrder, through: int, lost: Runs, at: int) -> None:
-        """The application had, or had lost, the stored pairs before `through` by that time."""
+        """The application had, or had lost, the stored pairs before `through` by that time.
+
+        A leg's wait for its round is a part of its hold, and no lag of the application.
+        """
         reader = self._readers.get(order.name)
         while reader and reader.untaken and reader.untaken[0].end <= through:
             hold = reader.untaken.pop(0)
-            if in_time := not (lost and covers(lost, hold.position)):
+            in_time = not (lost and covers(lost, hold.position))
+            if at >= hold.chosen_at:
+                hold.taken_at = hold.since
+                if order.side == RECEIVER:
+                    self._lags.taken(order.app, at - hold.chosen_at, at, in_time=in_time)
+            elif in_time:
                 hold.taken_at = max(at, hold.since)
-            self._lags.taken(order.app, at - hold.since, at, in_time=in_time)
+                self._lags.taken(order.app, at - hold.since, at, in_time=True)
+            elif order.record.ticket.terms.round is None:
+                self._lags.taken(order.app, at - hold.since, at, in_time=False)
 
     def announce(self, order: LinkOrder, now: int) -> None:
         if (reader := self._readers[order.name]).unsent:  # A herald has overtaken the peer's word.
@@ -221,6 +233,8 @@ class Readers(metaclass=Slotted):
                     or record.notes.voided_through[far]
                 ):
                     self._send_void(order, reader)
+                if reader.sent > order.cursor.through and is_called_off(self._end, order):
+                    self.urge(order, expired=True)
                 if record.ended and not reader.concluded and self._end.replica.is_safe(order):
                     self._conclude(order, reader)
             if record.verdict:
@@ -236,7 +250,9 @@ class Readers(metaclass=Slotted):
     def urge(self, order: LinkOrder, *, expired: bool = False, crowded: bool = False) -> None:
         """Ask the order's reader to give up pairs."""
         if reader := self._readers.get(order.name):
-            reader.connection.send(replace(_void(order, reader), expired=expired, crowded=crowded))
+            void = replace(_void(order, reader), expired=expired, crowded=crowded)
+            void.cancelled = order.record.notes.cancelled
+            reader.connection.send(void)
 
     def _note_seat(self, order: LinkOrder, connection: ClientConnection) -> None:
         if order.name in self._end.book.open:
@@ -354,7 +370,7 @@ class Readers(metaclass=Slotted):
                     connection.ping(now)  # Its clock may have used up half of the time left.
                     end.alarms[self.report, order] = hold.limit
                     return False
-                connection.send(handover.stored_pairs(end, hold, connection, now))
+                connection.send(handover.stored_pairs(end, hold, hold.limit, connection, now))
                 reader.untaken.append(hold)
                 hold.sent_to = connection.client
                 order.note_sent(hold.position, hold.end)
@@ -443,6 +459,15 @@ class Readers(metaclass=Slotted):
         if reader := self._readers.pop(name, None):
             reader.connection.reading.pop(name, None)
             reader.connection.incoming.discard(name)
+
+
+def is_called_off(end: End, order: LinkOrder) -> bool:
+    """Whether the order is a leg whose set has been sent, but can no longer be chosen."""
+    record = order.record
+    if record.ticket.terms.round is None:
+        return False
+    hold = end.qubits.sent_set(order)
+    return not hold or hold.is_orphaned or hold.is_outdated or record.notes.cancelled
 
 
 def _why_given_up(order: LinkOrder) -> Reason | None:

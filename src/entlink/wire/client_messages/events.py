@@ -131,6 +131,8 @@ class StoredPairs(_Pairs):
     period: int | None = None
     left_ms: float = 0
     """Of a standing order: the set's period, and how long that has left, as in `period`."""
+    chosen: bool = False
+    """Of a leg: its holder has chosen the round, and the set comes again with a new limit."""
 
 
 class MeasuredPairs(_Pairs):

@@ -172,6 +172,15 @@ class LetGo(_Request, omit_defaults=True):
     """From a receiver: it may still be offered the order, if it accepts it."""
 
 
+class Choose(_Request, omit_defaults=True):
+    """The holder of a leg has a set on every link of its round. Both ends get this one again."""
+
+    order: OrderName
+    peer: Name
+    came_last: bool = False
+    """This set has just made the round whole, so the node can tell how quickly the holder reads."""
+
+
 class Verdict(_Request, omit_defaults=True):
     """The holder's last word. Repeat it after each reconnection, until `recorded`.
 
@@ -292,5 +301,5 @@ class Drain(_Question, omit_defaults=True):
 Request = (
     Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
-    | GetUsage
+    | GetUsage | Choose
 )  # fmt: skip

@@ -147,7 +147,7 @@ class Story(Struct, gc=False):
     def was_served(self) -> bool:
         """Whether the link did its part. A group's leg can then still lack the other legs."""
         if self.verdict and self.verdict.reason == "unmatched" and (terms := self.terms):
-            return terms.round is not None and self.shared >= terms.pairs
+            return terms.round is not None and len(self.requester.reported) >= terms.pairs
         return self.fulfilled
 
     @property

@@ -209,12 +209,17 @@ def check_doubts(story: Story, disruptions: Disruptions, findings: ViolationLog)
 
 
 def check_holds(story: Story, disruptions: Disruptions, findings: ViolationLog) -> None:
-    """Promise 2. The service leaves a delivered half alone for the order's `hold_ms`."""
+    """Promise 2. The service leaves a delivered half alone for the order's `hold_ms`.
+
+    A leg's hold includes its wait for the other legs, and so counts from its last pair.
+    """
     assert story.terms is not None
     for end in story.ends:
         for key, at, reset_at in end.resets or ():
             least_ns, most_ns = disruptions.clocks.elapsed(at, reset_at)
-            is_early = least_ns >= 0 and most_ns < story.terms.hold_ms * MS
+            since = at if story.terms.round is None else end.last_born or at
+            held_ns = disruptions.clocks.elapsed(since, reset_at)[1]
+            is_early = least_ns >= 0 and held_ns < story.terms.hold_ms * MS
             if is_early and not disruptions.memory_upset(story, at, reset_at):
                 assert end.link is not None
                 detail = f"{end.link.pair_id(key)} was reset at {end.node} after {most_ns / MS} ms"

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from entlink.client.groups.gathering import Group
+from entlink.client.groups.handing import Group
 from entlink.lab.audit import records
 from entlink.lab.audit.groups import StoredTruth
 from entlink.lab.audit.promises.pairs import ROUNDING
@@ -11,11 +11,13 @@ from entlink.lab.scenario import Scenario
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.groups import VirtualGroup
 from entlink.lab.virtual.injector import NODE_KILLS
+from entlink.lab.virtual.player import ReceivedGroup
 from entlink.lab.virtual.search.checks import Failure
+from entlink.model.orders import Terms
 from entlink.model.time import MAX_DRIFT
 
 _SPOILS_SETS = {*NODE_KILLS, "kill_app", "power_cut_station", "noisy"}
-"""These faults can spoil a set that both ends have had, or its truth, before the hub can hear."""
+"""These faults can spoil a set, or its truth, after its delivery. The audit checks the delivery."""
 
 
 def groups_are_true(cluster: Cluster) -> Iterator[Failure]:
@@ -25,6 +27,7 @@ def groups_are_true(cluster: Cluster) -> Iterator[Failure]:
         return
     truth = StoredTruth(cluster.truth, links_of(Scenario([*cluster.links.values()])))
     faults = [record for record in cluster.history if isinstance(record, records.Fault)]
+    received = [got for each in cluster.applications.values() for got in each.notebook.received]
     for group in groups:
         due = group.began_at + group.terms.deadline_ns * (1 + MAX_DRIFT)
         until = due + group.terms.deadline_ns + group.terms.hold_ns
@@ -33,10 +36,17 @@ def groups_are_true(cluster: Cluster) -> Iterator[Failure]:
             yield Failure("late_group", f"{group.gathering.name}: {group.result}")
         yield from _only_its_round_counts(group)
         if isinstance(group.result, Group) and not met & _SPOILS_SETS:
-            pairs = [(block.prefix, seq) for block in group.result.blocks for seq in block.seqs]
-            least = truth.least_fidelity(pairs, group.ended_at, group.good_until)
-            if least < group.terms.min_fidelity - ROUNDING or group.good_until < group.ended_at:
-                yield Failure("stale_group", f"{group.result.name} had a fidelity of {least}")
+            this = group.result.name, group.result.round
+            views = [view for view in received if (view.group.name, view.group.round) == this]
+            for view in ReceivedGroup(group.result, group.ended_at, group.good_until), *views:
+                yield from _stays_good(view, group.terms, truth)
+
+
+def _stays_good(view: ReceivedGroup, terms: Terms, truth: StoredTruth) -> Iterator[Failure]:
+    pairs = [(block.prefix, seq) for block in view.group.blocks for seq in block.seqs]
+    least = truth.least_fidelity(pairs, view.at, view.good_until)
+    if least < terms.min_fidelity - ROUNDING or view.good_until < view.at:
+        yield Failure("stale_group", f"{view.group.name} had a fidelity of {least}")
 
 
 def _only_its_round_counts(group: VirtualGroup) -> Iterator[Failure]:

@@ -1,0 +1,59 @@
+"""Where a group's sets leave the library, at the requester and at a receiver."""
+
+import math
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from entlink.client.blocks import DECAY_PER_NS, StoredBlock
+from entlink.client.inbox import Inbox
+from entlink.client.leg import Leg
+from entlink.client.session import Session
+from entlink.model.orders import Terms, group_of
+
+
+class Group(Struct, frozen=True):
+    """The sets of one round. A receiver has only its own."""
+
+    name: str
+    """`node/application/id` of the requester. It is the same at every end."""
+    round: int
+    blocks: tuple[StoredBlock, ...]
+    """At the requester, there is one block for each receiver, in the order given."""
+    good_until_ns: int
+    """Until then, all these pairs are held and have at least the group's fidelity."""
+    chance: float | None
+    """The chance with which the group was admitted. A receiver's is None."""
+
+
+def hand_over(
+    session: Session, legs: Sequence[Leg], chance: float | None, now: int
+) -> Group | None:
+    """Deliver all these chosen sets or none. The caller must return them without waiting."""
+    if not all(leg.has_chosen_set and now < leg.wake_at for leg in legs):
+        return None
+    for leg in legs:
+        session.take(leg, now)
+    terms, blocks = legs[0].terms, tuple(leg.block for leg in legs if leg.block)
+    assert len(blocks) == len(legs) and terms.round is not None
+    good_until = min(_good_until(block, terms) for block in blocks)
+    return Group(group_of(legs[0].name), terms.round, blocks, good_until, chance)
+
+
+def next_chosen(inbox: Inbox) -> Leg | None:
+    """Take the oldest leg with a chosen set out of the inbox, and the ended ones before it."""
+    for leg in [order for order in inbox if isinstance(order, Leg)]:
+        if leg.is_over or leg.is_chosen:
+            inbox.remove(leg)
+        if leg.has_chosen_set:
+            return leg
+    return None
+
+
+def _good_until(block: StoredBlock, terms: Terms) -> int:
+    """A leg's hold counts from its set's last pair."""
+    held_until = max(block.born_ns) + terms.hold_ns
+    if terms.min_fidelity <= 0.25:
+        return held_until
+    decays = math.log((terms.min_fidelity - 0.25) / (min(block.fidelities) - 0.25))
+    return min(block.at_ns + int(decays * block.decay_ms / DECAY_PER_NS), held_until)
