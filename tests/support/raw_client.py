@@ -16,7 +16,8 @@ class RawClient:
         self._pongs = False
         self._stream = cluster.nodes[node].accept(self)
         if app:
-            token = cluster.app(node, app).credential.token
+            process = cluster._operators[node] if app == "operator" else cluster.app(node, app)
+            token = process.credential.token
             self.send("hello", version=VERSION, app=app, token=token, client=client)
 
     def line(self, kind, **fields):

@@ -73,6 +73,7 @@ class ClientConnection(metaclass=Slotted):
         """Whether the client has been pinged since it was last heard from."""
         self.owes_pong = False
         self.pings = self.pongs = 0
+        self._roll_call = -NEVER, 0  # when it was sent, and the count of `pongs` that answers it
         self.lifeline = ""
         self.backlog_sent = 0
         """How many old measured pairs the client has been sent since its last `pong`."""
@@ -162,6 +163,16 @@ class ClientConnection(metaclass=Slotted):
         self.pinged = False
         self.ping(now)
         return self.pings
+
+    def roll_call(self, since: int, now: int) -> int:
+        """Returns the count of `pongs` that shows that all it had said by that time is read."""
+        if self._roll_call[0] < since:
+            self._roll_call = now, self.probe(now)
+        return self._roll_call[1]
+
+    def made_by(self, request: Request, now: int) -> int:
+        """When the client made the request, at the latest."""
+        return min(self.clock.local_after(request.now), now)
 
     def has_room_for(self, old_pairs: int, now: int) -> bool:
         """A backlog goes in parts, each once a `pong` has shown that the last was read."""

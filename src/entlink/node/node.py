@@ -75,7 +75,7 @@ class Node(metaclass=Slotted):
         self._strays = Strays()
         self._rounds = NewsRounds(self._links)
         load.announce = clients.lags.announce = self._rounds.want
-        console = Console(self._links, clients, self._host, now)
+        self._console = console = Console(self._links, clients, self._host, now)
         self._programs = Programs(processor, self._links, clients)
         self._requests = Requests(self._links, clients, console, self._programs)
         self._housekeeping_at = now + int.from_bytes(random_bytes(4)) % HOUSEKEEPING_NS

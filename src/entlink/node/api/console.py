@@ -7,6 +7,7 @@ from entlink.link.host import Host
 from entlink.model.config import is_drained
 from entlink.model.time import SECOND
 from entlink.node.api import reports, usage
+from entlink.node.api.drain_wishes import DrainWishes, state_of
 from entlink.node.api.roll_call import RollCall
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -26,10 +27,12 @@ from entlink.wire.peer_messages import Draining
 from entlink.wire.usage import encode_page
 
 _logger = logging.getLogger("entlink.node")
+_OVERTAKEN = "this `drain` was delayed, and a later one stands"
 
 
 class Console:
     def __init__(self, links: NodeLinks, clients: Clients, host: Host, started_at: int) -> None:
+        self.drain_wishes = DrainWishes()
         self._links = links
         self._clients = clients
         self._host = host
@@ -48,7 +51,7 @@ class Console:
         elif isinstance(request, Drain) and request.peer:
             self._drain_link(connection, request, request.peer, now)
         elif isinstance(request, Drain):
-            connection.send(self._drain(request, now))
+            connection.send(self._drain(connection, request, now))
         elif request.fresh:
             self._roll_call.then(partial(self._report_afresh, connection, request, now), now)
         else:
@@ -67,35 +70,52 @@ class Console:
     ) -> None:
         """The answer waits until the disk has the drain."""
         link, count = self._links.to(peer), request.drains
+        made_by = connection.made_by(request, now)
+        is_latest = self.drain_wishes.is_latest(request, made_by)
         if link is None or link.end.is_removed:
             connection.send(Error("invalid", f"this node has no link to {peer}", request.ref))
         elif count is not None and is_drained(count) != request.draining:
             why = "`drains` must be odd for a drain, and even for its reverse"
             connection.send(Error("invalid", why, request.ref))
+        elif count is None and not is_latest and link.end.drain.is_on != request.draining:
+            connection.send(Error("busy", _OVERTAKEN, request.ref))
         else:
+            if is_latest:
+                self.drain_wishes.add(request, made_by)
             drain = link.end.drain
             own = drain.count + (drain.is_on != request.draining)
             drain.hear(own if count is None else count, now)
             self._host.log.once_synced(lambda: connection.send(Ok(request.ref)))
 
-    def _drain(self, request: Drain, now: int) -> Ok | Error:
-        host = self._host
-        if not request.draining and (why := host.end_kept_drain()):
-            return Error("invalid", f"the drain is kept across restarts, and {why}", request.ref)
-        if host.draining != request.draining:
-            _logger.info(
-                "an operator has %s", "drained it" if request.draining else "ended its drain"
-            )
+    def _drain(self, connection: ClientConnection, request: Drain, now: int) -> Ok | Error:
+        wishes, made_by = self.drain_wishes, connection.made_by(request, now)
+        is_judge = wishes.is_judge_of(connection)
+        if is_judge and wishes.is_latest(request, made_by):
+            if not request.draining and (why := self._host.end_kept_drain()):
+                why = f"the drain is kept across restarts, and {why}"
+                return Error("invalid", why, request.ref)
+            wishes.add(request, made_by)
+        elif is_judge and wishes.state != state_of(request):
+            return Error("busy", _OVERTAKEN, request.ref)
+        self.follow_drain(now)
+        for link in self._links:
+            link.end.far_holds.ask_again()
+            self._links.stirred[link] = None
+        return Ok(request.ref)
+
+    def follow_drain(self, now: int) -> None:
+        """Carry out the latest wish, which another worker may have heard."""
+        host, state = self._host, self.drain_wishes.state
+        if state is None or state == (host.draining, host.pauses):
+            return
+        if host.draining != state[0]:
+            _logger.info("an operator has %s", "drained it" if state[0] else "ended its drain")
             for link in self._links:
                 link.end.far_holds.forget()
-        state = request.draining, request.draining and request.pause
         for link in self._links:
-            if state != (host.draining, host.pauses):
-                link.end.peer.send(Draining(*state))
-            link.end.far_holds.ask_again()
+            link.end.peer.send(Draining(*state))
         host.draining, host.pauses = state
         self._links.tell_condition(self._links, now)
-        return Ok(request.ref)
 
     def _usage(self, request: GetUsage) -> Usage:
         if (link := self._links.to(request.peer)) is None:

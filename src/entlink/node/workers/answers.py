@@ -81,7 +81,7 @@ def _report(reports: list[Report]) -> Report:
     removed = (link for report in reports for link in report.removed_links)
     return replace(
         reports[0],
-        draining=all(report.draining for report in reports),
+        draining=any(report.draining for report in reports),
         disk_trouble=next(filter(None, (report.disk_trouble for report in reports)), None),
         counters=dict(counters),
         links=sorted((link for report in reports for link in report.links), key=_by_peer),

@@ -1,4 +1,4 @@
-"""The memory that a node's workers share: numbers about each connection, and marks of names.
+"""The memory that a node's workers share: numbers about connections and drains, and marks of names.
 
 Every cell has one writer, and there is no lock, so a worker that is paused holds nobody up.
 """
@@ -23,6 +23,8 @@ class Board:
         self._cells = _shared_numbers(workers * SLOTS_PER_WORKER * self._width)
         self.occupants = _shared_numbers(workers * SLOTS_PER_WORKER)
         """The number of each slot's connection at its home, until the home has seen it close."""
+        self.drains = _shared_numbers(workers)
+        """The cells of `DrainWishes`."""
         # marks.py explains these three, which have an item for each worker.
         self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]
         self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)

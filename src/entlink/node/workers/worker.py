@@ -96,6 +96,7 @@ class Worker(Node):
             self._requests, self._clients, worker, self._seat, self._bulletins, tell
         )
         self._requests.ordering = names
+        self._console.drain_wishes.share(board.drains, worker, self._homed)
         self._programs.halves = halves
         self._note_links(config)
         self._handlers: dict[type, Callable[[int, Any, int], None]] = {
@@ -187,6 +188,10 @@ class Worker(Node):
                 self.load.note_recovery(now + 2 * _SETTLING_NS)
             self._resumed_at = now
         super()._run_timers(now)
+
+    def _keep_house(self, now: int) -> None:
+        self._console.follow_drain(now)  # in case its lane has failed
+        super()._keep_house(now)
 
     def use_express(self, send: Callable[[Output, int], None]) -> None:
         super().use_express(lambda output, now: send(self._route(output, now), now))

@@ -1,0 +1,58 @@
+"""A request that was delayed or given up never overrides a later one."""
+
+import pytest
+
+from tests.support.raw_client import RawClient
+from tests.support.virtual import ONE_PAIR, run_to_end
+from tests.virtual.test_hub_as_one_node import ANY_NODE, node_of
+from tests.virtual.test_stalled_workers import worker
+from tests.virtual.test_workers import HUB, client_at, how
+
+
+def running(cluster, app, name):
+    client = RawClient(cluster, HUB, app, name)
+    client.answer_pings()
+    cluster.run(0.01)
+    return client
+
+
+@ANY_NODE
+@pytest.mark.parametrize("peer", [None, "a"])
+def test_a_late_drain_does_not_undo_its_undoing(workers, peer):
+    cluster = node_of(workers)
+    first, second = (running(cluster, "operator", name) for name in ("first", "second"))
+    late = first.line("drain", ref=1, peer=peer)
+    cluster.run(0.01)
+    assert how(second.answer_to(second.line("drain", ref=1, peer=peer, draining=False))) == "ok"
+    assert first.answer_to(late).get("code") == "busy"
+    orders = [cluster.app(HUB).order(each, ONE_PAIR) for each in "az"]
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * 2
+
+
+def test_a_paused_worker_ends_up_as_drained_as_the_others_whichever_lane_it_reads_first():
+    cluster, unread = node_of(3), []
+    home, paused = worker(cluster, "z").index, worker(cluster, "a")
+    first, second = (client_at(cluster, home, name, app="operator") for name in "12")
+    paused.stream_data = lambda *arrival: unread.append(arrival)
+    for client in first, second:
+        client.send("drain", ref=1, draining=client is first)
+        cluster.run(0.01)
+    del paused.stream_data
+    for arrival in sorted(unread, key=lambda arrival: -arrival[0].number):
+        paused.stream_data(*arrival)
+    cluster.run(0.01)
+    assert second.of_type("ok")
+    assert run_to_end(cluster, cluster.app(HUB).order("a", ONE_PAIR)) == ["fulfilled"]
+
+
+def test_a_drain_reaches_a_worker_whose_lane_has_failed():
+    cluster = node_of(3)
+    client, deaf = (
+        client_at(cluster, worker(cluster, "z").index, app="operator"),
+        worker(cluster, "a"),
+    )
+    cluster.run(5)
+    deaf.stream_data = lambda *_: None
+    client.send("drain", ref=1)
+    cluster.run(2)
+    assert all(core._host.draining for core in cluster.nodes[HUB].cores)
