@@ -236,6 +236,46 @@ def test_a_move_that_would_leave_a_link_waiting_is_refused(make_hosts, capsys):
     assert "b:c would wait, as c has not caught up with b" in refusal("b")
 
 
+def test_a_move_that_would_leave_a_removed_links_orders_behind_is_refused(make_hosts, capsys):
+    hosts = make_hosts(TRIANGLE, a=OLD, b=OLD, c=OTHER)
+    first = hosts.first
+    fulfil(first, "a", "b", "kept")
+    assert command(first, "link", "remove", "a:b") == 0
+    hosts.reload(OLD, OTHER)
+    assert command(first, "move", "a", "b", "--to", NEW) == 2
+    assert "of a:b behind, as b moves too" in capsys.readouterr().err
+    assert command(first, "remove", "b") == 0
+    hosts.reload(OLD, OTHER)
+    assert command(first, "move", "a", "--to", NEW) == 2
+    assert "of a:b behind, as b has left the network" in capsys.readouterr().err
+    assert state_of(first, "a", "kept") == "fulfilled"
+    assert command(first, "move", "a", "--to", NEW, "--force") == 0
+
+
+def test_a_drain_keeps_a_moves_pause_and_a_move_that_gives_up_ends_it(make_hosts, capsys):
+    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
+    with client(first, "a", "alice") as alice, client(first, "b", "bob") as bob:
+        alice.accept("*/bob")
+        next(bob.create_measure("a", "alice", **SMALL))
+        bob.close(detach=True)
+    with client(first, "b", "operator") as operator:
+        operator.drain(pause=True)
+        assert command(first, "drain", "b") == 0 and operator.inspect().links[0].is_paused
+        assert command(first, "move", "b", "--to", NEW, "--timeout", 0) == 2
+        assert "outcomes that no application has saved" in capsys.readouterr().err
+        assert operator.inspect().draining and not operator.inspect().links[0].is_paused
+
+
+def test_a_node_that_runs_but_cannot_be_drained_moves_only_with_now(make_hosts, capsys):
+    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
+    path = first.credential("b", "operator")
+    wrong = json.loads(first.credential("a", "operator").read_text())["token"]
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"token": wrong}))
+    assert command(first, "move", "b", "--to", NEW) == 2
+    assert "b cannot be drained" in capsys.readouterr().err
+    assert command(first, "move", "b", "--to", NEW, "--now") == 0
+
+
 def test_status_names_the_part_whose_files_lack_a_move(make_hosts, capsys):
     hosts = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD)
     assert command(hosts.first, "move", "b", "--to", NEW) == 0

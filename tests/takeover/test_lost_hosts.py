@@ -8,6 +8,9 @@ import pytest
 
 from entlink import Client
 from entlink.runtime import linux
+from entlink.runtime.config import publishing
+from entlink.runtime.config.board import Board
+from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.parts import locks
 from entlink.runtime.takeover import returns, rules
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
@@ -106,7 +109,10 @@ def test_a_node_moves_to_a_third_host_once_that_stands_by_for_it(site, capsys):
         site.export(new)
         site.start(new)
         eventually(lambda: new in site.board.notices().leased)
-        site.said(capsys, *move, status=0)
+        assert "b cannot be drained" in site.said(capsys, *move, status=2)
+    site.export(B)
+    eventually(lambda: site.report("b"))
+    site.said(capsys, *move, status=0)
     assert site.latest.nodes["b"].hosts == [new, B] and site.latest.incarnations == {"b": 1}
 
 
@@ -201,6 +207,38 @@ def test_neighbours_that_were_lost_together_return_to_their_disks(make_site, cap
     await_link(site.first, "a", "b")
     await_link(site.first, "a", "c")
     assert state_of(site, "b", earlier) == "fulfilled"
+
+
+def test_a_move_is_given_up_if_a_neighbour_changes_hosts_just_before_it(site, capsys, monkeypatch):
+    def publish_too_late(layout, unmoved=None):
+        if unmoved:
+            site.lose(B)
+        return publish(layout, unmoved)
+
+    publish = publishing.publish
+    monkeypatch.setattr(publishing, "publish", publish_too_late)
+    assert "b has just moved" in site.said(capsys, "move", "c", status=2)
+    assert command(site.first, "reload") == 0
+    assert site.latest.nodes["c"].hosts == [C, SPARE] and not site.report("c").draining
+    await_link(site.first, "b", "c")
+
+
+def test_a_move_that_etcd_fails_to_take_is_not_made_later(site, capsys, monkeypatch):
+    def fail(*_):
+        raise EtcdDown("etcd is full")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Board, "append", fail)
+        assert "etcd is full" in site.said(capsys, "move", "c", status=2)
+    assert command(site.first, "reload") == 0
+    assert site.latest.nodes["c"].host == C
+
+
+def test_a_kept_drain_goes_with_a_planned_move(site):
+    assert command(site.layout(C), "drain", "c", "--keep") == 0
+    eventually(lambda: site.board.notices().reports[C].holds)
+    assert command(site.first, "move", "c") == 0
+    eventually(site.layout(SPARE).hold("c", "drained").exists)
 
 
 def test_a_warden_that_dies_is_replaced(site):

@@ -95,14 +95,14 @@ def test_an_emptied_end_serves_new_orders_and_knows_old_ones_before_it_has_them(
 
 
 @pytest.mark.parametrize("busy", ["b", "c"])
-def test_a_copy_is_slower_while_either_node_has_orders_on_any_link(busy):
+def test_a_copy_is_half_as_fast_while_either_node_has_orders_on_any_link(busy):
     cluster = Cluster([link("a", busy, success_prob=5e-6), link("b", "c")])
     finish_orders(cluster, "b", "c")
     cluster.app("a").order(busy, key(1000, 300_000))
     cluster.run(1)
     cluster.inject("wipe", "c", for_s=0.01)
     cluster.run(45)
-    assert len(end_of(cluster, "c", "b:c").book.filed_after(0, 10)) <= 1
+    assert len(end_of(cluster, "c", "b:c").book.filed_after(0, 10)) == 2
 
 
 def test_a_small_archive_comes_before_the_link_serves():
@@ -294,6 +294,8 @@ def test_both_ends_tell_a_restore_to_wait_for_the_copy(node, peer):
     emptied(cluster, node)
     assert histories() == {"catching_up"}
     copied(cluster, node)
+    assert "catching_up" in histories()  # The last part has yet to be synced.
+    cluster.run(0.1)
     assert "catching_up" not in histories()
 
 

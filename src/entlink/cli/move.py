@@ -10,20 +10,25 @@ moved node gets its links' history from its neighbours, and they shut its former
 
 import argparse
 import asyncio
+import socket
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.reload import MAX_NAMED, announce, reload_here
+from entlink.cli.signals import tidying_on_signals
 from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
-from entlink.monitor.probe import NodeProbe, Reading, ask_each
+from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
+from entlink.runtime import leaving
 from entlink.runtime.config import changes, incarnations, placement
-from entlink.runtime.config.addresses import machine
+from entlink.runtime.config.addresses import Endpoint, machine
+from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -33,6 +38,10 @@ from entlink.wire.client_messages import Report
 
 _ANSWER_WITHIN_S = 5
 """A node that is silent for this long counts as lost, and is not drained."""
+_CARRY_IT = (
+    "\nTo keep what no other node can have, back the node up, move it with --force, and restore "
+    "the backup on its new host."
+)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -44,7 +53,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_directory(parser)
     parser.add_argument("--now", action="store_true", help="do not drain the nodes first")
     parser.add_argument(
-        "--force", action="store_true", help="move even if some links then wait for `entlink vouch`"
+        "--force",
+        action="store_true",
+        help="move even if links then wait for `entlink vouch`, or records are left behind",
     )
     parser.add_argument(
         "--timeout",
@@ -66,19 +77,29 @@ def run(args: argparse.Namespace) -> int:
     readings = _ask_around(layout, network, hosts)
     running = [node for node in hosts if isinstance(readings.get(node), Report)]
     have_run = incarnations.parts_that_may_have_run(layout, network) | {*running}
-    waiting = dict(_links_that_would_wait(network, hosts.keys() & have_run, readings))
-    if waiting and not args.force:
-        problems = listed([f"{link} would wait, as {why}" for link, why in waiting.items()])
-        raise CommandError(
-            f"nothing was moved. {problems}.\nMove neighbours in turn, while their links serve. "
-            "If their host is lost, add --force."
-        )
-    with ExitStack() as stack:
+    were_held = [node for node in hosts if node in readings and _is_held(readings[node])]
+    moving = hosts.keys() & have_run
+    waiting, left = _check(network, moving, readings, is_forced=args.force)
+    silent = sorted(moving & network.nodes.keys() - {*running})
+    if not (args.now or args.force):
+        _check_are_lost(layout, network, {node: readings[node] for node in silent})
+    with tidying_on_signals(), ExitStack() as stack:
         for node in [] if args.now else running:
             stack.enter_context(steering.draining(layout, args, node, is_move=True))
-        changes.move_parts(layout, hosts, running)
+        if running and not args.now:  # The drains can take minutes.
+            readings = _ask_around(layout, network, hosts)
+            waiting, left = _check(network, moving, readings, is_forced=args.force)
+            _check_are_drained({node: readings[node] for node in running})
+        asked = {node: network.incarnation(node).number for node in readings}
+        changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
+    for problem in left:
+        print(f"Despite this: {problem}.")
+    if were_held and not network.takeover:
+        print(f"The drain or stop of {', '.join(were_held)} does not go along to another host.")
+    if silent:
+        print(f"Any outcomes that are unsaved at {', '.join(silent)} stay behind, with no drain.")
     warn_of_exposed_links(load_network(layout))
     _say_what_follows(layout, network, hosts)
     if waiting:
@@ -89,6 +110,70 @@ def run(args: argparse.Namespace) -> int:
         )
     reload_here(layout)
     return 0
+
+
+def _check(
+    network: Network, moving: set[str], readings: Mapping[str, Reading], *, is_forced: bool
+) -> tuple[list[str], list[str]]:
+    """Returns the links that would wait, and what would be left behind. Either needs force."""
+    waiting = dict(_links_that_would_wait(network, moving, readings))
+    left = list(_left_of_removed_links(network, moving, readings))
+    if (waiting or left) and not is_forced:
+        problems = [f"{link} would wait, as {why}" for link, why in waiting.items()] + left
+        raise CommandError(
+            f"nothing was moved. {listed(problems)}.\nMove neighbours in turn, while their links "
+            f"serve. If their host is lost, add --force.{_CARRY_IT if left else ''}"
+        )
+    return [*waiting], left
+
+
+def _check_are_lost(layout: Layout, network: Network, silent: Mapping[str, Reading]) -> None:
+    """A node that does not answer is not lost if it listens, is stopped, or its host is up."""
+    leased = Board(layout, network).notices().leased if silent and network.takeover else ()
+    with ThreadPoolExecutor(max(len(silent), 1)) as pool:
+        listening = list(pool.map(_listens, map(network.node, silent)))
+    problems = [
+        f"{node} cannot be drained ({reading.why})"
+        for (node, reading), listens in zip(silent.items(), listening, strict=True)
+        if isinstance(reading, NoAnswer)
+        and (listens or reading.is_planned or network.nodes[node].host in leased)
+    ]
+    if problems:
+        raise CommandError(
+            f"nothing was moved. {listed(problems)}.\nStart the node, or export to its present "
+            "host. To leave its unsaved outcomes behind instead, add --now."
+        )
+
+
+def _listens(node: Endpoint) -> bool:
+    with suppress(OSError), socket.create_connection((node.host, node.port), _ANSWER_WITHIN_S):
+        return True
+    return False
+
+
+def _check_are_drained(readings: Mapping[str, Reading]) -> None:
+    """A node can restart, or have its drain undone, while a later one is being drained."""
+    for node, report in readings.items():
+        if not isinstance(report, Report) or not leaving.is_drained(report, is_move=True):
+            raise CommandError(f"nothing was moved, as {node} is no longer drained")
+        if unsaved := leaving.unsaved_outcomes(report):
+            raise CommandError(f"nothing was moved, as {node} now has {unsaved[0]}")
+
+
+def _is_held(reading: Reading) -> bool:
+    return reading.draining if isinstance(reading, Report) else reading.is_planned
+
+
+def _left_of_removed_links(
+    network: Network, moving: set[str], readings: Mapping[str, Reading]
+) -> Iterator[str]:
+    """A removed link never waits, but its orders and usage need an end that stays."""
+    reports = {n: each for n, each in readings.items() if n in moving and isinstance(each, Report)}
+    for node, report in reports.items():
+        yield from leaving.unshared_records(network, node, report.removed_links, moving)
+    for link in network.removed_links:
+        if {*ends_of(link)} <= moving - reports.keys():
+            yield f"any orders and usage of {link} would be left behind, as both of its ends move"
 
 
 def _prepare_hosts(
@@ -150,7 +235,7 @@ def _destinations(network: Network, parts: list[str], to: str | None) -> dict[st
 def _ask_around(layout: Layout, network: Network, hosts: Mapping[str, str]) -> dict[str, Reading]:
     """Ask the nodes that move, and their neighbours."""
     links = [ends for ends in map(ends_of, network.links) if not hosts.keys().isdisjoint(ends)]
-    nodes = sorted({end for ends in links for end in ends})
+    nodes = sorted({end for ends in links for end in ends} | hosts.keys() & network.nodes.keys())
     raise_open_file_limit()
     return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect, _ANSWER_WITHIN_S))
 

@@ -124,14 +124,19 @@ def drain(client: Client, timeout_s: float, complaint: str, *, is_move: bool = F
     """
     give_up_s = time.monotonic() + timeout_s
     gap_by_s, standing = None, 0
-    client.drain(pause=is_move)  # even if it is drained, so that it asks its neighbours anew
-    if is_move and any(link.open_orders for link in client.inspect().links):
-        time.sleep(leaving.PAUSE_TAKES_S)
+
+    def ask(found: Report) -> None:
+        """A plain drain keeps the pause of a move that is waiting elsewhere."""
+        client.drain(pause=is_move or leaving.is_drained(found, is_move=True))
+        if is_move and any(link.open_orders for link in client.inspect().links):
+            time.sleep(leaving.PAUSE_TAKES_S)
+
+    ask(client.inspect())  # even if it is drained, so that it asks its neighbours anew
 
     def obstacles() -> list[str]:
         nonlocal gap_by_s, standing
-        while not (found := client.inspect()).draining:  # after a restart
-            client.drain(pause=is_move)
+        while not leaving.is_drained(found := client.inspect(), is_move=is_move):  # after a restart
+            ask(found)
         if in_use := leaving.obstacles(found, is_move=is_move):
             return in_use
         standing = sum(_standing_qubits(link) for link in found.links)
@@ -161,16 +166,16 @@ def draining(
     """Drain a running node on any machine. If what follows fails, it admits orders as before."""
     is_here = locks.is_running(layout, node)
     with operator(args, node) as client:
-        was_draining = client.inspect().draining
+        before = client.inspect()
         try:
             drain(client, args.timeout, f"{node} runs on, as it still has", is_move=is_move)
             yield
         except BaseException:
             is_kept = exists(layout.hold(node, "drained"))  # by another command, meanwhile
             has_ended = is_here and not locks.is_running(layout, node)
-            if not (was_draining or is_kept or has_ended):
+            if not has_ended and (is_move or not (before.draining or is_kept)):
                 with suppress(EntlinkError):
-                    client.drain(False)
+                    client.drain(before.draining or is_kept)
             raise
 
 

@@ -7,12 +7,14 @@ uncopied part lacks a name stays true.
 
 from collections import deque
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
 from entlink.link.alarms import Alarms
 from entlink.link.history import deferral
 from entlink.link.history.catch_up import MAX_BYTES_IN_FLIGHT, part_of
+from entlink.link.history.log import SharedLog
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.succession import Succession
 from entlink.link.ration import Ration
@@ -23,14 +25,18 @@ from entlink.wire.peer_messages import Recalled, RecallName, RecallPart
 _MAX_ASKED = 128
 _MAX_ABSENT = 4096
 """A name that is dropped from those known to be absent is only asked for again."""
-_BUSY_FACTOR, _STRAINED_FACTOR = 8, 32
-"""The pause between parts is so much longer on a node that has orders, or is short of CPU."""
+_BUSY_FACTOR, _STRAINED_FACTOR = 2, 32
+"""The pause between parts is so much longer on a node that has orders, or is short of CPU.
+
+Uncopied orders are on one disk only, so even a busy node gives them about half of its time.
+"""
 
 
 @dataclass(slots=True)
 class Copying:
-    """A node's links take turns to copy and to lend, so that they use only its spare time."""
+    """A node's links take turns to copy and to lend, so that its orders are served in between."""
 
+    log: SharedLog
     open_orders: dict[str, str]
     links: dict[str, None] = field(default_factory=dict)
     """The links that may lack orders: they are catching up, or copying their archives."""
@@ -92,7 +98,12 @@ class ArchiveCopy:
             save(replace(book.lacks, uncopied=rest if rest.after < span.through else None))
             if not book.lacks.uncopied:
                 save(self._succession.paired, urgent=True)
+                self._copying.log.once_synced(partial(self._confirm, span.through, self._session))
             self._go_on(now, recalled.wait_ns)
+
+    def _confirm(self, through: int, session: int) -> None:
+        if session == self._channel.session:
+            self._channel.send(RecallPart(through))
 
     @property
     def _is_serving(self) -> bool:
@@ -133,6 +144,9 @@ class ArchiveCopy:
 
     def lend_part(self, question: RecallPart, now: int) -> None:
         last, limit = self._replica.lent_through, deferral.BOUNDS.entries_a_part
+        if question.after >= last:  # The peer's disk has it all, so this end may leave.
+            self._replica.lent_through = 0
+            return
         read = self._book.filed_after(question.after, limit)
         unsent = deque(entry for entry in read if entry.position <= last)
         has_read_all = len(unsent) < limit
@@ -144,7 +158,5 @@ class ArchiveCopy:
         """An end that has just found damage cannot vouch for its answer, and catches up again."""
         if deferral.can_lend(self._book):
             self._channel.send(recalled)
-            if recalled.through == self._replica.lent_through:
-                self._replica.lent_through = 0
         else:
             self._book.lacking.setdefault(self._book.link, NEVER)

@@ -54,7 +54,7 @@ class Host:
 
     def __post_init__(self) -> None:
         self.line = Line(self.node, self.load, self.link_of_order)
-        self.copying = Copying(self.link_of_order)
+        self.copying = Copying(self.log, self.link_of_order)
 
 
 class Applications(Protocol):

@@ -1,21 +1,64 @@
-"""What a drained node would still lose, if it stopped or moved now."""
+"""What a node would lose if it stopped, or left its disk behind, now.
 
-from entlink.wire.client_messages import Report
+Every planned departure asks here: a stop, a move, and the return to a former host.
+"""
+
+from collections.abc import Collection, Iterable, Iterator
+
+from entlink.model.names import link_name
+from entlink.runtime.config.network import Network
+from entlink.wire.client_messages import LinkReport, Report
 
 PAUSE_TAKES_S = 0.5
 """The last batches of paused orders are taken to have arrived after this long."""
 
 
+def is_drained(report: Report, *, is_move: bool) -> bool:
+    """Whether the node takes on nothing more that it could lose."""
+    return report.draining and not (is_move and any(not end.is_paused for end in report.links))
+
+
 def obstacles(report: Report, *, is_move: bool) -> list[str]:
-    """A restart keeps the outcomes that applications have yet to save, and a move does not."""
-    return [
+    """What a drain waits for. A restart keeps the unsaved outcomes, and a move does not."""
+    in_use = [
         f"{'an unknown number of' if count is None else count} {what} on the link to {link.peer}"
         for link in report.links
         for count, what in (
             (link.held_qubits - link.standing_qubits, "qubits held"),
             (link.stored_orders, "stored orders"),
             (link.far_qubits, "qubits held at the other end"),
-            (link.unsaved_outcomes if is_move else 0, "outcomes that no application has saved"),
         )
         if count != 0
     ]
+    return in_use + unsaved_outcomes(report) if is_move else in_use
+
+
+def unsaved_outcomes(report: Report) -> list[str]:
+    """Outcomes are secret, so no other node ever has a copy."""
+    return [
+        f"{link.unsaved_outcomes} outcomes that no application has saved on the link to {link.peer}"
+        for link in (*report.links, *report.removed_links)
+        if link.unsaved_outcomes
+    ]
+
+
+def unshared_records(
+    network: Network, node: str, links: Iterable[LinkReport], others: Collection[str]
+) -> Iterator[str]:
+    """The orders and usage that no node which stays is known to have, if the `others` leave too."""
+    for link in (link for link in links if link.kept_orders or link.has_usage):
+        if why := why_unshared(network, link, others):
+            kept = [f"{link.kept_orders:,} orders"] if link.kept_orders else []
+            what = " and ".join(kept + ["the usage"] * link.has_usage)
+            yield f"{node} would leave {what} of {link_name(node, link.peer)} behind, as {why}"
+
+
+def why_unshared(network: Network, link: LinkReport, others: Collection[str]) -> str | None:
+    """None if, by this end's word, the other end stays and has all of the link's history."""
+    if link.peer not in network.nodes:
+        return f"{link.peer} has left the network"
+    if link.peer in others:
+        return f"{link.peer} moves too"
+    if link.copied_by != network.incarnation(link.peer).number:
+        return f"{link.peer} is not known to have a copy"
+    return None

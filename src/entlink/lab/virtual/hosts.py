@@ -198,13 +198,12 @@ class VirtualHosts:
     def _send_back(self, notices: Notices) -> None:
         """The nodes are not drained, as if the warden had given that up."""
         for host in rules.current_reports(self.network, notices):
-            unserved = {
-                node: links
+            ends = {
+                node: self._links_of(node)
                 for node in rules.may_return(self.network, notices, host)
                 if self._first_cores.get(node) == self._cluster.nodes[node].cores
-                and (links := rules.waiting_links(self.network, node, self._links_of(node)))
             }
-            if unserved:
+            if unserved := rules.returning(self.network, ends):
                 done_at = self._adopt(rules.after_return(self.network, unserved, {}), [*unserved])
                 for node, links in unserved.items():
                     self._record(records.Fault(self._loop.now, done_at, "move_back", node))

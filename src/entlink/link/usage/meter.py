@@ -177,6 +177,10 @@ class Meter(metaclass=Slotted):
     # Sheets
 
     @property
+    def is_empty(self) -> bool:
+        return not (self.recent or self.labels or self.aside)
+
+    @property
     def has_too_many_days(self) -> bool:
         return len(self.labels) > KEPT_DAYS
 

@@ -13,6 +13,7 @@ from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
+from entlink.wire.channel import Pace
 from entlink.wire.client_messages import (
     Drain,
     Error,
@@ -135,6 +136,9 @@ class Console:
             asks_peer = self._host.draining or link.end.drain.is_on
             if reports.probe_quiet_hardware(link, now) or asks_peer:
                 self._links.stirred[link] = None
+            if self._host.pauses and link.end.hold_times.unsaved:  # A move would lose them.
+                link.end.hold_times.save(Pace.URGENT)
+        removed = reports_of(self._links.removed)
         return Report(
             request.ref,
             self._clients.config.name,
@@ -147,5 +151,5 @@ class Console:
             self._run,
             dict(self._clients.waits.buckets),
             self._clients.waits.sum_ms,
-            reports_of([link for link in self._links.removed if link.tally.setbacks]),
+            [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
         )

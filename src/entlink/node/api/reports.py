@@ -4,6 +4,7 @@ from entlink.link import troubles
 from entlink.link.hardware.qubits import hold_ns_of
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
+from entlink.link.order import LinkOrder
 from entlink.model.config import History
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER, SECOND
@@ -109,14 +110,14 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         peer_leaves=end.drain.peer_leaves(now),
         peer_is_stopped=end.drain.peer_is_stopped,
         station_incarnation=link.lead.station_incarnation if link.lead else 0,
+        unsaved_outcomes=sum(_unsaved_outcomes(link, order) for order in end.book.open.values()),
+        is_paused=end.host.pauses,
+        kept_orders=len(end.book.open) + end.book.archive_size,
+        has_usage=not end.book.meter.is_empty,
+        copied_by=end.config.parties.peer.number if _has_peer_everything(link, now) else None,
     )
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND
-    if end.host.pauses:
-        measured = (order for order in running if not order.stored)
-        report.unsaved_outcomes = sum(
-            max(o.record.committed - o.cursor.through, 0) for o in measured
-        )
     is_draining = end.host.draining or end.drain.is_on
     if is_draining and stored:
         end.far_holds.expect_more(max(map(hold_ns_of, stored.values())), now)
@@ -136,6 +137,21 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         shown = running[:_MAX_QUEUE_SHOWN]
         report.queue = [qualified(link, order, status(end, order, now), now) for order in shown]
     return report
+
+
+def _has_peer_everything(link: ServedLink, now: int) -> bool:
+    replica = link.end.replica
+    is_in_step = replica.state is SERVING and not (replica.is_alone or replica.lent_through)
+    return is_in_step and not link.end.peer.is_silent(now)
+
+
+def _unsaved_outcomes(link: ServedLink, order: LinkOrder) -> int:
+    """Outcomes that are lost already do not count, but those on their way from the device do."""
+    return sum(
+        max(commit.end - max(commit.position, order.cursor.through), 0)
+        for commit in (() if order.stored else order.record.commits)
+        if commit.stamp in order.outcomes or link.end.readout.awaits(commit)
+    )
 
 
 def _stored_orders(link: ServedLink, now: int) -> dict[str, Terms]:

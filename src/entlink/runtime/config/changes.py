@@ -232,9 +232,17 @@ def check_moves(network: Network, hosts: Mapping[str, str]) -> None:
     check_network(after)
 
 
-def move_parts(layout: Layout, hosts: Mapping[str, str], have_run: Iterable[str] = ()) -> None:
-    """Put each part on its host. `have_run` adds to those that this folder knows to have run."""
-    with _editing(layout) as (network, left):
+def move_parts(
+    layout: Layout,
+    hosts: Mapping[str, str],
+    have_run: Iterable[str] = (),
+    unmoved: Mapping[str, int] | None = None,
+) -> None:
+    """Put each part on its host. `have_run` adds to those that this folder knows to have run.
+
+    Nothing moves unless the `unmoved` parts still have these incarnations.
+    """
+    with _editing(layout, unmoved) as (network, left):
         check_moves(network, hosts)
         have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network)}
         earlier = incarnations.present_stays(network, hosts.keys() & have_run)
@@ -308,13 +316,23 @@ def editing(layout: Layout) -> Iterator[Network]:
 
 
 @contextlib.contextmanager
-def _editing(layout: Layout) -> Iterator[tuple[Network, upkeep.Purged]]:
+def _editing(
+    layout: Layout, unmoved: Mapping[str, int] | None = None
+) -> Iterator[tuple[Network, upkeep.Purged]]:
     """The network, and what an interrupted edit had left of it."""
     with files.locked(layout.directory):
         network = _latest(layout)
-        yield network, _tidy(layout, network)
+        incarnations.check_unmoved(network, unmoved or {})
+        left, before = _tidy(layout, network), copy.deepcopy(network) if unmoved else network
+        yield network, left
         if network.takeover:
-            publishing.publish(layout)
+            try:
+                publishing.publish(layout, unmoved)
+            except BaseException:
+                if unmoved:  # A later command must not publish a move whose drains have ended.
+                    save_network(layout, before)
+                    upkeep.follow_addresses(layout, before)
+                raise
 
 
 def _latest(layout: Layout) -> Network:

@@ -5,7 +5,7 @@ exported, so it sees a `host` that has been edited, by `entlink move` or by hand
 only obeys its network file. With take-over, a number is given out with a version in etcd instead.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from msgspec import Struct
@@ -76,6 +76,11 @@ def renumber(layout: Layout, network: Network, earlier: dict[str, Stay]) -> None
         save_network(layout, network)
     if moved or stays != known.stays:
         files.write_private({layout.whereabouts: Whereabouts(stays, former_hosts)})
+
+
+def check_unmoved(network: Network, numbers: Mapping[str, int]) -> None:
+    if moved := [part for part, was in numbers.items() if network.incarnation(part).number != was]:
+        raise NetworkError(f"nothing was changed, as {moved[0]} has just moved: run this again")
 
 
 def note_founders(network: Network, before: Network) -> None:

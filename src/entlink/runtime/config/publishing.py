@@ -6,6 +6,7 @@ edit. The caller holds the folder's lock.
 """
 
 import copy
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -18,10 +19,10 @@ from entlink.runtime.config import (
     upkeep,
     versions,
 )
-from entlink.runtime.config.board import COMMAND_TIMEOUT_S, LOST_VERSIONS, Board, Version
+from entlink.runtime.config.board import COMMAND_TIMEOUT_S, LOST_VERSIONS, Board, Notices, Version
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network, Revision, check_network
+from entlink.runtime.config.network import Arrival, Network, Revision, check_network
 from entlink.runtime.config.network_file import encode_network, load_network, save_network
 from entlink.runtime.config.vault import load_keyrings
 from entlink.runtime.errors import NetworkError
@@ -48,35 +49,52 @@ def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | Non
     return latest
 
 
-def publish(layout: Layout) -> Version:
-    """Add the operator's edits as a new version. If there are none, etcd may be down."""
+def publish(layout: Layout, unmoved: Mapping[str, int] | None = None) -> Version:
+    """Add the operator's edits as a new version. If there are none, etcd may be down.
+
+    An edit that needs the `unmoved` parts at these incarnations is not left for later.
+    """
     try:
-        while (version := _try_to_publish(layout)) is None:
+        while (version := _try_to_publish(layout, unmoved or {})) is None:
             pass
         return version
     except EtcdDown as error:
         known = versions.kept(layout, load_network(layout).revision)
         if known and _successor(layout, known.network) == known.network:
             return known
+        if unmoved:
+            raise
         raise EtcdDown(
             f"{error}. The change is saved in {layout.directory}, and takes effect with the next "
             "edit, export or `entlink reload` there, once etcd works"
         ) from None
 
 
-def _try_to_publish(layout: Layout) -> Version | None:
+def _try_to_publish(layout: Layout, unmoved: Mapping[str, int]) -> Version | None:
     """Returns None if a host has added a version meanwhile."""
-    latest = fetch(layout)
+    if latest := fetch(layout):
+        incarnations.check_unmoved(latest.network, unmoved)
     network = _successor(layout, latest.network if latest else None)
     if latest and network == latest.network:
         return latest
     head = latest.revision if latest else Revision()
     network.revision = head.next()
     network.secret_marks = secret_marks.of_all(network, load_keyrings(layout, network))
-    if not Board(layout, load_network(layout)).append(version := Version.of(network), head):
+    board = Board(layout, load_network(layout))
+    if latest and network.incarnations != latest.network.incarnations:
+        _carry_holds(network, latest.network, board.notices())
+    if not board.append(version := Version.of(network), head):
         return None
     versions.keep(layout, version, version.data)
     return version
+
+
+def _carry_holds(network: Network, before: Network, notices: Notices) -> None:
+    """A node that is kept drained or stopped stays so on its new host."""
+    for name in network.nodes.keys() & before.nodes.keys():
+        report = notices.reports.get(host := before.nodes[name].host)
+        if report and report.holds.get(name) and network.nodes[name].host != host:
+            network.arrivals[name] = Arrival(holds=report.holds[name])
 
 
 def rebased(draft: Network, base: Network, latest: Network) -> Network:

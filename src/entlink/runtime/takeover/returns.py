@@ -5,6 +5,7 @@ which waits in the successor's first process. Only a new version can end the wai
 added only if there has been none.
 """
 
+import logging
 import time
 from collections.abc import Iterable
 from functools import partial
@@ -18,17 +19,32 @@ from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.takeover import local_nodes, rules
 from entlink.runtime.takeover.errands import Errand
-from entlink.wire.client_messages import Report
+from entlink.wire.client_messages import LinkReport, Report
 
 ASK_EVERY_S = 1.0
 DRAIN_FOR_S = 20
-"""The node then leaves all the same, since its waiting links cost more than a few lost pairs."""
+"""The node then leaves though qubits are held, but it stays for any outcomes that are unsaved."""
+RETRY_AFTER_S = 300
+"""It serves for this long before it is drained again, unless those outcomes are saved sooner."""
+
+log = logging.getLogger(__name__)
 
 
 def has_nothing_to_lose(report: Report) -> bool:
-    """A link that waits may have orders from an earlier stay here, which no drain can finish."""
-    serving = [link for link in report.links if not link.awaits_operator]
-    return not leaving.obstacles(replace(report, links=serving), is_move=True)
+    return not leaving.obstacles(_of_this_stay(report), is_move=True)
+
+
+def _of_this_stay(report: Report) -> Report:
+    """A link that has not served here may have orders of an earlier stay, which no drain ends."""
+    return replace(
+        report,
+        links=[link for link in report.links if not link.awaits_operator],
+        removed_links=[link for link in report.removed_links if link.has_whole_history],
+    )
+
+
+def _of_all_links(report: Report) -> list[LinkReport]:
+    return report.links + _of_this_stay(report).removed_links
 
 
 class Returns:
@@ -40,6 +56,8 @@ class Returns:
         """The incarnation of each node that has no reason to return, or no right."""
         self._leaving: dict[str, tuple[float, bool]] = {}
         """Since when each node is being drained, and whether an operator had drained it before."""
+        self._put_off: dict[str, float] = {}
+        """When each node last had to stay for what only its disk has."""
 
     def ready(self, network: Network, candidates: Iterable[str]) -> dict[str, list[str]]:
         """The nodes that can leave this version now, each with the links that wait for it."""
@@ -60,20 +78,38 @@ class Returns:
             if node not in answer.first_runs or all(end.has_whole_history for end in report.links):
                 if node in answer.started:
                     self._staying[node] = network.incarnation(node).number
-            elif links := rules.waiting_links(network, node, report.links):
-                waiting[node] = links
+            elif self._may_leave(network, report):
+                waiting[node] = report
                 self._leaving.setdefault(node, (time.monotonic(), report.draining))
         self._call_off(network, self._leaving.keys() - waiting.keys())
-        idle = {r.node: waiting[r.node] for r in reports if r.node in waiting and self._is_idle(r)}
+        idle = {n: _of_all_links(report) for n, report in waiting.items() if self._is_idle(report)}
         self._inspect(
             network, waiting.keys() - idle.keys(), lambda client: client.drain(pause=True)
         )
-        self._ready = network.revision, idle
+        self._ready = network.revision, rules.returning(network, idle)
+
+    def _may_leave(self, network: Network, report: Report) -> bool:
+        """Whether links wait for the node, and a drain may let it leave nothing behind."""
+        node, now_s, own = report.node, time.monotonic(), _of_this_stay(report)
+        if not rules.waiting_links(network, node, report.links):
+            return False
+        is_put_off = now_s < self._put_off.get(node, -RETRY_AFTER_S) + RETRY_AFTER_S
+        is_overdue = node in self._leaving and now_s > self._leaving[node][0] + DRAIN_FOR_S
+        reasons = [*leaving.unshared_records(network, node, own.removed_links, ())]
+        if is_put_off or is_overdue:
+            reasons += (f"it has {what}" for what in leaving.unsaved_outcomes(own))
+        if reasons and not is_put_off:
+            self._put_off[node] = now_s
+            log.warning("cannot yet send back %s, whose links wait: %s", node, "; ".join(reasons))
+        return not reasons
 
     def _is_idle(self, report: Report) -> bool:
         for_s = time.monotonic() - self._leaving[report.node][0]
-        is_settled = for_s > leaving.PAUSE_TAKES_S and has_nothing_to_lose(report)
-        return is_settled or for_s > DRAIN_FOR_S
+        if not leaving.is_drained(report, is_move=True):
+            return False
+        if for_s > DRAIN_FOR_S:
+            return not leaving.unsaved_outcomes(_of_this_stay(report))
+        return for_s > leaving.PAUSE_TAKES_S and has_nothing_to_lose(report)
 
     def _call_off(self, network: Network, nodes: set[str]) -> None:
         for node in nodes:

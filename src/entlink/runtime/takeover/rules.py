@@ -6,9 +6,10 @@ time and unsaved outcomes, but the incarnations still let just one pair of ends 
 
 import copy
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from entlink.model.names import ends_of, link_name
+from entlink.runtime import leaving
 from entlink.runtime.config.board import HostReport, Notices
 from entlink.runtime.config.layout import Hold
 from entlink.runtime.config.network import Arrival, Network, Revision
@@ -125,21 +126,34 @@ def may_return(network: Network, notices: Notices, host: str) -> list[str]:
     ]
 
 
-def waiting_links(network: Network, node: str, ends: Iterable[LinkReport]) -> list[str]:
-    """The node's links that wait, provided that all its others would serve on after its move."""
+def returning(network: Network, ends: Mapping[str, Iterable[LinkReport]]) -> dict[str, list[str]]:
+    """Those of these nodes that can return in one version, each with the links that wait for it."""
+    chosen: dict[str, list[str]] = {}
+    for node, own in ends.items():
+        if links := waiting_links(network, node, own, chosen):
+            chosen[node] = links
+    return chosen
+
+
+def waiting_links(
+    network: Network, node: str, ends: Iterable[LinkReport], others: Collection[str] = ()
+) -> list[str]:
+    """The node's links that wait, if its others lose nothing when it and the `others` move."""
     waiting = []
     for end in ends:
         link = link_name(node, end.peer)
         if end.incarnation != network.incarnation(node).number:
             return []
         if link not in network.links:  # A removed link never waits.
+            if any(leaving.unshared_records(network, node, [end], others)):
+                return []
             continue
         is_vouched_for = network.links[link].founders == network.incarnations_of_ends(link)
         if end.is_copying_archive:  # It may have served, so the former disk is old.
             return []
         if end.awaits_operator and not is_vouched_for:
             waiting.append(link)
-        elif not end.has_whole_history or end.state == "catching_up" or "peer" in end.unreached:
+        elif not end.has_whole_history or leaving.why_unshared(network, end, others):
             return []
     return waiting
 

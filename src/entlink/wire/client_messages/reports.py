@@ -64,7 +64,7 @@ class LinkReport(Struct):
     measured: Measurements | None = None
     """At the lead."""
     unsaved_outcomes: int = 0
-    """In a drain that pauses: those of running measured orders that only this end's disk has."""
+    """Those that only this end's disk has, whether their orders still run or not."""
     stored_orders: int = 0
     """Those that a restart would fail: asked for or open, not standing, and not yet overdue."""
     standing_qubits: int = 0
@@ -106,6 +106,13 @@ class LinkReport(Struct):
     """At the lead: that of the station whose run is given. It grows with each of its moves."""
     hears_peer: bool = False
     """In a `fresh` report: the peer has answered since the request."""
+    is_paused: bool = False
+    """The node's drain holds measured orders back too, as it does before a move."""
+    kept_orders: int = 0
+    """The open and finished orders on this end's disk."""
+    has_usage: bool = False
+    copied_by: int | None = None
+    """The peer's incarnation, if that answers and has all the orders and usage of this end."""
 
 
 class Report(BaseEvent):
@@ -123,7 +130,7 @@ class Report(BaseEvent):
     """As each link's, but with those of links that have been removed."""
     wait_ms_sum: float = 0
     removed_links: list[LinkReport] = []
-    """Those with refusals or failures."""
+    """Those that still have orders, usage, refusals or failures."""
     workers: int = 1
 
 
