@@ -36,6 +36,7 @@ class QubitHolds:
     """What each end has said that it still holds."""
     due_at: int = NEVER
     """When the hold should have ended, if it is overstaying."""
+    group: str = ""
 
 
 @dataclass(slots=True)
@@ -69,7 +70,9 @@ class HeldQubits:
         flow, free_at = job.flow, at + int(kept_ns)
         sure_at = at + job.terms.hold_ns + job.delays.peer_ns + job.delays.herald.slow_ns + _NEWS_NS
         self.by_half = {half: held for half, held in self.by_half.items() if held.free_at > at}
-        held = QubitHolds(flow, len(halves), free_at, kept_ns, is_rationed, sure_at)
+        held = QubitHolds(
+            flow, len(halves), free_at, kept_ns, is_rationed, sure_at, group=job.group
+        )
         held.left = self._early.get(halves[0]) or held.left
         if max(held.left):
             self.by_half[halves[0]] = held

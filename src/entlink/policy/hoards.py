@@ -11,14 +11,19 @@ from entlink.policy.shares import own_and_others
 _SURE_SPREADS, _SURE_ROUNDS = 6, 4
 
 
-def long_held(queue: Queue, flow: str, until: int, longer_ns: int) -> tuple[int, int]:
-    """The qubits held past that time, or to be held for longer: this flow's, and others'."""
+def long_held(queue: Queue, flow: str, until: int, longer_ns: int, *new: Entry) -> tuple[int, int]:
+    """The qubits held past that time, or to be held for longer: this flow's, and others'.
+
+    A group keeps the set of only one round, so its legs count once.
+    """
     holds = [held for held in queue.held.by_half.values() if held.kept_ns > BRIEF_HOLD_NS]
-    counts = [(held.flow, held.count) for held in holds if held.free_at > until]
-    for entry in queue.entries:
+    sets = [(held.flow, held.group, held.count) for held in holds if held.free_at > until]
+    for entry in (*queue.entries, *new):
         if entry.plan.kept_ns > longer_ns:
-            counts.append((entry.job.flow, entry.most_held))
-    return own_and_others(flow, counts)
+            sets.append((entry.job.flow, entry.job.group, entry.most_held))
+    largest = {group: (whose, count) for whose, group, count in sorted(sets) if group}
+    counts = [(whose, count) for whose, group, count in sets if not group]
+    return own_and_others(flow, [*counts, *largest.values()])
 
 
 def rationed_held(queue: Queue, now: int) -> int:

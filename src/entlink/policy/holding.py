@@ -30,8 +30,8 @@ def takes_reserved_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
         return holds_too_many(schedule.link.qubits, *held, reserve)
     if plan.kept_ns <= NEWCOMER_WAITS_NS:
         return False
-    own, others = long_held(queue, entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS)
-    return holds_too_many(schedule.link.qubits, own + entry.most_held, others, reserve)
+    held = long_held(queue, entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS, entry)
+    return holds_too_many(schedule.link.qubits, *held, reserve)
 
 
 def costs_of_holds(schedule: Schedule, entry: Entry, is_modest: bool, now: int) -> _Costs | None:

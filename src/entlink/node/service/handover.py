@@ -7,10 +7,12 @@ from entlink.link.hardware.qubits import Hold
 from entlink.link.history import rules
 from entlink.link.order import LinkOrder
 from entlink.model.names import pair_prefix
-from entlink.model.orders import Terms
+from entlink.model.orders import Terms, group_of
 from entlink.model.time import MS
 from entlink.node.connection import ClientConnection
 from entlink.node.service import losses
+from entlink.policy.plans import NEWCOMER_WAITS_NS
+from entlink.policy.shares import holds_too_many
 from entlink.wire.client_messages import LostPairs, MeasuredPairs, Period, StoredPairs
 from entlink.wire.records import RECEIVER, Commit
 
@@ -50,6 +52,20 @@ def stored_pairs(
     if turn := hold.herald.turn:
         pairs.period, pairs.left_ms = turn.period, _left_ms(end, terms, turn.opens, now)
     return pairs
+
+
+def overdraws(end: End, leg: Hold) -> bool:
+    """Whether this set would take reserved qubits, as an earlier round's is still held for long.
+
+    The lead has admitted the group's rounds as one hold.
+    """
+    holds = [hold for hold in end.qubits.by_pair.values() if hold.hold_ns > NEWCOMER_WAITS_NS]
+    holds = [hold for hold in holds if hold is leg or (hold.sent_to and not hold.waived_here)]
+    rounds = {hold for hold in holds if group_of(hold.order.name) == group_of(leg.order.name)}
+    if leg not in rounds or len(rounds) == 1:
+        return False
+    own = sum(hold.order.flow == leg.order.flow for hold in holds)
+    return holds_too_many(end.calibration.qubits, own, len(holds) - own, end.host.reserve)
 
 
 def period(end: End, order: LinkOrder, now: int) -> Period | None:

@@ -162,6 +162,8 @@ class Readers(metaclass=Slotted):
             self._watchers[order.name] = watchers
 
     def hand_over(self, order: LinkOrder, hold: Hold, now: int) -> None:
+        if order.record.ticket.terms.round is not None and handover.overdraws(self._end, hold):
+            hold.limit = now
         if reader := self._readers.get(order.name):
             reader.unsent.append(hold)
             if reader.announced:
