@@ -69,7 +69,7 @@ def estimate(signs: dict[str, list[int]]) -> tuple[float, float]:
     """The fidelity and its error. Four imagined signs keep a few equal ones from seeming exact."""
     fidelity = (1 + sum(map(statistics.fmean, signs.values()))) / 8
     padded = [[*found, 1, 1, -1, -1] for found in signs.values()]
-    return fidelity, math.sqrt(sum(statistics.pvariance(each) / len(each) for each in padded)) / 8
+    return fidelity, math.sqrt(sum(statistics.variance(each) / len(each) for each in padded)) / 8
 
 
 async def main(credentials: list[str], states: int) -> None:
