@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import runpy
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,6 +65,18 @@ def test_every_end_gets_the_sets_of_one_round(clients):
         assert min(pair.fidelity_at(group.good_until_ns) for pair in block) >= 0.7 - 1e-9
         bits = hub.measure(block, phi_plus=True)
         assert None not in bits and sensor.measure(there.blocks[0]) == bits
+        assert sensor.group_outcome(there).fulfilled
+
+
+def test_a_sensor_that_has_stopped_waiting_fails_the_group_and_the_other_hears_so(clients):
+    hub, (left, right) = clients
+    with pytest.raises(entlink.NoOrder):
+        left.receive_group(timeout_s=0)
+    with ThreadPoolExecutor() as pool:
+        ending = pool.submit(lambda: right.group_outcome(right.receive_group(timeout_s=PATIENCE_S)))
+        with pytest.raises(entlink.GroupFailed, match="handover_missed"):
+            once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS))
+    assert str(ending.result()) == "failed: unmatched"
 
 
 def test_the_asyncio_client_frees_a_group_whose_task_is_cancelled(cluster):
@@ -178,6 +191,30 @@ def test_a_fresh_set_is_made_after_the_start_that_it_names(clients):
     start_ns, placed = once_admitted(order)
     assert placed.terms.fresh and 0 < placed.terms.start_ms <= 700
     assert next(placed).at_ns > start_ns - 100_000_000
+
+
+def test_a_set_that_names_its_start_can_be_repeated_by_its_id(cluster, clients):
+    ids, terms = map(str, itertools.count(entlink.now_ns())), TERMS | {"together": True}
+
+    def order(client, id, **changes):
+        start_ns = entlink.now_ns() + 700_000_000 * (client is clients[0])
+        return client.create_keep("a", "bob", id=id, start_ns=start_ns, **terms | changes)
+
+    placed = once_admitted(lambda: order(clients[0], next(ids)))
+    placed.cancel()
+    assert placed.outcome().reason == "cancelled"
+    id = placed.name.rpartition("/")[2]
+    with entlink.Client(cluster.credential("b", "alice")) as later:
+        eventually(lambda: later.look_up(id).state == "failed")
+        assert order(later, id).outcome().reason == "cancelled"
+        with pytest.raises(entlink.Refused, match="id_in_use"):
+            order(later, id, pairs=1)
+
+
+def test_the_example_claims_nothing_from_a_few_states():
+    estimate = runpy.run_path(EXAMPLES / "ghz.py")["estimate"]
+    fidelity, error = estimate({stabiliser: [1] for stabiliser in range(7)})
+    assert fidelity - error < 0.88
 
 
 def test_the_example_makes_ghz_states(make_cluster):

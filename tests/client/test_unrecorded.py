@@ -50,8 +50,25 @@ def test_it_leaves_what_concerns_a_link_that_is_behind(has_ended):
     if has_ended:
         script.say(wire.Ended(INCOMING, "failed"), wire.Ended("c/bob/1", "failed"))
     script.session.close(script.now)
-    answer_sync(script, "c")
+    for _ in range(3):
+        answer_sync(script, "c")
+        assert left(script) == [("c/bob/1", 4)]
+        script.wait(SECOND // 3)
     assert left(script) == [("c/bob/1", 4)] and script.session.settled
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_it_tells_a_link_again_that_was_behind_for_a_moment(has_ended):
+    saved(script := Script())
+    if has_ended:
+        script.say(wire.Ended(INCOMING, "failed"))
+    script.session.close(script.now)
+    answer_sync(script, "b")
+    assert not script.session.settled
+    script.wait(script.session.wake_at - script.now)
+    ack, sync = script.sent()
+    script.say(wire.Ok(sync.ref))
+    assert (ack.through, left(script)) == (4, []) and script.session.settled
 
 
 def test_no_later_sync_counts_for_such_a_link_unless_it_was_told_again():

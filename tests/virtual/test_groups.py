@@ -1,5 +1,6 @@
 """Groups state a true chance, keep to their share, and leave nothing behind."""
 
+import itertools
 import math
 from collections import Counter
 from random import Random
@@ -74,9 +75,9 @@ def test_groups_on_busy_links_break_no_promise(pairs, least):
     assert tail([1 - order.chance for order in admitted], failures) > 1e-3
 
 
-def beside_floods(apps, terms):
+def beside_floods(apps, terms, seed):
     """How many of a modest application's orders are fulfilled, and each flood's groups."""
-    cluster, peers = star(2, seed=3)
+    cluster, peers = star(2, seed)
     others = make_busy(cluster, peers, 30, with_keys=False)
     floods = {app: [] for app in apps}
     while cluster.now_s < 30:
@@ -91,16 +92,20 @@ def beside_floods(apps, terms):
 
 
 @pytest.mark.parametrize(
-    ("apps", "pairs", "deadline_ms", "least"),
-    [(["app"], 8, 600, 20), (["app"], 1, 200, 100), (["app", "key"], 4, 200, 30)],
+    ("apps", "pairs", "deadline_ms", "least", "runs"),
+    [(["app"], 8, 600, 20, 4), (["app"], 1, 200, 100, 1), (["app", "key"], 4, 200, 30, 1)],
 )
-def test_floods_of_groups_hardly_affect_a_modest_application(apps, pairs, deadline_ms, least):
-    served, floods = beside_floods(apps, group_terms(pairs, deadline_ms))
-    assert served > 0.9 * beside_floods([], None)[0]
-    for results in floods:
-        assert successes(results) > least
-        refusals = Counter((r.reason, r.cause) for r in results if isinstance(r, Refused))
-        assert refusals["over_share", "share"] > 0.9 * refusals.total()
+def test_floods_of_groups_hardly_affect_a_modest_application(apps, pairs, deadline_ms, least, runs):
+    """The flood of large sets gets so few groups that one run's count is mostly luck."""
+    counts = []
+    for seed in range(3, 3 + runs):
+        served, floods = beside_floods(apps, group_terms(pairs, deadline_ms), seed)
+        assert served > 0.9 * beside_floods([], None, seed)[0]
+        counts.append(min(map(successes, floods)))
+        for results in floods:
+            refusals = Counter((r.reason, r.cause) for r in results if isinstance(r, Refused))
+            assert refusals["over_share", "share"] > 0.9 * refusals.total()
+    assert sum(counts) > least * runs and min(counts) > 0.8 * least
 
 
 def test_groups_can_follow_each_other_on_links_that_nobody_else_wants():
@@ -172,6 +177,7 @@ def test_tunable_links_make_pairs_that_last_for_the_round():
     ("change", "reason"),
     [
         ({}, "hopeless"),
+        ({"hold_ms": 1000}, "hopeless"),
         ({"pairs": 18}, "hopeless"),
         ({"pairs": 30}, "too_few_qubits"),
         ({"min_fidelity": 0.99}, "fidelity_unreachable"),
@@ -186,8 +192,53 @@ def test_every_counter_offer_is_admitted(change, reason):
     for offer in refusal.quote.counter_offers:
         result = run_group(cluster, peers, offer.terms)
         assert result.chance == pytest.approx(offer.chance, abs=0.03)
-        cluster.run(1)
+        cluster.run(1 + (offer.terms.hold_ms > 100))
     checked(cluster)
+
+
+def test_rounds_whose_sets_are_all_kept_leave_the_reserve_free():
+    cluster, (peer,) = star(1, seed=8)
+    for node in "h", peer:
+        cluster.app(node).habits = Habits(hoard=1, reads_legs=1)
+    terms = replace(group_terms(6, 5000, fresh=True), min_fidelity=0.25, hold_ms=5000)
+    for number in range(3):
+        leg = replace(terms, start_ms=10 + 150 * number, round=number)
+        cluster.app("h").order(peer, leg, id=f"g.{number}")
+    cluster.run(2)
+    assert len(recorded(cluster, records.Acknowledged, "h")) == 3
+    assert held_qubits(cluster) == 2 * 12
+
+
+def test_a_large_group_stops_asking_for_offers_when_its_time_is_up():
+    cluster, peers = star(64, seed=1)
+    group = cluster.app("h").group(peers, group_terms(12, 100, 0.95))
+    cluster.run_until(lambda: asked(group) > 1 + 2 * 64)  # The search for offers has begun.
+    before = asked(group)
+    cluster.inject("pause", "h", for_s=0.3)
+    cluster.run(0.1)
+    assert isinstance(group.result, Refused) and asked(group) <= before + 64
+
+
+def asked(group):
+    return len(group.gathering._asker._refs)
+
+
+def test_groups_own_questions_count_towards_no_limit(monkeypatch):
+    monkeypatch.setattr("entlink.client.questions.MAX_QUESTIONS", 2)
+    cluster, peers = star(3, seed=1)
+    assert isinstance(run_group(cluster, peers, group_terms(1, 200)), Group)
+
+
+def test_a_hopeless_group_is_called_so_although_a_leg_met_a_stalled_node(monkeypatch):
+    cluster, peers = star(2, seed=1)
+    stalls = [Quote(0.0, Reason.OVERLOADED, 50, cause=Cause.CPU)]
+
+    def objection(original, ration, ticket, *args):
+        return stalls.pop() if stalls and ticket.receiver else original(ration, ticket, *args)
+
+    wrap(monkeypatch, Ration, "objection", objection)
+    assert run_group(cluster, peers, group_terms(18, 200, 0.95)).reason == "hopeless"
+    assert not stalls
 
 
 def test_a_group_behind_a_long_hold_is_offered_a_later_deadline():
@@ -315,6 +366,13 @@ def test_every_timetable_has_valid_rounds_that_fit_a_life_and_do_not_overlap():
             assert free_ms <= leg.start_ms and leg.deadline_ms <= deadline_ms
             free_ms = leg.deadline_ms - leg.verdict_margin_ns / MS
             assert 0 < free_ms - leg.start_ms <= life_ms + 0.01
+
+
+@pytest.mark.parametrize("deadline_ms", [6, 6.5, 7, 12])
+def test_the_shortest_rounds_are_valid(deadline_ms):
+    for life_ms, links in itertools.product((1, 1.04, 1.4, 2.5), (1, 2, 64)):
+        table = rounds.timetable(group_terms(1, deadline_ms), life_ms, links)
+        assert all(leg.objection is None and leg.deadline_ms <= deadline_ms for leg in table)
 
 
 def test_rounds_that_one_order_may_hold_up_are_not_taken_as_independent():

@@ -22,14 +22,19 @@ class Questions:
         """The last `accept` that the node has not refused."""
         self._accepted: wire.Accept | None = None
         self._waiting: dict[int, Question] = {}
+        self._aside: set[int] = set()  # Each call that asks these bounds them itself.
         self._out = out
 
-    def ask(self, kind: type[Question], fields: dict[str, Any], now: int) -> int:
-        if len(self._waiting) >= MAX_QUESTIONS:
+    def ask(
+        self, kind: type[Question], fields: dict[str, Any], now: int, *, is_aside: bool = False
+    ) -> int:
+        if len(self._waiting) - len(self._aside) >= MAX_QUESTIONS and not is_aside:
             raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
         question = kind(now=now, ref=self._out.next_ref(), **fields)
         check(question)
         self._waiting[question.ref] = question
+        if is_aside:
+            self._aside.add(question.ref)
         if type(question) is wire.Accept:
             self.accepting = question
         self._out.send(question)
@@ -37,9 +42,11 @@ class Questions:
 
     def forget(self, ref: int) -> None:
         self._waiting.pop(ref, None)
+        self._aside.discard(ref)
 
     def forget_all(self) -> None:
         self._waiting.clear()
+        self._aside.clear()
         self.accepting = None
 
     def repeat(self, now: int) -> None:
@@ -57,6 +64,7 @@ class Questions:
 
     def answered(self, ref: int, answer: events.Answer, now: int) -> None:
         question = self._waiting.pop(ref, None)
+        self._aside.discard(ref)
         if isinstance(answer, wire.Results) and isinstance(question, wire.Operate):
             self._out.freed(a.pair for a in question.actions if type(a) is wire.Measurement)
         elif type(question) is wire.Accept:

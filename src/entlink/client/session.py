@@ -177,7 +177,7 @@ class Session:
         if orders.untimed:
             orders.set_timers()
         if self.closed and self._is_lingering:
-            return min(orders.wake_at, self.closed_at)
+            return min(orders.wake_at, self.closed_at, self._reports.retry_at)
         return orders.wake_at
 
     def next_event(self) -> events.Event | None:
@@ -208,7 +208,8 @@ class Session:
 
     @property
     def _is_lingering(self) -> bool:
-        return bool(self._orders.open) or not (self._reports.are_synced or self._has_given_up)
+        is_saved = self._reports.are_synced and self._reports.retry_at == NEVER
+        return bool(self._orders.open) or not (is_saved or self._has_given_up)
 
     # The application's side
 
@@ -258,13 +259,15 @@ class Session:
         bases: Sequence[Basis] = wire.DEFAULT_BASES,
         submitted: int | None = None,
         may_repeat: bool = False,
+        new_id: bool = False,
     ) -> LiveOrder:
         """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now.
 
         Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
+        Say `new_id` if the `id` starts with this client's own, and it has never used it.
         """
         self.ensure_open()
-        new_id = id is None
+        new_id |= id is None
         if id is None:
             self._last_order += 1
             id = f"{self.client_id}-{self._last_order}"
@@ -353,6 +356,11 @@ class Session:
         self.ensure_open()
         return self._questions.ask(kind, fields, now)
 
+    def ask_aside(self, kind: type[Question], now: int, **fields: Any) -> int:
+        """As `ask`, for a call that has many questions. They count towards no limit on calls."""
+        self.ensure_open()
+        return self._questions.ask(kind, fields, now, is_aside=True)
+
     def forget(self, ref: int) -> None:
         """Stop waiting for an answer. An `accept` still stands."""
         self._questions.forget(ref)
@@ -429,7 +437,7 @@ class Session:
     def _receive_answer(self, answer: events.Answer, now: int) -> None:
         assert answer.ref is not None
         if isinstance(answer, wire.Ok):
-            self._reports.synced(answer)
+            self._reports.synced(answer, now)
         elif isinstance(answer, wire.Status) and answer.state == "failed":
             name, peer, terms = answer.order, answer.peer, answer.terms
             if terms and peer == origin_of(name):
@@ -510,5 +518,7 @@ class Session:
             for order in list(self._orders.open.values()):
                 self._let_go(order, now)
             self._has_given_up = True
+        elif now >= self._reports.retry_at:
+            self._reports.retry(now)
         if self._lifeline and not self._orders.open:
             self._lifeline.cut()

@@ -16,12 +16,14 @@ from entlink.client.errors import InvalidRequest
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
 from entlink.client.stages import AWAITS_STATUS
+from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
 MAX_REPORTS = 65_536
 """This is more than the orders that a client can know of. Past it, the oldest is forgotten."""
 REPORTS_PER_SYNC = 512
 """Their lines may have to wait at the node, which hangs up on a client that has too many."""
+FIRST_RETRY_NS = 10 * MS
 
 
 class Unrecorded(Struct, frozen=True, omit_defaults=True):
@@ -45,7 +47,10 @@ class Reports:
 
     def __init__(self, out: Outbox, orders: OrderBook, owner: str, client_id: str) -> None:
         self._sync_ref: int | None = None  # This connection has yet to answer that `sync`.
-        self._behind: tuple[str, ...] = ()  # The last `sync` did not cover the links to these.
+        self.retry_at = NEVER
+        """When a closed client tries again with the links that were behind."""
+        self._is_only_retrying = False  # All but the kept reports are synced.
+        self._retry_ns = 0  # It is 0 until the client closes.
         # These go by each report's `id`. A report whose link was behind is only in the first.
         self._kept: dict[int, Unrecorded] = {}
         self._unsaid: dict[int, Unrecorded] = {}  # This connection has yet to be told of these.
@@ -62,6 +67,7 @@ class Reports:
 
     def keep(self, order: LiveOrder, now: int, *, with_ack: bool) -> None:
         """The session will not repeat this order to a new connection."""
+        self._is_only_retrying = False
         if report := self._report_of(order, with_ack=with_ack, with_verdict=False):
             self._add(report, self._said)
             if order.awaits is AWAITS_STATUS:  # Its `resume` may still wait in a backlog.
@@ -91,7 +97,12 @@ class Reports:
     def close(self, now: int) -> None:
         """Make sure of every acknowledgement, and try again with links that were behind."""
         self._out.needs_sync |= any(order.has_acknowledged for order in self._followed(now))
-        under_way = self._said | self._syncing
+        self._retry_ns = FIRST_RETRY_NS
+        self.retry(now)
+
+    def retry(self, now: int) -> None:
+        self._is_only_retrying = self.are_synced
+        under_way, self.retry_at = self._said | self._syncing, NEVER
         self.hand_in([report for key, report in self._kept.items() if key not in under_way], now)
 
     def sync_if_due(self, now: int) -> None:
@@ -103,21 +114,35 @@ class Reports:
             self._syncing, self._said = self._said, {}
             self._out.send(wire.Sync(ref=self._sync_ref, now=now))
 
-    def synced(self, ok: wire.Ok) -> None:
+    def synced(self, ok: wire.Ok, now: int) -> None:
         if ok.ref == self._sync_ref:
             for key, report in self._syncing.items():
                 if report.peer not in ok.behind:
                     self._forget(key)
-            self._sync_ref, self._syncing, self._behind = None, {}, ok.behind
+            self._sync_ref, self._syncing = None, {}
+            if ok.behind and self._retry_ns:
+                self._keep_for(ok.behind, now)
 
     def unrecorded(self, now: int, *, is_closed: bool) -> list[Unrecorded]:
         """Only a closed client has asked its node about the orders that it still follows."""
-        reports, is_synced = list(self._kept.values()), is_closed and self.are_synced
+        reports = list(self._kept.values())
+        is_synced = is_closed and (self.are_synced or self._is_only_retrying)
         for order in self._followed(now):
-            with_ack = not order.detached and (not is_synced or order.peer in self._behind)
+            with_ack = not (order.detached or is_synced)
             if report := self._report_of(order, with_ack=with_ack, with_verdict=True):
                 reports.append(report)
         return reports
+
+    def _keep_for(self, behind: tuple[str, ...], now: int) -> None:
+        """A link is seldom behind for long, so a closed client tells it again, ever more rarely."""
+        acks = {report.order: report.ack for report in self._kept.values() if report.ack}
+        for order in self._followed(now):
+            if order.peer in behind and not order.detached:
+                report = self._report_of(order, with_ack=True, with_verdict=False)
+                if report and report.ack not in (None, acks.get(order.name)):
+                    self._kept[id(report)] = report
+        if any(report.peer in behind for report in self._kept.values()):
+            self.retry_at, self._retry_ns = now + self._retry_ns, 2 * self._retry_ns
 
     def _followed(self, now: int) -> Iterable[LiveOrder]:
         orders = self._orders

@@ -162,6 +162,10 @@ def create(
         session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
+        if order.declined.reason is Reason.ID_IN_USE and start_ns is not None and not terms.periods:
+            status = yield from _caught_up_status(client, order.name)
+            if _is_same_set(status, peer, receiver, order.terms):
+                return (yield from _inherit(client, order, status, auto_ack))
         raise Refused(order.name, order.declined)
     if order.declined:
         return (yield from _inherit(client, order, order.declined, auto_ack))
@@ -183,6 +187,15 @@ def _starting_at(start_ns: int, terms: Terms, now: int) -> tuple[Terms, int]:
     if terms.periods:
         terms = replace(terms, deadline_ms=terms.deadline_ms + start_ms - (terms.start_ms or 0))
     return replace(terms, start_ms=start_ms), now + wait_ns - start_ms * MS
+
+
+def _is_same_set(status: wire.Status, peer: str, receiver: str, terms: Terms) -> bool:
+    """The time until a named start differs whenever its call is repeated."""
+    earlier = status.terms
+    if earlier is None or earlier.start_ms is None:
+        return False
+    is_alike = replace(earlier, start_ms=terms.start_ms) == terms
+    return is_alike and (status.peer, status.receiver) == (peer, receiver)
 
 
 def _inherit(

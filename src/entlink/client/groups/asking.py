@@ -1,10 +1,11 @@
 """How a group's steps wait, whichever host runs them."""
 
 from collections.abc import Callable, Generator, Sequence
-from typing import Any, TypeVar
+from functools import partial
+from typing import TypeVar
 
 from entlink.client import events
-from entlink.client.session import Question, Session
+from entlink.client.session import Session
 from entlink.model.orders import Quote, Terms
 from entlink.wire import client_messages as wire
 
@@ -24,13 +25,15 @@ class Asker:
         self._answers = answers
         self._refs: list[int] = []
 
-    def ask(self, kind: type[Question], **fields: Any) -> int:
-        self._refs.append(ref := self._session.ask(kind, self._clock(), **fields))
-        self._answers[ref] = None
-        return ref
+    def ask_links(self) -> int:
+        return self._await(self._session.ask(wire.GetLinks, self._clock()))
 
     def ask_quotes(self, peers: Sequence[str], terms: Terms) -> list[int]:
-        return [self.ask(wire.GetQuote, peer=peer, terms=terms) for peer in peers]
+        ask = partial(self._session.ask_aside, wire.GetQuote, terms=terms)
+        return [self._await(ask(self._clock(), peer=peer)) for peer in peers]
+
+    def has_time(self, until: int) -> bool:
+        return self._clock() < until
 
     def answer(self, ref: int) -> events.Answer | None:
         return self._answers[ref]
@@ -44,7 +47,7 @@ class Asker:
         return [ref for ref in refs if self._answers[ref] is None]
 
     def wait(self, refs: Sequence[int], until: int) -> GroupSteps[None]:
-        while (unanswered := self.unanswered(refs)) and self._clock() < until:
+        while (unanswered := self.unanswered(refs)) and self.has_time(until):
             yield unanswered, until
             self._session.ensure_open()
 
@@ -52,3 +55,8 @@ class Asker:
         for ref in self._refs:
             self._answers.pop(ref, None)
             self._session.forget(ref)
+
+    def _await(self, ref: int) -> int:
+        self._refs.append(ref)
+        self._answers[ref] = None
+        return ref

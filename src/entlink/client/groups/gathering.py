@@ -19,7 +19,7 @@ from entlink.client.groups.offers import OfferSearch
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Session
-from entlink.model.orders import Cause, Quote, Reason, Terms, group_of
+from entlink.model.orders import MAX_START_MS, Cause, Quote, Reason, Terms, group_of
 from entlink.model.physics import Calibration
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
@@ -93,7 +93,7 @@ class Gathering:
         self._abandon([order for order in unanswered if group_of(order.name) == self.name])
 
     def _learn_links(self) -> GroupSteps[None]:
-        ref = self._asker.ask(wire.GetLinks)
+        ref = self._asker.ask_links()
         yield from self._asker.wait([ref], self._answer_by)
         if not isinstance(answer := self._asker.answer(ref), wire.Links):
             raise Unanswered(self.name, Reason.NODE_UNREACHABLE)
@@ -109,6 +109,8 @@ class Gathering:
         if not (table := list(filter(self._has_time_for, table))):
             raise Unanswered(self.name, Reason.DEADLINE)
         first, *later = table
+        if first.deadline_ms + first.hold_ms > MAX_START_MS:  # The links would not be free then.
+            self._probe(first)
         self._place(first)
         until = self._submitted + min(later[0].start_ns // 3, _HEAD_START_NS) if later else 0
         while any(leg.is_unanswered for leg in self.legs) and self._clock() < until:
@@ -117,9 +119,13 @@ class Gathering:
         reasons = {leg.declined.reason for leg in self.legs if leg.declined}
         if reasons - {Reason.HOPELESS, Reason.OVERLOADED}:
             return  # No later round would get in either.
-        self._probes = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(first))
+        self._probe(first)
         for terms in filter(self._has_time_for, later):
             self._place(terms)
+
+    def _probe(self, leg: Terms) -> None:
+        if not self._probes:
+            self._probes = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(leg))
 
     def _has_time_for(self, leg: Terms) -> bool:
         return self._clock() < self._submitted + leg.deadline_ns - leg.unanswered_margin_ns
@@ -127,7 +133,9 @@ class Gathering:
     def _place(self, terms: Terms) -> None:
         for number, (peer, receiver) in enumerate(self._receivers.items()):
             id, now = f"{self._id}.{terms.round}-{number}", self._clock()
-            leg = self._session.place(peer, receiver, terms, now, id=id, submitted=self._submitted)
+            leg = self._session.place(
+                peer, receiver, terms, now, id=id, submitted=self._submitted, new_id=True
+            )
             assert isinstance(leg, Leg)
             self.legs.append(leg)
         self._rounds.append(self.legs[-len(self._receivers) :])
@@ -262,9 +270,8 @@ class Gathering:
         refs = self._asker.ask_quotes([*self._links], terms)
         yield from self._asker.wait(refs, self._answer_by)
         answers = dict(zip(self._links, self._asker.quotes(refs), strict=True))
-        passing = {p: q for p, q in answers.items() if q.reason not in (None, Reason.HOPELESS)}
-        at_best = rounds.chance_if_free(q.chance for p, q in answers.items() if p not in passing)
-        if self._is_hopeless(at_best) and not self._asker.unanswered(refs):
+        passing = {peer: quote for peer, quote in answers.items() if _may_pass(quote)}
+        if self._is_hopeless_at_best(refs):
             return None, Quote(0.0, Reason.HOPELESS)
         has_passed = None, Quote(0.0, Reason.OVERLOADED, _RETRY_MS, cause=Cause.DELAY)
         return next(iter(passing.items()), has_passed)
@@ -272,12 +279,22 @@ class Gathering:
     def _is_hopeless(self, if_free: float) -> bool:
         return rounds.chance_of([if_free] * len(self._rounds), if_free) < self._terms.confidence
 
+    def _is_hopeless_at_best(self, refs: Sequence[int]) -> bool:
+        """Whether these quotes show that, even if the links with a passing trouble never fail."""
+        lasting = [quote.chance for quote in self._asker.quotes(refs) if not _may_pass(quote)]
+        return not self._asker.unanswered(refs) and self._is_hopeless(
+            rounds.chance_if_free(lasting)
+        )
+
     def _refusals(self) -> list[tuple[str, Quote]]:
         return [(leg.peer, leg.declined) for leg in self.legs if isinstance(leg.declined, Quote)]
 
     def _objection(self, is_hopeless: bool) -> tuple[str, Quote] | None:
         """The first link that refused a leg and its answer, unless the group had no hope anyway."""
-        first = min(self._refusals(), key=lambda refusal: _is_for_luck(refusal[1]), default=None)
+        refusals = self._refusals()
+        if is_hopeless and self._is_hopeless_at_best(self._probes):
+            refusals = [each for each in refusals if each[1].reason is not Reason.OVERLOADED]
+        first = min(refusals, key=lambda refusal: _is_for_luck(refusal[1]), default=None)
         return None if first and is_hopeless and _is_for_luck(first[1]) else first
 
 
@@ -298,6 +315,10 @@ def _is_for_luck(refusal: Quote) -> bool:
     """Whether a leg was refused only for its own low chance."""
     is_busy = refusal.reason is Reason.OVERLOADED and refusal.cause in (Cause.QUEUE, Cause.QUBITS)
     return is_busy or refusal.reason is Reason.HOPELESS
+
+
+def _may_pass(quote: Quote) -> bool:
+    return quote.reason not in (None, Reason.HOPELESS)
 
 
 def _is_given_up(leg: Leg) -> bool:

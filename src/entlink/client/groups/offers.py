@@ -62,6 +62,8 @@ class OfferSearch:
             table = [leg for leg in table if (leg.start_ms or 0) >= self._free_ms]
             for leg in table:
                 if leg.hold_ms not in chances:
+                    if not self._asker.has_time(self._until):
+                        return None
                     chances[leg.hold_ms] = yield from self._chance_of_round(leg)
             chance = rounds.chance_of([chances[leg.hold_ms] for leg in table], 0.0)
             if 1 - chance <= (1 - terms.confidence) * (1 - _SPARE_RISK):

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from entlink.model.orders import MAX_HOLD_MS, MAX_START_MS, Terms
+from entlink.model.orders import MAX_HOLD_MS, MAX_START_MS, MIN_DEADLINE_MS, Terms
 from entlink.model.physics import Calibration
 from entlink.model.time import MS
 
@@ -41,6 +41,7 @@ def timetable(terms: Terms, life_ms: float, links: int) -> list[Terms]:
     """The terms of each round's legs. The rounds are spread evenly until the group's deadline."""
     last_ms = terms.deadline_ms - terms.verdict_margin_ns / MS
     first_ms = min(_FIRST_START_MS + _FIRST_START_MS_PER_LINK * links, last_ms / 2)
+    first_ms = max(first_ms, math.ceil(MIN_DEADLINE_MS - _with_margin(life_ms)))
     step_ms = life_ms + _GAP_MS
     count = max(round((last_ms - first_ms) / step_ms), 1)  # The last may be half as long.
     most = min(int((MAX_START_MS - first_ms) / step_ms) + 1, MAX_ROUNDS)
