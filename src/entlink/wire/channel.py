@@ -132,7 +132,8 @@ class Channel(SealedStream, metaclass=Slotted):
         """And its calibration, if it is hardware."""
         self.run_name = 0
         """What the other end calls this life of its process, if it is a station."""
-        self._mismatch: tuple[type[Mismatch], int] | None = None
+        self._mismatch: tuple[type[Mismatch], int, int] | None = None
+        """It has the kind, and the times of the last two greetings that showed it."""
         self.on_upset: Callable[[], object] = tuple
         """This is called when the session may have changed, or the other end is silent."""
         self.tells_replaced = False
@@ -199,13 +200,15 @@ class Channel(SealedStream, metaclass=Slotted):
     def mismatch(self, now: int) -> type[Mismatch] | None:
         """What keeps the other end from a session, if it is heard and has not been replaced.
 
-        Nothing shows that such a greeting is fresh, so it can only explain a silence, for a while.
+        Nothing shows that such a greeting is fresh, so one can only explain a silence, for a while.
+        Beside a session that answers, they count only while they keep coming, as a successor's do.
         """
-        if self._mismatch is None or (self.session and not self.is_silent(now)):
+        if self._mismatch is None:
             return None
-        kind, at = self._mismatch
-        is_latest = not self.session or at >= self.heard_at
-        return kind if is_latest and now - at < _MISMATCH_LASTS_NS else None
+        kind, before, at = self._mismatch
+        if self.session and (at < self.heard_at or not self.is_silent(now)):
+            return kind if now - before < 2 * _LONG_SILENCE_NS else None
+        return kind if now - at < _MISMATCH_LASTS_NS else None
 
     def note_other_version(self, datagram: bytes, now: int) -> None:
         """The datagram is of another wire version. It counts only if the other end signed it."""
@@ -266,7 +269,7 @@ class Channel(SealedStream, metaclass=Slotted):
         if self.session and kind not in (OtherVersion, OwnFilesOld, FromReplaced):
             return
         if kind not in (Mismatch, FromReplaced):
-            self._mismatch = kind, now
+            self._mismatch = kind, self._mismatch[2] if self._mismatch else -NEVER, now
             self.probe()
         if kind not in self._complaints:
             self._complaints.add(kind)
