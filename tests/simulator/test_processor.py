@@ -281,3 +281,39 @@ def test_a_whole_state_lists_the_others_by_node_and_arrival_whatever_was_touched
     shown = shared_state(world, *qubits[3])
     places = [(world.runs[end], slot) for end, slot in (qubits[3], *qubits[:3])]
     assert shown == [pytest.approx(row) for row in world.register.states.density(places)]
+
+
+def test_a_state_goes_to_the_programs_that_want_it_in_turn():
+    world = World([])
+    (near, far), (own, other) = world.pair(), world.processors
+    world.do(0, *ghz_of(slots := tuple(range(100, 109))), Control((near, slots[0]), flips=False))
+    for number in range(20):
+        own.obey(Execute(number, "busy", [Turn(slots[:1], X, 1)] * 5), 1)
+    own.poll(1)
+    other.obey(Execute(1, "far", [Read((far,), Z)]), 1)
+    while other.poll(1) < NEVER:
+        own.poll(1)
+    assert len(own.replies()) == len(other.replies()) == 1
+
+
+def test_a_flood_of_moves_costs_no_other_application_its_half(monkeypatch):
+    monkeypatch.setattr(register, "MAX_UNCLAIMED", 8)
+    world = World([])
+    world.store(0)
+    world.do(0, near := world.leave(0), Read(near.slots, Z))
+    far = world.leave(1)
+    for _ in range(30):
+        world.store(0)
+        world.processors[0].obey(Execute(1, "flood", [half := world.leave(0), Free(half.slots)]), 1)
+        world.processors[0].poll(1)
+    assert len(world.register.states) <= 8
+    assert world.do(1, far) == [0]
+
+
+def test_a_released_partner_stops_counting_on_a_quiet_network():
+    world = World([])
+    world.store(0)
+    world.do(0, near := world.leave(0))
+    world.now += register.UNCLAIMED_NS
+    slots = tuple(range(100, 100 + MAX_ENTANGLED - 1))
+    assert not world.answer(0, *ghz_of(slots), Control((*near.slots, 100), flips=False)).passed

@@ -350,6 +350,7 @@ class Node(metaclass=Slotted):
         self._clients.outbox.begin_round(self._housekeeping_at)
         retention_ns = int(self._clients.config.retention_s * SECOND)
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
+        self._programs.keep_house(retention_ns, now)
         for link in self._links:
             if link.end.peer.greet_if_unheard(now):
                 self._links.stirred[link] = None

@@ -17,8 +17,7 @@ from entlink.link.alarms import Alarms
 from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold, Qubits
-from entlink.link.hardware.repeats import RememberedRequest, Repeats, Send
-from entlink.model.orders import MAX_HOLD_MS
+from entlink.link.hardware.repeats import LONGEST_HELD_NS, RememberedRequest, Repeats, Send
 from entlink.model.time import MS
 from entlink.wire import client_messages as client
 from entlink.wire.clock import RemoteClock
@@ -26,8 +25,6 @@ from entlink.wire.clock import RemoteClock
 MAX_WAITING = 32
 """One application may have this many requests waiting for the device, and as many timed ones."""
 _NO_HALF = -1
-_LONGEST_HELD_NS = int(2 * MAX_HOLD_MS * MS)
-"""This is well past any hold, so an operation that is repeated later finds no qubits."""
 
 
 class Moving(NamedTuple):
@@ -100,11 +97,11 @@ class Operations:
         if any(request.after_ms > hold.order.record.ticket.terms.hold_ms for hold in holds):
             send(client.Error("invalid", "`after_ms` is longer than the order's `hold_ms`", ref))
             return
+        account.repeats.add(asker, ref, asked)  # A refused one must not follow later ones.
         if (len(account.timed) if request.after_ms else account.started) >= MAX_WAITING:
-            send(client.Error("busy", "this application has too many actions waiting", ref))
+            asked.finish(client.Error("busy", "this application has too many actions waiting", ref))
             return
         asked.notes = [hold.forgotten_refs for hold in holds]
-        account.repeats.add(asker, ref, asked)
         answer = partial(self._answer, app, request, asked)
         operation = _QubitRequest(app, request.actions, holds, answer)
         if request.after_ms:
@@ -161,7 +158,7 @@ class Operations:
 
     def keep_house(self, retention_ns: int, now: int) -> None:
         for app, account in list(self._accounts.items()):
-            account.repeats.forget_before(now - max(retention_ns, _LONGEST_HELD_NS))
+            account.repeats.forget_before(now - max(retention_ns, LONGEST_HELD_NS))
             if not (account.repeats or account.timed or account.started):
                 del self._accounts[app]
 

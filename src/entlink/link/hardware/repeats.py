@@ -7,9 +7,13 @@ nobody knows whether it was done, and those qubits are gone.
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from entlink.model.orders import MAX_HOLD_MS
+from entlink.model.time import MS
 from entlink.wire import client_messages as client
 
 REMEMBERED = 1024
+LONGEST_HELD_NS = int(2 * MAX_HOLD_MS * MS)
+"""This is well past any hold, so an operation that is repeated later finds no qubits."""
 
 ForgottenRefs = dict[str, range]
 """For each client, it has a range with the `ref` of every request that is no longer remembered."""
@@ -56,10 +60,6 @@ class Repeats:
         self._recent[asker, ref] = asked
         if len(self._recent) > REMEMBERED:
             self._forget(next(key for key, each in self._recent.items() if each.answer))
-
-    def withdraw(self, asker: str, ref: int) -> None:
-        """The request was refused, so it may be made again."""
-        del self._recent[asker, ref]
 
     def forget_before(self, at: int) -> None:
         while self._recent and self._recent[oldest := next(iter(self._recent))].at < at:

@@ -81,6 +81,10 @@ class Account:
     def used(self) -> int:
         return len(self.qubits) + sum(program.room for program in self.started)
 
+    @property
+    def is_in_use(self) -> bool:
+        return bool(self.qubits or self.waiting or self.started)
+
     def may_have_done(self, program: ProgramRun) -> bool:
         """Returns whether it could be the repeat of a program that is no longer remembered."""
         notes = [self.qubits[name].forgotten_refs for name in program.names if name in self.qubits]

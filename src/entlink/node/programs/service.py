@@ -12,12 +12,12 @@ from functools import partial
 from msgspec import msgpack
 
 from entlink.hardware.processor import Executed, Free, Ready, Result, Step
-from entlink.link.hardware.processor import IDLE_NS, PATIENCE_NS, Processor
-from entlink.link.hardware.repeats import RememberedRequest, Repeats
+from entlink.link.hardware.processor import PATIENCE_NS, Processor
+from entlink.link.hardware.repeats import LONGEST_HELD_NS, RememberedRequest, Repeats
 from entlink.model.config import ProcessorEnd
 from entlink.model.names import link_of
 from entlink.model.processor import MAX_OPERATIONS, MAX_SHOWN_QUBITS, Limit
-from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.model.time import MS, SECOND, US
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.links import NodeLinks
@@ -64,13 +64,6 @@ class Programs:
         asked = RememberedRequest(hash(msgpack.encode(operations)), now, connection.send)
         if account.repeats.answer_if_repeat(asker, ref, asked):
             return
-        if self._processor.config is None:
-            why = "this node has no processor: its operator can run `entlink processor add`"
-            connection.send(client.Error("invalid", why, ref))
-            return
-        if len(account.waiting) >= MAX_WAITING:
-            connection.send(client.Error("busy", "this application has too many programs", ref))
-            return
         program = ProgramRun(app, asker, ref, operations, asked)
         program.is_in_doubt = account.may_have_done(program)
         account.asked_at = now
@@ -78,8 +71,22 @@ class Programs:
         if len(noted := account.forgotten_refs) > MAX_NOTED_CLIENTS:
             del noted[next(iter(noted))]
         account.waiting.append(program)
-        self._processor.use(now)
-        self._start_waiting(account, now)
+        if self._processor.config is None:
+            why = "this node has no processor: its operator can run `entlink processor add`"
+            self._refuse(program, client.Error("invalid", why, ref), now)
+        elif len(account.waiting) > MAX_WAITING:
+            why = "this application has too many programs"
+            self._refuse(program, client.Error("busy", why, ref), now)
+        else:
+            self._processor.use(now)
+            self._start_waiting(account, now)
+
+    def keep_house(self, retention_ns: int, now: int) -> None:
+        since = now - max(retention_ns, LONGEST_HELD_NS)
+        for app, account in list(self._accounts.items()):
+            account.repeats.forget_before(since)
+            if account.asked_at < since and not account.is_in_use:
+                del self._accounts[app]
 
     def _clear_for(self, app: str, now: int) -> bool:
         """Free the qubits of a removed namesake. Returns whether nothing of it is left."""
@@ -104,11 +111,9 @@ class Programs:
                     else:
                         self._finish(program, [None] * len(program.operations), now)
             self._start_waiting(account, now)
-            self._refuse_overdue(account, now if config else NEVER)
-            if account.qubits or account.waiting or account.started:
+            self._refuse_overdue(account, PATIENCE_NS if config else 0, now)
+            if account.is_in_use:
                 self._processor.use(now)
-            elif self._processor.channel is None and now - account.asked_at >= IDLE_NS:
-                del self._accounts[app]  # No repeat can find a qubit to act on.
 
     def _keep_time(self, app: str, account: Account, unused_since: int, now: int) -> None:
         idle = account.idle_qubits()
@@ -147,30 +152,24 @@ class Programs:
         price_ns = PROGRAM_PRICE_NS + OPERATION_PRICE_NS * len(program.operations)
         account.paid_until = max(account.paid_until, now - _CREDIT_NS) + price_ns * (1 + others)
 
-    def _refuse_overdue(self, account: Account, now: int) -> None:
+    def _refuse_overdue(self, account: Account, patience_ns: int, now: int) -> None:
         why = "earlier programs have yet to end" if self._processor.ready else _SILENT
-        for program in [each for each in account.waiting if now - each.asked.at >= PATIENCE_NS]:
+        for program in [each for each in account.waiting if now - each.asked.at >= patience_ns]:
             is_stalled = None in program.held_elsewhere.values()
             self._refuse(
-                program, client.Error("busy", _STALLED if is_stalled else why, program.ref)
+                program, client.Error("busy", _STALLED if is_stalled else why, program.ref), now
             )
 
     def _try_to_start(
         self, program: ProgramRun, config: ProcessorEnd, ready: Ready, now: int
     ) -> bool:
         """Returns False if it must wait, for room that other programs may soon make."""
+        if program.is_in_doubt:
+            self._lose_qubits(program, now)
+            return True
         account = self._accounts[program.app]
         held = {name: account.qubits[name] for name in program.names if name in account.qubits}
         moves = self._moves_of(program, held)
-        if program.is_in_doubt:
-            self._reclaim(program.app, held, now)
-            for link, halves in moves.items():
-                self.halves.release(link, program.app, halves, now)
-            account.waiting.remove(program)
-            program.asked.finish(
-                client.ProgramResults(program.ref, [None] * len(program.operations))
-            )
-            return True
         moved = {move.qubit for halves in moves.values() for move in halves}
         program.qubits = {
             name: held.get(name) or ProcessorQubit(self._processor.new_slot())
@@ -178,16 +177,16 @@ class Programs:
         }
         program.room = checks.room_for(program.operations, held, moved)
         if error := self._objection(program, moves, config, ready):
-            self._refuse(program, error)
+            self._refuse(program, error, now)
             return True
         if not all(self.halves.has_room(link, program.app) for link in moves):
             return False
-        if limit := self._lack_of_room(program, config, now):
+        if limit := self._lack_of_room(program, config):
             rivals = self._accounts.values() if limit == "qubits" else [account]
             allowed = getattr(config.settings, limit)
             if program.room <= allowed and any(rival.started for rival in rivals):
                 return False
-            self._refuse(program, checks.over_limit(limit, allowed, program.ref))
+            self._refuse(program, checks.over_limit(limit, allowed, program.ref), now)
         else:
             self._start(program, moves, ready, now)
         return True
@@ -230,30 +229,49 @@ class Programs:
                 return client.Error("invalid", why, ref)
         return None
 
-    def _lack_of_room(self, program: ProgramRun, config: ProcessorEnd, now: int) -> Limit | None:
-        """The qubits of the application's own departed clients make way, if that is enough."""
+    def _lack_of_room(self, program: ProgramRun, config: ProcessorEnd) -> Limit | None:
         if not program.room:
             return None
-        app, settings = program.app, config.settings
-        account = self._accounts[app]
-        over_quota = account.used + program.room - settings.qubits_per_application
-        over_size = (
-            sum(each.used for each in self._accounts.values()) + program.room - settings.qubits
-        )
-        if (lacking := max(over_quota, over_size)) <= 0:
-            return None
-        idle = account.idle_qubits()
-        left = [name for name in idle if self._clients.find(app, idle[name].client) is None]
-        if len(left) < lacking:
-            return "qubits_per_application" if over_quota > over_size else "qubits"
-        self._reclaim(app, left[:lacking], now)
-        return None
+        excess, limit = self._excess(program.app, config)
+        lacking = excess + program.room
+        return limit if lacking > 0 and len(self._left_behind(program.app)) < lacking else None
 
-    def _refuse(self, program: ProgramRun, error: client.Error) -> None:
+    def _to_displace(self, program: ProgramRun) -> list[str]:
+        """The qubits of departed clients that must make way for a program which has started."""
+        if not (program.room and (config := self._processor.config)):
+            return []
+        excess, _ = self._excess(program.app, config)
+        return self._left_behind(program.app)[:excess] if excess > 0 else []
+
+    def _excess(self, app: str, config: ProcessorEnd) -> tuple[int, Limit]:
+        """Returns by how many qubits the tighter limit is passed, and which that is."""
+        over_quota = self._accounts[app].used - config.settings.qubits_per_application
+        over_size = sum(each.used for each in self._accounts.values()) - config.settings.qubits
+        if over_quota > over_size:
+            return over_quota, "qubits_per_application"
+        return over_size, "qubits"
+
+    def _left_behind(self, app: str) -> list[str]:
+        idle = self._accounts[app].idle_qubits()
+        return [name for name in idle if self._clients.find(app, idle[name].client) is None]
+
+    def _refuse(self, program: ProgramRun, error: client.Error, now: int) -> None:
+        """A refusal says that nothing was done, and so stays the answer to that `ref`."""
+        if program.is_in_doubt:
+            self._lose_qubits(program, now)
+        else:
+            self._accounts[program.app].waiting.remove(program)
+            program.asked.finish(error)
+
+    def _lose_qubits(self, program: ProgramRun, now: int) -> None:
+        """Answer a waiting program that may have been done before."""
         account = self._accounts[program.app]
+        held = [name for name in program.names if name in account.qubits]
+        for link, halves in self._moves_of(program, held).items():
+            self.halves.release(link, program.app, halves, now)
+        self._reclaim(program.app, held, now)
         account.waiting.remove(program)
-        account.repeats.withdraw(program.client, program.ref)
-        program.asked.finish(error)
+        program.asked.finish(client.ProgramResults(program.ref, [None] * len(program.operations)))
 
     # Moving and executing
 
@@ -263,7 +281,8 @@ class Programs:
         account.started.append(program)
         program.asked.notes = [qubit.forgotten_refs for qubit in program.qubits.values()]
         program.asked.notes += [account.forgotten_refs] * program.allocates
-        if moves and ready.max_entangled and checks.depends_on_sizes(program.operations):
+        has_effects = bool(moves or self._to_displace(program))
+        if has_effects and ready.max_entangled and checks.depends_on_sizes(program.operations):
             program.is_being_checked = True
             coming = {move.qubit: b"" for halves in moves.values() for move in halves}
             checked = partial(self._checked, program, program.names.keys() - coming)
@@ -285,6 +304,7 @@ class Programs:
 
     def _move(self, program: ProgramRun, moves: _Moves, run: int, now: int) -> None:
         program.moved_at = now
+        self._reclaim(program.app, self._to_displace(program), now)
         for link, halves in moves.items():
             for half in halves:
                 program.qubits[half.qubit].half_turn = half.half_turn
@@ -342,7 +362,6 @@ class Programs:
     def _withdraw(self, program: ProgramRun, error: client.Error, now: int) -> None:
         """Refuse a program that has started."""
         self._end(program, now)
-        self._accounts[program.app].repeats.withdraw(program.client, program.ref)
         program.asked.finish(error)
 
     def _end(self, program: ProgramRun, now: int) -> None:

@@ -37,7 +37,7 @@ _LOOK_AGAIN_NS = 200 * US
 """A program that waits for another's state is tried this often."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Job:
     program: Execute
     results: list[Result]
@@ -64,9 +64,9 @@ class SimulatedProcessor:
         self._replies: list[FromProcessor] = []
 
     def obey(self, command: ToProcessor, now: int) -> None:
+        self._register.drop_unclaimed(now)
         if isinstance(command, Reset):
             self.close()
-            self._register.drop_unclaimed(now)
             self._run, self._settings = command.run, command.settings
             self._register.begin(command.run, self._node)
             self._replies.append(Ready(command.run, MAX_ENTANGLED, shows_states=True))
@@ -77,7 +77,8 @@ class SimulatedProcessor:
         if command.only_checks:
             self._checks.append(job)
             return
-        job.results += [self._take(step, now) for step in command.steps if isinstance(step, Take)]
+        takes = (step for step in command.steps if isinstance(step, Take))
+        job.results += [self._take(step, command.app, now) for step in takes]
         line = command.app, job.sized_slot in self._reservations
         self._queues.setdefault(line, deque()).append(job)
 
@@ -103,6 +104,9 @@ class SimulatedProcessor:
         self._register.end(self._run)
         for queue in self._queues.values():
             self._register.in_use -= queue[0].places
+            self._register.leave_line(queue[0])
+        for check in self._checks:
+            self._register.leave_line(check)
         self._queues.clear()
         self._checks.clear()
         while self._reservations:
@@ -124,14 +128,15 @@ class SimulatedProcessor:
         register, pairs = self._register, _coming_halves(job.program).values()
         states = *map(self._states.beside, job.places), *map(register.beside_half_of, pairs)
         qubits = [qubit for state in states for qubit in state]
-        if not register.in_use.isdisjoint(qubits):
-            return True
         own = self._reservations.get(job.sized_slot)
-        return job.sized_slot is not None and register.is_reserved([*qubits, *pairs], own, now)
+        if job.sized_slot is not None and register.is_reserved([*qubits, *pairs], own, now):
+            register.leave_line(job)  # The program that it waits for must be able to pass.
+            return True
+        return not register.take_turn(job, qubits)
 
-    def _take(self, step: Take, now: int) -> Result:
+    def _take(self, step: Take, app: str, now: int) -> Result:
         place = self._run, step.slots[0]
-        if not self._register.take(place, step.parcel, step.pair, now):
+        if not self._register.take(place, step.parcel, step.pair, app, now):
             return None
         self._decayed_until[place] = now
         return 0

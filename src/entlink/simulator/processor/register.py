@@ -4,8 +4,9 @@ The first of a pair's parcels to arrive creates both qubits. The second claims t
 """
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
+from itertools import takewhile
 from random import Random
 from typing import NamedTuple, Self, cast
 
@@ -21,6 +22,10 @@ UNCLAIMED_NS = 2 * MAX_HOLD_MS * MS
 """No link holds a half for this long."""
 RESERVED_NS = 2 * SECOND
 """A node that runs has finished or given up a program's moves well before then."""
+
+
+_Mover = tuple[int, str]
+"""A run of a node's processor, and an application."""
 
 
 class _OtherHalf(NamedTuple):
@@ -44,9 +49,12 @@ class Register:
         """They are listed by link."""
         self.in_use: set[Hashable] = set()
         """These are the qubits of programs that have begun, and have not ended."""
+        self._wanted: dict[Hashable, set[Hashable]] = {}
+        """It has the qubits of each program that waits for a state in use, longest wait first."""
         self._reserved: dict[Hashable, Reservation] = {}
-        self._unclaimed = OrderedDict[Place, tuple[int, str]]()
-        """It has the time at which each pair was created, and its ID, oldest first."""
+        self._unclaimed = OrderedDict[Place, tuple[int, str, _Mover]]()
+        """It has the time at which each pair was created, its ID and its mover, oldest first."""
+        self._moved_by = defaultdict[_Mover, OrderedDict[Place, None]](OrderedDict)
         self._unclaimed_by_id: dict[str, _OtherHalf] = {}
         self._nodes: dict[int, str] = {}
         """It has the node of each run that goes on."""
@@ -76,6 +84,18 @@ class Register:
         """Returns the state of a half that is still in its link, if its partner has come here."""
         return self.states.beside(self._unclaimed_by_id.get(pair_id))
 
+    def take_turn(self, program: Hashable, qubits: Sequence[Hashable]) -> bool:
+        """Returns whether a program may use these states now. If not, it keeps a place in line."""
+        ahead = takewhile(lambda each: each is not program, self._wanted)
+        if self.in_use.union(*(self._wanted[each] for each in ahead)).isdisjoint(qubits):
+            self.leave_line(program)
+            return True
+        self._wanted[program] = {*qubits}
+        return False
+
+    def leave_line(self, program: Hashable) -> None:
+        self._wanted.pop(program, None)
+
     def reserve(self, names: set[Hashable], now: int) -> Reservation:
         reservation = Reservation(names, now + RESERVED_NS)
         self._reserved |= dict.fromkeys(names, reservation)
@@ -92,11 +112,11 @@ class Register:
         found = filter(None, map(self._reserved.get, keys))
         return any(each is not own and now < each.until for each in found)
 
-    def take(self, place: Place, sealed: bytes, pair_id: str, now: int) -> bool:
+    def take(self, place: Place, sealed: bytes, pair_id: str, app: str, now: int) -> bool:
         """Returns whether the half is now in that place. If not, it is gone."""
         self.drop_unclaimed(now)
         parcel = unseal(sealed, self.parcel_secrets)
-        if parcel is None or not self._find_half(place, parcel, pair_id, now):
+        if parcel is None or not self._find_half(place, parcel, pair_id, app, now):
             return False
         self.states.apply(place, gates.PAULIS[parcel.pauli])
         if parcel.frame:
@@ -105,21 +125,28 @@ class Register:
         return True
 
     def drop_unclaimed(self, now: int) -> None:
+        """A full register drops the oldest of the application that has left the most."""
         unclaimed = self._unclaimed
         while unclaimed:
-            (run, slot), (created_at, _) = next(iter(unclaimed.items()))
-            if len(unclaimed) < MAX_UNCLAIMED and now < created_at + UNCLAIMED_NS:
-                return
+            (run, slot), (created_at, _, _) = next(iter(unclaimed.items()))
+            if now < created_at + UNCLAIMED_NS:
+                if len(unclaimed) < MAX_UNCLAIMED:
+                    return
+                most = max(self._moved_by.values(), key=len)
+                run, slot = next(iter(most))
             self.states.measure(self._claim((run, slot)))
             if run in self._dropped_through:
                 self._dropped_through[run] = max(self._dropped_through[run], slot)
 
     def _claim(self, pair: Place) -> _OtherHalf:
-        _, pair_id = self._unclaimed.pop(pair)
+        _, pair_id, mover = self._unclaimed.pop(pair)
+        del self._moved_by[mover][pair]
+        if not self._moved_by[mover]:
+            del self._moved_by[mover]
         self._unclaimed_by_id.pop(pair_id, None)
         return _OtherHalf(pair)
 
-    def _find_half(self, place: Place, parcel: Parcel, pair_id: str, now: int) -> bool:
+    def _find_half(self, place: Place, parcel: Parcel, pair_id: str, app: str, now: int) -> bool:
         if parcel.pair is None:
             self.states.add(place)
             if parcel.partner_along:
@@ -132,7 +159,8 @@ class Register:
             self.states.rename(self._claim(parcel.pair), place)
         elif slot > self._dropped_through.get(run, slot):
             self.states.add_pair(place, _OtherHalf(parcel.pair))
-            self._unclaimed[parcel.pair] = now, pair_id
+            self._unclaimed[parcel.pair] = now, pair_id, (place[0], app)
+            self._moved_by[place[0], app][parcel.pair] = None
             self._unclaimed_by_id[pair_id] = _OtherHalf(parcel.pair)
         else:  # The other half may have been used, in a state that this register no longer has.
             return False

@@ -1,0 +1,63 @@
+"""A `ref` has one answer, and a refusal means that nothing was done."""
+
+from entlink.link.hardware import operations
+from entlink.link.hardware.repeats import REMEMBERED
+from entlink.node.programs.service import MAX_WAITING
+from tests.support.processors import Programmer, op
+from tests.virtual.test_programs import ghz, network, stored
+
+
+def test_a_refused_program_is_not_done_after_its_successor():
+    client = Programmer(network(qubits_per_application=2), "a")
+    client.run(op("new", "q"), op("new", "spare"))
+    first = op("x", "q"), op("new", "more")
+    assert client.run(*first, ref=2)["code"] == "over_limit"
+    client.run(op("measure", "q", keep=True), op("release", "spare"), ref=3)
+    assert client.run(*first, ref=2)["code"] == "over_limit"
+    assert client.run(*first, ref=4) == [0, 0]
+
+
+def test_a_refused_rotation_is_not_done_after_its_successor():
+    cluster = network()
+    client, ((pair, _),) = Programmer(cluster, "a"), stored(cluster)
+    turn = {"actions": [{"type": "rotate", "pair": pair, "axis": "x", "angle": 1}], "after_ms": 900}
+    for ref in range(1, operations.MAX_WAITING + 2):
+        client.send("operate", ref=ref, **turn)
+    assert client.answer(ref)["code"] == "busy"
+    cluster.run(2)
+    client.send("operate", ref=ref, **turn)
+    assert client.answer(ref)["code"] == "busy"
+
+
+def test_an_idle_node_remembers_its_answers():
+    client = Programmer(cluster := network(), "a")
+    tosses = [op(kind, f"q{n}") for n in range(30) for kind in ("new", "h", "measure")]
+    bits = client.run(*tosses, ref=1)
+    cluster.run(100)
+    assert Programmer(cluster, "a").run(*tosses, ref=1) == bits
+
+
+def test_a_program_that_may_have_been_done_is_never_refused():
+    cluster = network()
+    client, other = Programmer(cluster, "a"), Programmer(cluster, "a", client="other")
+    client.run(op("new", "q"), op("new", "r"))
+    client.run(op("x", "q"), ref=2)
+    for _ in range(REMEMBERED):
+        other.run(op("x", "r"))
+    cluster.inject("pause_processor", "*", 0.5)
+    for _ in range(MAX_WAITING + 5):
+        other.submit(op("x", "r"))
+    cluster.run(0.1)
+    assert client.run(op("x", "q"), ref=2) == [None]
+    cluster.run(1)
+    assert client.run(op("measure", "q"), ref=3) == [None]
+
+
+def test_a_refused_program_displaces_no_qubit_of_a_departed_client():
+    cluster, names = network(), [f"q{n}" for n in range(20)]
+    (first := Programmer(cluster, "a", client="first")).run(*(op("new", name) for name in names))
+    first.close()
+    cluster.run(0.1)
+    client = Programmer(cluster, "a")
+    assert client.run(*ghz([f"r{n}" for n in range(13)]))["limit"] == "entangled"
+    assert client.run(*(op("measure", name) for name in names)) == [0] * 20
