@@ -6,7 +6,6 @@ With KIND, it also lists the functions that run the most bytecodes. Orders come 
 turn, two seconds apart as on a link of the metro. What an idle link costs is taken off. Test pairs
 do not depend on the orders, and have their own rows: one sample, with a cold memory and a warm one.
 So does a sensing loop: each set of a standing order, and of single orders at the same pace.
-The rows `patient` are of sets whose clients do not wait for outcomes, at two paces.
 """
 
 import sys
@@ -20,7 +19,6 @@ from entlink.lab.audit.records import Stored
 from entlink.lab.scenario import Link
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.cost import cost_of
-from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Terms
 from entlink.station import sampler
 
@@ -32,23 +30,23 @@ KINDS = {
     "measured": Terms("measure", 100, 0.9, 10_000),
     "refused": Terms("keep", 20, 0.9, 200, together=True, hold_ms=5),
 }
-ORDERS, GAP_S, BUSY_GAP_S = 40, 2.0, 1.0
+ORDERS, GAP_S = 40, 2.0
 SAMPLES, PERIOD_S = 20, 30
 LOOP = Terms.standing(8, 0.9, 100, 200, use_within_ms=10)
 LOOP_LINK = replace(LINK, decay_ms=775.4)  # 90 ms above 0.9
 
 
 @cache
-def measure(terms, is_patient=False, gap_s=GAP_S):
+def measure(terms):
     with patch.object(sampler, "PAIRS_A_PERIOD", 1e15):
-        cluster = Cluster([LINK], timing=Timing(patient_clients=is_patient))
+        cluster = Cluster([LINK])
 
     def place(orders):
         for number in range(orders):
             node, peer = "ab" if number % 2 else "ba"
             if terms:
                 cluster.app(node).order(peer, terms)
-            cluster.run(gap_s)
+            cluster.run(GAP_S)
 
     place(10)
     return cost_of(cluster, lambda: place(ORDERS))
@@ -66,8 +64,8 @@ def counts(cost):
     }
 
 
-def each_order(terms, is_patient=False, gap_s=GAP_S):
-    idle, busy = counts(measure(None, False, gap_s)), counts(measure(terms, is_patient, gap_s))
+def each_order(terms):
+    idle, busy = counts(measure(None)), counts(measure(terms))
     return {name: (count - idle[name]) / ORDERS for name, count in busy.items()}
 
 
@@ -105,9 +103,6 @@ def main():
         print(f"{name:12}", *(f"{count:14.1f}" for count in each_sample(is_warm).values()))
     for name in () if sys.argv[1:] else ("standing set", "single set"):
         print(f"{name:12}", *(f"{n:14.1f}" for n in each_set(name == "standing set").values()))
-    for gap_s in () if sys.argv[1:] else (BUSY_GAP_S, GAP_S):
-        cost = each_order(KINDS["set"], True, gap_s)
-        print(f"patient {gap_s:g} s".ljust(12), *(f"{count:14.1f}" for count in cost.values()))
     for kind in sys.argv[1:] or KINDS:
         print(f"{kind:12}", *(f"{count:14.1f}" for count in each_order(KINDS[kind]).values()))
         functions = measure(KINDS[kind]).by_function - idle.by_function

@@ -34,8 +34,6 @@ def test_fulfilled_needs_the_pairs_in_hand_as_well_as_complete():
     assert script.outcomes() == []
     assert len(script.take(order)) == 2
     assert script.outcomes() == ["fulfilled"]
-    assert script.sent() == [], "they wait for the release, which never comes"
-    script.wait(15 * MS)
     ack, verdict = script.sent()
     assert (ack.through, ack.lost, verdict.outcome) == (2, (), "fulfilled")
     assert script.session.wake_at == NEVER

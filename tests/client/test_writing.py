@@ -23,10 +23,10 @@ decode = msgspec.json.Decoder(wire.Request).decode
 def test_a_release_overtakes_the_reports_that_waited_for_it_and_nothing_else():
     script = Script()
     order = script.acknowledged(KEEP)
-    script.say(stored(OWN, 0, 2, script.now), wire.Complete(OWN, 2))
+    script.say(stored(OWN, 0, 2, script.now))
     first, second = script.take(order).ids
     script.session.release([first], script.now)
-    assert [type(line) for line in script.sent()] == [wire.Release, wire.Ack, wire.Verdict]
+    assert [type(line) for line in script.sent()] == [wire.Release, wire.Ack]
 
     script.session.ask(wire.Operate, script.now, actions=[wire.Rotation(second, "x", 1)])
     script.session.release([second], script.now)

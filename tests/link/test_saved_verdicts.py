@@ -2,11 +2,14 @@
 
 import pytest
 from msgspec import to_builtins
+from msgspec.structs import replace
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
+from entlink.link.history import rules
 from entlink.wire import client_messages as wire
+from entlink.wire.records import Notes
 from tests.support.disks import ENDS
 from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, audited, link, recorded, run_to_end
@@ -17,7 +20,7 @@ EITHER_NODE = pytest.mark.parametrize("node", "ab")
 
 @pytest.fixture
 def cluster():
-    cluster = Cluster([link()], seed=1, timing=Timing(patient_clients=True))
+    cluster = Cluster([link()], seed=1)
     cluster.run(5)
     return cluster
 
@@ -43,12 +46,30 @@ def test_both_clients_hear_at_once_that_a_verdict_is_safe(cluster, requester, re
 @ENDS
 @pytest.mark.parametrize("seed", range(6))
 def test_a_verdict_outlives_a_power_cut_that_takes_its_holder(requester, receiver, seed):
-    cluster = Cluster([link()], seed=seed, timing=Timing(patient_clients=True))
+    cluster = Cluster([link()], seed=seed)
     order = fulfilled(cluster, requester, receiver)
     cluster.inject("kill_app", requester, for_s=1000)
     cluster.inject("power_cut", "*", for_s=0.1)
     cluster.run(1)
     assert cluster.operator(receiver).ask(wire.LookUp, order=order.name).state == "fulfilled"
+
+
+def test_the_library_sends_a_verdict_without_waiting_for_the_release(cluster):
+    order = cluster.app("a").order("b", replace(ONE_PAIR, hold_ms=20))
+    cluster.run_until(lambda: order.outcome)
+    cluster.run(0.001)
+    cluster.inject("kill_app", "a", for_s=1000)
+    cluster.run(PROMPT_S)
+    assert heard(cluster, "b", order) == ["fulfilled"]
+
+
+def test_a_client_may_still_say_that_it_is_patient(cluster):
+    client = RawClient(cluster, "a")
+    token = cluster.app("a").session.credential.token
+    client.send("hello", version=wire.VERSION, app="app", token=token, client="c", patient=True)
+    client.send("hurry")
+    cluster.run(0.01)
+    assert client.answer_to(client.line("sync", ref=1))["type"] == "ok"
 
 
 @ENDS
@@ -131,6 +152,17 @@ def test_a_start_tells_a_written_verdict_only_once_safe(cluster, requester, rece
     assert heard(cluster, receiver, order) == ["fulfilled"]
 
 
+def test_only_a_fulfilment_is_told_as_one(cluster, monkeypatch):
+    monkeypatch.setattr(rules, "is_usual", lambda *_: True)
+    order = cluster.app("a").order("b", replace(ONE_PAIR, pairs=8))
+    cluster.run_until(lambda: order.chance)
+    end = cluster.nodes["b"].node.links.use("a:b").end
+    end.replica.note(end.book.open[order.name], Notes(released=1))
+    cluster.inspect("b")
+    cluster.run(PROMPT_S)
+    assert not order.outcome and heard(cluster, "b", order) == []
+
+
 def ask_after(cluster, order, node, peer, how):
     """Another client asks about the order in one of the ways that there are."""
     asker, name = RawClient(cluster, node, "app"), order.name
@@ -153,13 +185,10 @@ def ask_after(cluster, order, node, peer, how):
 )
 def test_two_power_cuts_take_only_a_verdict_that_nobody_was_told(requester, receiver, node, how):
     lost = 0
-    for seed, after_us in enumerate([0, 300, 600, 900, 5000] * 2 + [0, 100, 200] * 2):
-        cluster = Cluster([link()], seed=seed, timing=Timing(patient_clients=True, lifelines=True))
+    for seed, after_us in enumerate([0, 300, 600, 900, 5000] * 2 + [150, 450, 1200]):
+        cluster = Cluster([link()], seed=seed, timing=Timing(lifelines=True))
         cluster.run(0.5)
         order = fulfilled(cluster, requester, receiver, for_s=0)
-        book = cluster.nodes[requester].node.links.get("a:b").end.book
-        while not book.find(order.name).record.verdict:
-            cluster.run(20e-6)
         asker = ask_after(cluster, order, node, "ab".replace(node, ""), how)
         cluster.run(after_us / 1e6)
         cluster.inject("power_cut", "*", for_s=0.1)

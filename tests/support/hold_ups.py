@@ -8,7 +8,6 @@ import time
 
 from entlink.client import events
 from entlink.client.connection import Connection
-from entlink.client.session import Session
 from entlink.lab.bench.load.freezes import FreezeWatch
 from entlink.lab.bench.load.generator import run_generator
 from entlink.lab.bench.load.player import Player
@@ -99,7 +98,8 @@ def run_generator_that_is_stopped_briefly(*arguments):
 
 def run_generator_whose_cancels_are_slow(*arguments):
     """Each application takes 10 ms, whether or not it has an order open."""
-    Session.hurry = lambda *_: time.sleep(0.01)
+    cancel_open = Player.cancel_open
+    Player.cancel_open = lambda *args, **more: (cancel_open(*args, **more), time.sleep(0.01))
     run_generator(*arguments)
 
 

@@ -263,7 +263,7 @@ class Connection:
             refused = isinstance(error, ConnectionRefusedError)
             self._trouble = "nothing listens there" if refused else str(error) or "no answer"
             return False
-        except asyncio.CancelledError:  # The loop may be ending, and a verdict may be waiting.
+        except asyncio.CancelledError:  # The loop may be ending, and an `ack` may be waiting.
             with self._lock:
                 self.session.outbox.hurry()
                 self.write_from_thread()

@@ -199,9 +199,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         return wire.Verdict(*said, opened=self.opened, now=now)
 
     def send_verdict(self, now: int) -> None:
-        verdict = self.verdict(now)
-        can_wait = verdict.outcome == "fulfilled" and self._release_by > now
-        self._out.send(verdict, self._release_by if can_wait else 0)
+        self._out.send(self.verdict(now))
 
     def send_cancel(self, now: int) -> None:
         self._out.send(wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now))

@@ -64,8 +64,6 @@ class Reader(Generic[B]):
             if order.outcome:
                 self._finished = True
                 return None
-            if order.stream.terms and order.stream.reported >= order.stream.terms.pairs:
-                self._await_outcome()
             yield self.wait()
         self._given = block.end
         return cast(B, block)
@@ -73,7 +71,6 @@ class Reader(Generic[B]):
     def outcome(self) -> Steps[Outcome]:
         self._acknowledge_given()
         while self.order.outcome is None:
-            self._await_outcome()
             yield self.wait()
         return self.order.outcome
 
@@ -102,12 +99,6 @@ class Reader(Generic[B]):
         if self.order.detached:
             raise ClientClosed(f"{self.order.name} was detached")
         return self.order, NEVER
-
-    def _await_outcome(self) -> None:
-        """A receiver that has once waited for such an outcome is told all later ones promptly."""
-        order = self.order
-        if not order.is_requester and order.stream.terms and not order.is_resumable:
-            self.session.hurry(now_ns())
 
     def _acknowledge_given(self) -> None:
         if self._auto_ack and self._given > self.order.stream.acknowledged:

@@ -63,11 +63,6 @@ class Session:
         """
         self.credential = credential
         self.client_id = client_id
-        self.is_patient = False
-        """Whether the client can hear 2 s late that an order is fulfilled, or its verdict recorded.
-
-        That saves each node a sync for each order. A host sets it before it connects.
-        """
         self.closed = False
         self.closed_at = NEVER
         """From then on, no order has an outcome to come."""
@@ -106,7 +101,7 @@ class Session:
         out, orders, who = self._out, self._orders, self.credential
         out.online = True
         # A copy of a machine has the same name for its clock, but needs TLS to reach the original.
-        habits = self._steady, self.is_patient, "" if who.ca else self._clock
+        habits = self._steady, False, "" if who.ca else self._clock
         out.send(wire.Hello(wire.VERSION, who.app, who.token, self.client_id, *habits, now=now))
         for verdict in orders.failures.verdicts(now):
             out.send(verdict)
@@ -221,12 +216,6 @@ class Session:
             self._lifeline = Lifeline()
             self._out.lifeline = self._lifeline.text
         return self._out.lifeline
-
-    def hurry(self, now: int) -> None:
-        """Stop being patient, for good."""
-        if self.is_patient:
-            self.is_patient = False
-            self._out.send(wire.Hurry(now=now))
 
     def open_order(self, name: str) -> ClientOrder | None:
         return self._orders.open.get(name)
@@ -370,8 +359,6 @@ class Session:
 
         With `detach`, measured and standing orders are left running, and qubits for their hold.
         """
-        if self._orders.unrecorded:
-            self.hurry(now)
         self._shut(Reason.CANCELLED, now, detach=detach)
         if not detach:
             self.release(self._out.still_held(now), now)

@@ -65,8 +65,6 @@ class BaseClient(ABC):
         self._act(lambda: self.session.release(ids, now_ns()))
 
     def _use(self, connection: Connection) -> None:
-        """An `on_event` may be waiting for any outcome. Other applications show when they wait."""
-        connection.session.is_patient = self._on_event is None
         self._connection, self._session = connection, connection.session
 
     def _unrecorded(self) -> list[Unrecorded]:

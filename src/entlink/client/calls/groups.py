@@ -65,7 +65,6 @@ def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> S
     """
     session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     client._receives_groups = True
-    session.hurry(now_ns())
     while True:
         while leg := next_chosen(client._incoming):
             client._unless_returned(partial(_release, leg))

@@ -147,7 +147,6 @@ class ApplicationProcess(Process):
     def _boot(self) -> None:
         steady, clock = self.timing.steady_clients, self.timing.shared_clock or self.name
         self.session = Session(self.credential, self.rng.randbytes(8).hex(), clock, steady=steady)
-        self.session.is_patient = self.timing.patient_clients
         if self.timing.lifelines:
             self._node.living_clients.add(self.session.show_life(self.session.client_id))
         record = self._record if steady else self._record_forecast

@@ -16,7 +16,7 @@ from entlink.lab.virtual.timing import Timing
 _ROUNDS = 5
 _GAP_S = 0.2
 _LINK = Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 700)
-_TIMING = Timing(local_devices=True, patient_clients=True, lifelines=True, names_clocks=True)
+_TIMING = Timing(local_devices=True, lifelines=True, names_clocks=True)
 _ORDERS = (
     Order(0, "app", "a", "b", "keep", 8, 0.9, 200, together=True, hold_ms=5),
     Order(0, "app", "a", "b", "keep", 4, 0.9, 200, together=False, hold_ms=5),

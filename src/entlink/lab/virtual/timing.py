@@ -42,8 +42,6 @@ class Timing(Struct, frozen=True):
     """Whether commands reach the devices at once, as on one machine, and not as datagrams do."""
     steady_clients: bool = True
     """If not, applications read their machine's system clock, which the fault `slew` bends."""
-    patient_clients: bool = False
-    """Whether applications tell their nodes that they can wait for outcomes."""
     lifelines: bool = False
     """Whether a node can tell if a client lives, as on one machine."""
     hosting: Hosting = Hosting()

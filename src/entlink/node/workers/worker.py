@@ -114,11 +114,6 @@ class Worker(Node):
             messages.StepsRun: processor.ran,
         }
 
-    @property
-    def may_block_on_sync(self) -> bool:
-        """Another worker's pairs may come at any moment, for a client that is connected here."""
-        return False
-
     def join(self, streams: Streams) -> None:
         self.streams = streams
         self.load.note_recovery(self._started_at + 2 * _SETTLING_NS)

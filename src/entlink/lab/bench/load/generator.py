@@ -143,7 +143,6 @@ class _Application:
         self.alarm_at = NEVER
         self.connection = Connection(credential, self._handle)
         session, node, app = self.connection.session, credential.node, credential.app
-        session.is_patient = True  # A player waits for no incoming order's outcome.
         shared = generator.tally, generator.failures
         self.player = Player(session, node, app, recorder.write, now_ns, None, *shared)
         self.player.on_earlier_wake = partial(generator.schedule_release, self)
@@ -204,7 +203,6 @@ class _Generator:
         self._due.clear()
         for application in self._applications.values():
             application.player.cancel_open(after_each=partial(self._flush, application))
-            application.connection.session.hurry(now_ns())
             self._flush(application)
 
     def progress(self, *, last: bool = False) -> LoadProgress:

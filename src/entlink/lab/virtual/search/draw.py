@@ -202,10 +202,10 @@ def draw_groups_case(seed: int) -> Case:
     return _with_enough_retention(with_groups(Random(f"groups/{seed}"), draw_starts_case(seed)))
 
 
-def _perhaps_patient(draw: Callable[[int], Case], seed: int) -> Case:
-    case, is_patient = draw(seed), Random(f"patience/{seed}").random() < 0.5
+def _perhaps_naming_clocks(draw: Callable[[int], Case], seed: int) -> Case:
+    case = draw(seed)
     names_clocks = Random(f"clocks/{seed}").random() < 0.5
-    timing = replace(case.timing, patient_clients=is_patient, names_clocks=names_clocks)
+    timing = replace(case.timing, names_clocks=names_clocks)
     return replace(case, timing=timing)
 
 
@@ -225,7 +225,7 @@ _DRAWS: dict[str, Callable[[int], Case]] = {
     "archives": draw_archives_case,
 }
 DRAWS: dict[str, Callable[[int], Case]] = {
-    name: partial(_perhaps_patient, draw)
+    name: partial(_perhaps_naming_clocks, draw)
     for name, draw in (
         _DRAWS
         | {"drains": draw_drains_case, "starts": draw_starts_case, "groups": draw_groups_case}

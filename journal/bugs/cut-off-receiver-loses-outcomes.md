@@ -1,0 +1,13 @@
+# A cut-off receiver lost all but 1,024 outcomes
+
+**Found by.** A test of ours, which was an expected failure in 0.4.0.
+
+**How it showed.** A receiver was away for longer than the retention time, and heard `unconfirmed` for its oldest orders.
+
+**Cause.** A node kept 1,024 outcomes for an application on a link, although one receiver can have 4,096 orders open there.
+
+**Fix.** The client that is owed the most has a limit of its own, of 5,120. An absent client gets no new orders, so that covers all that were open, and 1,024 more. The application's other absent clients share the old limit.
+
+**What we did not use.** Refusing new orders at the limit. A dead client on another machine cannot be told from one that is cut off, so its outcomes would lock its application out for good. For the same reason some bound must stay. A client that is past it is told `forgotten`.
+
+**Test.** `test_a_receiver_learns_any_number_of_outcomes_late` and the next in tests/virtual/test_last_words.py.
