@@ -129,6 +129,50 @@ def test_a_receiver_learns_the_outcome_after_any_time(requester, receiver, fault
 
 
 @ENDS
+@pytest.mark.parametrize("ordered", [key(15, 2000), Terms("keep", 4, 0.9, 1000)])
+@pytest.mark.parametrize("away_s", [50, FORGOTTEN_S])
+@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_receiver_that_missed_the_offer_is_told_of_the_pairs(
+    requester, receiver, ordered, away_s, restarts, workers
+):
+    cluster = Cluster([link()], seed=1, retention_s=10, timing=Timing(workers=workers))
+    seen = cluster.app(receiver).watch()
+    cluster.inject("disconnect", receiver, for_s=3)
+    cluster.inject("pause_app", receiver, for_s=away_s)
+    order = cluster.app(requester).order(receiver, ordered)
+    cluster.run(away_s - 1)
+    assert voided(cluster, requester, order) == {True}
+    if restarts:
+        cluster.inject("kill", receiver, for_s=0.1)
+    cluster.run(80)
+    (offered,) = (event.order for event in seen if type(event) is events.OrderIncoming)
+    assert (offered.outcome.state, offered.stream.reported) == ("failed", ordered.pairs)
+    assert workers > 1 or not kept(cluster, receiver)
+    assert not delivered(cluster, receiver, order)
+    audited(cluster)
+
+
+def test_the_pairs_of_a_large_such_order_come_as_a_gap():
+    cluster = forgetful(lifelines=False)
+    seen = cluster.app("b").watch()
+    cluster.inject("disconnect", "b", for_s=4)
+    cluster.inject("pause_app", "b", for_s=FORGOTTEN_S)
+    order = cluster.app("a").order("b", key(400, 3000))
+    cluster.run(FORGOTTEN_S + 5)
+    (offered,) = (event.order for event in seen if type(event) is events.OrderIncoming)
+    assert offered.outcome.state == "failed" and [*offered.stream.lost] == [*order.void] != []
+
+
+def test_a_receiver_that_ignored_an_order_is_not_offered_it_again():
+    cluster = forgetful()
+    reader, _ = unread_order(cluster, 100)
+    reader.answer_pings()
+    cluster.run(FORGOTTEN_S)
+    assert len(reader.of_type("incoming")) == 1
+
+
+@ENDS
 def test_a_holder_hears_of_a_void_after_any_time(requester, receiver):
     cluster = forgetful()
     cluster.inject("pause_app", receiver, for_s=5)

@@ -22,6 +22,8 @@ Past this limit, the orders of the earliest such client are dropped first.
 """
 MAX_FOR_ONE_CLIENT = MAX_UNTOLD + MAX_OPEN_PER_LINK
 """The client that is owed the most has this limit instead. It may have had every open order."""
+MAX_NAMED_PAIRS = 256
+"""Of an unread order with more pairs, only the first and the last keep their IDs."""
 
 Client = tuple[str, str]
 """An application, and one of its clients."""
@@ -38,13 +40,11 @@ class EncodedUntold(Untold, frozen=True, gc=False):
         return _decode(self.record)
 
 
-class UnreadUntold(EncodedUntold, frozen=True, gc=False):
-    """The receiver has acknowledged none of the order's pairs, and may never have heard of it."""
-
-
 class UntoldOrders:
     def __init__(self, node: str) -> None:
         self.by_client: dict[Client, dict[int, EncodedUntold]] = {}  # then by opening stamp
+        self.unread: set[tuple[Client, int]] = set()
+        """A receiver has acknowledged none of these orders' pairs, and may not know of them."""
         self._node = node
         self._away: set[Client] = set()
         self._sizes: Counter[tuple[str, bool]] = Counter()  # by application, and whether away
@@ -69,9 +69,12 @@ class UntoldOrders:
         if record.opened in self.by_client.get(client, ()):
             self.drop(client, (record.opened,))
         is_unread = is_receiver and record.committed and not record.cursors[RECEIVER].through
-        encoded = Raw(_encode(_slim(record) if record.commits else record))
+        if is_unread:
+            self.unread.add((client, record.opened))
+        is_whole = not record.commits or (is_unread and record.committed <= MAX_NAMED_PAIRS)
+        encoded = Raw(_encode(record if is_whole else _slim(record)))
         entries, group = self.by_client.setdefault(client, {}), self._group(client)
-        entries[record.opened] = UnreadUntold(encoded) if is_unread else EncodedUntold(encoded)
+        entries[record.opened] = EncodedUntold(encoded)
         self._sizes[group] = size = self._sizes.get(group, 0) + 1
         if size > MAX_UNTOLD:
             self._trim(group)
@@ -99,6 +102,7 @@ class UntoldOrders:
             return
         for opened in openings:
             if records.pop(opened, None):
+                self.unread.discard((client, opened))
                 self._sizes[self._group(client)] -= 1
         if not records:
             del self.by_client[client]

@@ -5,10 +5,12 @@ Time alone does not end that: a client that is known to live is waited for until
 
 from entlink.link import stages
 from entlink.link.end import End
-from entlink.link.history.untold import Client, UntoldOrders
+from entlink.link.history.untold import MAX_NAMED_PAIRS, Client, UntoldOrders
 from entlink.link.order import LinkOrder
+from entlink.model.limits import WINDOW
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
+from entlink.node.service.handover import lost_pairs
 from entlink.node.service.losses import void_through
 from entlink.node.service.pulses import Check, Pulses
 from entlink.node.service.readers import Readers
@@ -30,11 +32,14 @@ class OwedReports:
         self._pulses = Pulses()
         self._asked: dict[tuple[UntoldOrders, Client], tuple[Check, list[int]]] = {}
         self._rounds = 0
+        self._offered: set[tuple[Client, int]] = set()
+        """The unread orders, by opening stamp, of which each client is known to have heard."""
 
     def keep_house(self, now: int) -> None:
         """Call once this end has caught up, so that its clients have had their answers."""
         book = self._end.book
         self._pulses.begin_round()
+        self._review_offered()
         for order in [order for order in book.open.values() if order.record.notes.expired]:
             is_waived = order.record.notes.waived >> order.side & 1
             if not is_waived and self._has_had_its_chance(order, now):
@@ -52,13 +57,46 @@ class OwedReports:
             return False
         if (order := end.book.order_of(record)).app != connection.app:
             return False
+        connection.send(self._outcome(connection, order, request.claim, has_gap=True))
+        return True
+
+    def _outcome(
+        self, connection: ClientConnection, order: LinkOrder, claim: int, *, has_gap: bool
+    ) -> client.Status:
+        """If it `has_gap`, it moves the client past the pairs that it has not had."""
+        end, record = self._end, order.record
         state, reason = stages.report(record, record.verdict, is_open=False)
         found = described(end, order, state, reason, None)
         found.holding = order.side == RECEIVER or connection.client == record.holder.client
-        found.reading, found.claim = not found.holding, request.claim
-        found.acknowledged = found.committed, found.committed  # The rest comes as a gap.
-        connection.send(found)
-        return True
+        found.reading, found.claim = not found.holding, claim
+        if has_gap:
+            found.acknowledged = found.committed, found.committed
+        return found
+
+    def _review_offered(self) -> None:
+        book = self._end.book
+        for order in book.open.values():
+            if order.declined_by and order.seat.client in order.declined_by:
+                self._offered.add(_offer_of(order))
+        if self._offered:
+            self._offered &= {*map(_offer_of, book.open.values()), *book.untold.unread}
+
+    def _offer(self, connection: ClientConnection, record: Record) -> int:
+        """Returns how many pairs were sent. Those whose IDs are gone come as a gap."""
+        end, ticket = self._end, record.ticket
+        order, found = end.book.order_of(record), end.book.find(ticket.name)
+        if found and (found.record.opened != record.opened or ticket.name in end.book.open):
+            return 0  # An offer would displace the open or later order of that name.
+        if order.app != connection.app or not connection.accepts(order.name):
+            return 0
+        offer = client.Incoming(order.name, end.config.peer, ticket.terms, order.bases)
+        offer.opened = record.opened
+        connection.send(offer)
+        named = record.committed if found or record.committed <= MAX_NAMED_PAIRS else 0
+        for pairs in lost_pairs(end, found or order, connection.client, 0, named):
+            connection.send(pairs)
+        connection.send(self._outcome(connection, order, 0, has_gap=not named))
+        return named
 
     def _has_had_its_chance(self, order: LinkOrder, now: int) -> bool:
         """A running client gets a round to save the pairs, and another to give up the rest."""
@@ -77,6 +115,8 @@ class OwedReports:
         return self._readers.connection_of(order) or self._clients.find(order.app, last)
 
     def _waive(self, order: LinkOrder, now: int) -> None:
+        if self._client_of(order):
+            self._offered.add(_offer_of(order))
         void_through(self._end, order, is_last_chance=True)
         self._end.replica.note(order, Notes(waived=1 << order.side))
         self._end.changed(order, now)
@@ -95,13 +135,21 @@ class OwedReports:
         records = untold.by_client.get(who, {})
         share = max(_ORDERS_OF_ALL_CLIENTS // (len(self._clients.connections) or 1), _FEWEST_ORDERS)
         has_many = untold.size(who) >= min(share, ASK_AFTER_ORDERS)
-        is_due = has_many or self._rounds % ASK_AFTER_ROUNDS == 0
+        unread = sorted(untold.unread - self._offered) if connection and untold.unread else ()
+        unoffered = [opened for owner, opened in unread if owner == who]
+        is_due = unoffered or has_many or self._rounds % ASK_AFTER_ROUNDS == 0
         if not (records and is_due):
             return
         if connection is None:
             self._drop_if_dead(untold, who)
         elif connection.pongs:  # which came after the requests that it repeated
-            self._asked[untold, who] = Check(connection, connection.probe(now)), list(records)
+            room = WINDOW
+            while unoffered and room > 0:
+                room -= self._offer(connection, records[unoffered.pop(0)].decoded())
+            told = [*records.keys() - unoffered]
+            self._asked[untold, who] = Check(connection, connection.probe(now)), told
+        elif unoffered:  # A hub's worker has yet to ping the clients of the others.
+            self._asked[untold, who] = Check(connection, connection.probe(now)), []
 
     def _drop_if_dead(self, untold: UntoldOrders, who: Client) -> None:
         end, entries = self._end, untold.by_client[who].values()
@@ -110,6 +158,10 @@ class OwedReports:
         if end.host.is_alive(last.seat(side).lifeline) is False:
             records = (entry.decoded() for entry in entries)
             untold.drop(who, [r.opened for r in records if not _is_inherited(r, side)])
+
+
+def _offer_of(order: LinkOrder) -> tuple[Client, int]:
+    return (order.app, order.seat.client), order.record.opened
 
 
 def _is_inherited(record: Record, side: int) -> bool:
