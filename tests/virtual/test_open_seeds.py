@@ -20,8 +20,6 @@ SEEDS = {
     ("programs", 500034741, False): "the audit misses that a paused holder has no connection",
     ("drains", 500001400, False): "the audit takes a drained link's orders for undisturbed",
     ("mixed", 500018479, False): "the search takes a busy link's late admission for an outage",
-    ("overdue", 600001717, True): "one end of a removed link lacks an acknowledged order",
-    ("starts", 600099517, True): "a receiver whose node was long paused never hears of some pairs",
     ("drains", 600045007, False): "a holder's verdict is not heard after both ends move back",
     ("standing", 600070014, False): "orders beside standing orders fail more often than stated",
     ("hosts", 600039414, True): "the first order after three faults of a host misses its hand-over",
@@ -37,6 +35,11 @@ SEEDS = {
 )
 def test_a_seed_breaks_no_promise(draw, seed, split):
     assert run_seed(seed, draw, split=split).failures == []
+
+
+@pytest.mark.parametrize(("draw", "seed"), [("overdue", 600001717), ("starts", 600099517)])
+def test_both_ends_report_an_order_that_one_nearly_missed(draw, seed):
+    assert run_seed(seed, draw, split=True).failures == []
 
 
 def test_a_void_that_two_old_disks_forget_breaks_no_promise():

@@ -90,6 +90,8 @@ class Replica:
         self.state = DOWN
         self.safe_stamp = 0
         """Every decision of the lead's up to this one is safe."""
+        self.shared_stamp = 0
+        """As `safe_stamp`, but without what only this end's disk has made safe."""
         self.catch_up: CatchUp | None = None
         self.caught_up = False
         """Whether this end can answer for the link."""
@@ -265,6 +267,8 @@ class Replica:
                 syncing = self._syncing_verdicts
                 if stamp:
                     self.safe_stamp = stamp
+                    if not self.is_alone:
+                        self.shared_stamp = stamp
                 if type(fact) is Decided:
                     if (others := syncing.pop(fact.name) - 1) > 0:
                         syncing[fact.name] = others

@@ -292,6 +292,8 @@ class Readers(metaclass=Slotted):
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
         given_up = (order.side == REQUESTER and _why_given_up(order)) or None
+        if replica.is_alone and order.side == REQUESTER and record.opened > replica.shared_stamp:
+            given_up = given_up or Reason.NO_SUCH_LINK  # The other disk may never have had it.
         if given_up or not _is_accepted(record):  # The client may have missed that refusal.
             order.deviate()
             if not (record.ended and replica.is_safe(order)):
