@@ -118,3 +118,20 @@ def test_nothing_is_retired_while_a_running_host_lacks_the_new_secrets(site, cap
     assert f"First export to {A}" in site.said(capsys, "rotate", "retire", status=2)
     site.export(A)
     eventually(lambda: command(site.first, "rotate", "retire") == 0)
+
+
+def test_etcd_can_be_restored_from_before_a_rotation(site, tmp_path):
+    site.etcd.kill()
+    backup = shutil.copytree(site.etcd.data, tmp_path / "backup")
+    site.etcd.start()
+    rotate(site, PHASES, A, B, C, SPARE)
+    newest = site.latest
+    site.await_reports(lambda report: report.revision.number == newest.revision.number)
+    site.etcd.kill()
+    shutil.rmtree(site.etcd.data)
+    backup.rename(site.etcd.data)
+    site.etcd.start()
+    site.await_reports(lambda report: "has lost versions" in report.trouble)
+    assert command(site.first, "takeover", "restore", "--yes") == 0
+    site.await_reports(lambda report: not report.trouble)
+    assert site.latest == newest

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from entlink.runtime.config.etcd import Etcd, Put
-from entlink.runtime.config.hosts_keys import HostsKeys
+from entlink.runtime.config.hosts_keys import HostsKeys, RetiredSeal
 from entlink.runtime.config.layout import Hold, Layout
 from entlink.runtime.config.network import Network, Revision
 from entlink.runtime.config.network_file import encode_network, parse_network
@@ -143,7 +143,7 @@ class Board:
         heard = {name.removeprefix("reports/") for name in values if name.startswith("reports/")}
         leases = (lease for name, (_, lease) in values.items() if not name.startswith("leases/"))
         return Notices(
-            read("head", Revision) if "head" in values else Revision(),
+            self._head_in(values["head"][0] if "head" in values else None),
             reports,
             set(read_all("leases/", bool)),
             set(read_all("resting/", bool)),
@@ -174,7 +174,7 @@ class Board:
     ) -> bool:
         """Make it the latest, unless `head` no longer is, or a `lost` host has come back."""
         sealed = self._etcd.get(head_key := f"{self._prefix}notices/head")
-        if (self._decode("head", sealed, Revision) if sealed else Revision()) != head:
+        if self._head_in(sealed) != head:
             return False
         puts = [
             self._put("file", zlib.compress(version.data)),
@@ -230,9 +230,18 @@ class Board:
         self._etcd.change([self._notice("upgrade", upgrade, lease)], {})
 
     def _version_at(self, name: str) -> Version | None:
-        if (sealed := self._etcd.get(self._prefix + name)) is None:
-            return None
-        return Version.parse(zlib.decompress(self.keys.unseal(name, sealed)), "the file in etcd")
+        """A version that only a retired key has signed counts as lost, and so does its head."""
+        with suppress(RetiredSeal):
+            if (sealed := self._etcd.get(self._prefix + name)) is not None:
+                data = zlib.decompress(self.keys.unseal(name, sealed))
+                return Version.parse(data, "the file in etcd")
+        return None
+
+    def _head_in(self, sealed: bytes | None) -> Revision:
+        with suppress(RetiredSeal):
+            if sealed is not None:
+                return self._decode("head", sealed, Revision)
+        return Revision()
 
     def _decode(self, name: str, sealed: bytes, kind: type[T]) -> T:
         return msgspec.json.decode(self.keys.unseal(f"notices/{name}", sealed), type=kind)

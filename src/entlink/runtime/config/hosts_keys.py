@@ -19,6 +19,10 @@ _ANOTHER = b"\0"
 """It comes before each further seal. No value begins with it."""
 
 
+class RetiredSeal(NetworkError):
+    """Only a retired key has signed a value, as in a snapshot from before a rotation."""
+
+
 class HostsKeys(NamedTuple):
     signing: list[bytes]
     accepted: list[bytes]
@@ -36,12 +40,17 @@ class HostsKeys(NamedTuple):
         while data.startswith(_ANOTHER) and len(seals) < _KEPT:
             seals.append(data[1 : 1 + _SEAL_BYTES])
             data = data[1 + _SEAL_BYTES :]
-        right = (_signature(key, purpose, data) for key in self.accepted)
-        if any(hmac.compare_digest(each, seal) for each in right for seal in seals):
+        signers = {
+            key
+            for key in self.signing
+            if any(hmac.compare_digest(_signature(key, purpose, data), seal) for seal in seals)
+        }
+        if signers.intersection(self.accepted):
             return data
         if not self.accepted:
             raise NetworkError("a rotation has retired this host's key: export to it")
-        raise NetworkError(f"{purpose} in etcd is not signed with this folder's key")
+        kind = RetiredSeal if signers else NetworkError
+        raise kind(f"{purpose} in etcd is not signed with this folder's key")
 
 
 def read_keys(layout: Layout) -> list[bytes]:
