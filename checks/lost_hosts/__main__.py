@@ -5,7 +5,6 @@ It needs etcd and about four cores. On a folder that exists, it only judges the 
 
 import argparse
 import json
-import shutil
 import subprocess
 import sys
 import time
@@ -26,7 +25,7 @@ from .site import APPS, NODES, Site, comes_true
 def record_run(site: Site, record: Record, seed: int, kinds: list[str]) -> None:
     if not comes_true(site.is_whole):
         sys.exit(command(site.first, "status").stdout)
-    shutil.copytree(site.first / "credentials", site.out / "credentials")  # Nobody rewrites these.
+    site.hand_out_credentials()
     with ExitStack() as stack:
         log, apps = stack.enter_context((site.out / "apps.log").open("w")), []
         for app in APPS:

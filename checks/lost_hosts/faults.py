@@ -13,6 +13,7 @@ from .site import NODES, SPARE, Site, comes_true, link_of, peers, send
 
 KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
 KINDS += "parts", "parts", "workers", "etcd"
+KINDS += "host_and_member", "host_in_edit", "host_in_rotation"
 
 
 class Faults:
@@ -115,6 +116,38 @@ class Faults:
             self._await_health("a take-over in an upgrade")
             self._bring_back(host)
 
+    def _host_and_member(self, node: str, _: str) -> None:
+        member = self._rng.choice(self._site.members)
+        member.process.send_signal(self._rng.choice([signal.SIGKILL, signal.SIGSTOP]))
+        host = self._lose(node)
+        self._await_take_over(node)
+        member.kill()
+        member.start()
+        self._bring_back(host)
+
+    def _host_in_edit(self, node: str, _: str) -> None:
+        """The standby lacks a new application's token, and takes the node once it has that."""
+        command(self._site.first, "app", "add", "passing", node)
+        host = self._lose(node)
+        time.sleep(5)
+        self._record.observe(
+            "H7 an unfit host takes nothing", self._site.hosts()[node] == host, node
+        )
+        self._site.export()
+        self._await_take_over(node)
+        command(self._site.first, "app", "remove", "passing")
+        self._bring_back(host)
+
+    def _host_in_rotation(self, node: str, _: str) -> None:
+        """The lost host misses the last two phases, and returns before its export."""
+        self._site.rotate("prepare")
+        host = self._lose(node)
+        self._await_take_over(node)
+        for phase in ("switch", "retire"):
+            self._site.rotate(phase, but=host)
+        self._bring_back(host)
+        self._site.export()
+
     def _two_hosts(self, node: str, peer: str) -> None:
         """Their link waits, until they are back and the nodes have returned to their disks."""
         hosts = self._lose(node), self._lose(peer)
@@ -143,8 +176,10 @@ class Faults:
 
     def _etcd(self, *_: str) -> None:
         before = self._site.hosts()
-        self._site.etcd.kill()
+        for member in self._site.members:
+            member.kill()
         time.sleep(4)
-        self._site.etcd.start()
+        for member in self._site.members:
+            member.start()
         time.sleep(3)
         self._record.observe("H5 etcd's loss moves nothing", self._site.hosts() == before, before)

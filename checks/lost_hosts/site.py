@@ -1,7 +1,9 @@
 """Four nodes on four loopback hosts and a spare, run with the commands that an operator uses."""
 
+import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -12,6 +14,7 @@ from pathlib import Path
 from checks.independent.recorder.network import ENTLINK, command
 from checks.independent.recorder.network import Layout as Described
 from entlink.lab.bench.etcd import LocalEtcd
+from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.parts import locks
 
@@ -54,24 +57,40 @@ def send(pids: list[int], number: int) -> None:
 class Site:
     def __init__(self, out: Path):
         self.out, self.first = out, out / "first"
-        self.etcd = LocalEtcd(out / "etcd")
+        ports = [*itertools.islice(free_ports(LOOPBACK), 3)]
+        self.members = [LocalEtcd(out / f"etcd{n}", (), ports[n:] + ports[:n]) for n in range(3)]
         self._ups: dict[str, subprocess.Popen] = {}
 
     def create(self, hubs: str) -> None:
         rows = (f"{a},{b},20,20,10,100000,0.0003,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
         header = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
         (self.out / "links.csv").write_text(header + "".join(rows))
-        hosts = "--hosts", ",".join(HOSTS), "--standby", SPARE, "--etcd", self.etcd.url
+        urls = [member.url for member in self.members]
+        comes_true(lambda: all(member.serves() for member in self.members))
+        hosts = "--hosts", ",".join(HOSTS), "--standby", SPARE, "--etcd", ",".join(urls)
         apps = (f"--app={app}" for app in APPS)
         self._edit("init", str(self.out / "links.csv"), "--tls", *hosts, *apps)
         with Described(self.first).editing() as network:
             network["takeover"]["rest_s"] = REST_S
         self._edit("workers", "3", *hubs)
         self._edit("processor", "set", "--decay-ms", "none", "--show-states")
-        for host in (*HOSTS, SPARE):
-            self._edit("export", host, str(self.out / host))
+        self.export()
         for host in (*HOSTS, SPARE):
             self.start(host)
+
+    def export(self, but: str = "") -> None:
+        for host in {*HOSTS, SPARE} - {but}:
+            self._edit("export", host, str(self.out / host))
+
+    def hand_out_credentials(self) -> None:
+        """The applications' copies are not rewritten when a node moves."""
+        shutil.copytree(self.first / "credentials", self.out / "credentials", dirs_exist_ok=True)
+
+    def rotate(self, phase: str, but: str = "") -> None:
+        self._edit("rotate", phase)
+        self.export(but)
+        self.hand_out_credentials()
+        time.sleep(1)
 
     def _edit(self, *words: str) -> None:
         if (result := command(self.first, *words)).returncode:
@@ -83,7 +102,8 @@ class Site:
             self._ups[host].terminate()
         for up in self._ups.values():
             up.wait()
-        self.etcd.kill()
+        for member in self.members:
+            member.kill()
 
     def start(self, host: str) -> None:
         with (self.out / f"{host}.log").open("ab") as log:

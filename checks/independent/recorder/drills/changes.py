@@ -35,13 +35,20 @@ def rotation(stage: Stage) -> None:
 
 
 def removals(stage: Stage) -> None:
-    """A removed application is shut out, and a removed link's open orders fail."""
+    """A removed application is shut out and leaves nothing. A removed link's orders fail."""
     stranger = stage.connect(stage.a, "stranger")
+    with stage.clients("stranger") as (client, receiver):
+        former = client.create(stage.a, "stranger", entlink.Terms(**STREAM | {"pairs": 20}))
+        read_both(former, receiver.receive())
     stage.change("app", "remove", "stranger")
     stage.expect(CHECK, "a removed application", stranger.ask("get_links"), "busy", "closed")
     again = stage.connect(stage.a, greet=False)
     again.send("hello", version=1, app="stranger", token=stranger.me["token"], client="again")
     stage.expect(CHECK, "its token", again.wait(), "denied")
+    stage.change("app", "add", "stranger")
+    with stage.clients("stranger") as namesakes:
+        states = [each.look_up(former.name).state for each in namesakes]
+        stage.record.observe(CHECK, states == ["unknown"] * 2, ("a namesake's look-ups", states))
     with stage.clients() as (client, _):
         order = client.create(stage.a, "probe", entlink.Terms(**STREAM | {"deadline_ms": 20_000}))
         with stage.layout.editing() as described:

@@ -1,4 +1,4 @@
-"""A real etcd of one member on loopback, for replays and tests."""
+"""A real member of etcd on loopback, for replays and tests."""
 
 import os
 import shutil
@@ -21,18 +21,27 @@ START_WITHIN_S = 60
 class LocalEtcd:
     """It ends with the thread that started it, at the latest."""
 
-    def __init__(self, folder: Path, tls_options: Sequence[str] = ()) -> None:
+    def __init__(
+        self, folder: Path, tls_options: Sequence[str] = (), peer_ports: Sequence[int] = ()
+    ) -> None:
+        """Without `peer_ports`, of which the first is its own, it is the only member."""
         if (program := shutil.which("etcd")) is None:
             raise BenchError("take-over needs etcd: on Debian, `apt install etcd-server`")
         self.data, self._log, ports = folder / "data", folder / "log", free_ports(LOOPBACK)
-        self._port, peer = next(ports), f"http://{LOOPBACK}:{next(ports)}"
+        peers = {f"m{port}": f"http://{LOOPBACK}:{port}" for port in peer_ports or [next(ports)]}
+        self._port, (name, peer) = (
+            next(p for p in ports if p not in peer_ports),
+            next(iter(peers.items())),
+        )
+        cluster = ",".join(map("=".join, peers.items()))
         self.url = f"{'https' if tls_options else 'http'}://{LOOPBACK}:{self._port}"
         self._command = [
-            *(program, f"--data-dir={self.data}", f"--initial-cluster=default={peer}"),
+            *(program, f"--data-dir={self.data}", f"--name={name}", f"--initial-cluster={cluster}"),
             *(f"--listen-client-urls={self.url}", f"--advertise-client-urls={self.url}"),
             *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}", *tls_options),
         ]
         folder.mkdir(parents=True, exist_ok=True)
+        self._is_alone = not peer_ports
         self.start()
 
     def __enter__(self) -> Self:
@@ -48,7 +57,7 @@ class LocalEtcd:
                 self._command, stdout=log, stderr=log, preexec_fn=dies_with_us, process_group=0
             )
         deadline_s = time.monotonic() + START_WITHIN_S
-        while not self._serves():
+        while self._is_alone and not self.serves():  # A member of several waits for the others.
             if self.process.poll() is not None or time.monotonic() > deadline_s:
                 self.kill()
                 raise BenchError(f"etcd has not started: {self._log.read_text()[-500:]}")
@@ -58,7 +67,7 @@ class LocalEtcd:
         self.process.kill()
         self.process.wait()
 
-    def _serves(self) -> bool:
+    def serves(self) -> bool:
         """It listens early, but reads no request until it has a leader."""
         with suppress(OSError), socket.create_connection((LOOPBACK, self._port), 1) as connection:
             with suppress(ConnectionResetError):  # With TLS, that is its answer.
