@@ -2,17 +2,22 @@
 
 import json
 import shutil
+from datetime import datetime
 from unittest.mock import Mock
+
+from cryptography import x509
 
 from entlink.cli import reload
 from entlink.runtime.config.board import Board
+from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.etcd import Etcd, Put
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Revision
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover.timers import Timers
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
-from tests.support.sites import SPARE, A, B, C
+from tests.support.sites import SPARE, A, B, C, start_etcd
 from tests.takeover.test_etcd import links_file
 from tests.takeover.test_lost_hosts import TRIANGLE, waits
 
@@ -129,3 +134,16 @@ def test_an_edit_fails_while_a_host_that_has_lost_only_etcd_serves_on(site, caps
     monkeypatch.setattr(Board, "notices", without_a)
     said = site.said(capsys, "app", "remove", "alice", status=2)
     assert f"serve as before: {A}" in said
+
+
+def test_a_given_authority_is_trusted_whatever_the_date(tmp_path, monkeypatch):
+    real = x509.CertificateBuilder.not_valid_before
+    monkeypatch.setattr(
+        x509.CertificateBuilder, "not_valid_before", lambda own, _: real(own, datetime(2200, 1, 1))
+    )
+    layout = Layout(tmp_path)
+    (ca := layout.etcd_tls_files[0]).parent.mkdir()
+    for path, text in zip((ca, tmp_path / "key"), self_signed("etcd", "127.0.0.1"), strict=True):
+        path.write_text(text)
+    with start_etcd(tmp_path / "etcd", f"--cert-file={ca}", f"--key-file={tmp_path}/key") as etcd:
+        assert Etcd(layout, [etcd.url], PATIENCE_S).get("absent") is None

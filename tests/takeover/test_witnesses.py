@@ -24,6 +24,20 @@ def test_a_host_is_taken_over_although_its_neighbour_has_restarted_cleanly(site,
     assert state_of(site, "c", earlier) == "fulfilled"
 
 
+@pytest.mark.xfail(strict=True, reason="a new supervisor cannot tell whether its disks are old")
+def test_a_host_is_taken_over_although_its_neighbours_host_has_restarted_cleanly(site):
+    def report():
+        return site.board.notices().reports[B]
+
+    await_link(site.first, "b", "c")
+    site.kill(C)
+    site.running.pop(B).close()
+    site.start(B)
+    site.lapse(C)
+    eventually(lambda: report().missing == [C] or site.latest.nodes["c"].host == SPARE)
+    assert report().whole.get("b") or site.latest.nodes["c"].host == SPARE
+
+
 def test_a_neighbour_whose_disk_is_from_an_earlier_stop_vouches_for_nothing(site):
     supervisor = site.running[B]
     supervisor.stop("b")

@@ -1,0 +1,36 @@
+# A version names its secrets
+
+**The problem.** A version of the network file reaches a host through etcd at once, and its secrets only with an export. In 0.4.0 a
+version had one fingerprint for each host. That showed that something differed, but not for which part, nor whether a secret was
+missing or withdrawn. So a standby [took a node over with retired secrets](bugs/standby-with-retired-secrets-takes-over.md), and
+[cancelled a new application's orders](bugs/standby-without-new-secrets-cancels-orders.md).
+
+Only the last option was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Demand the host's whole fingerprint. | One new token would keep every part from its standby. A restart in place would still accept retired tokens. |
+| Keep a fingerprint for each part. | It cannot tell a withdrawn secret from a missing one, and a part must serve on without the latter. |
+| Count the phases of rotations in the file and in each export. | After an interrupted phase, the count and the secrets could disagree, and a host would keep the wrong one of two. |
+| Name each secret by four bytes of its hash. | This was chosen. It adds under six bytes to the file for each secret of each part. |
+
+A host can run a part if it has every named secret. A part accepts only named ones, unless its export is at least as new as its
+version. In place of a secret that it lacks, it uses one that nobody has. 0.4.0 left the link or application out instead, which
+the node could not tell from a removal.
+
+A version that 0.4.0 has made names nothing, until the next edit. The host's fingerprint then decides for all its parts.
+
+**The cost.** A part is not taken over between an edit of its secrets and the export to its standby. It would be enough for the
+standby to have all that the lost host had. That was not built, since it rests on the lost host's last report, which may be old.
+
+## Two limits that stay
+
+**A clean restart of `entlink up` still leaves its nodes unable to vouch for their links.** The idea was to keep the supervisor's
+mark in etcd. But a host may start and serve while etcd is down, which leaves the mark as it is. If its folder is then restored from
+a copy of the clean stop, the mark fits an old disk. [The model](moves_model.py) loses a safe fact that way, without
+`NO_MARKS_IN_ETCD`. The price of a fix would be that no host starts without etcd.
+
+**A host whose folder is restored can still start while etcd is down, if no standby that it asks has heard of a move.** The idea was
+for `entlink move` to wait until those standbys have recorded the move. A part that moves to its standby needs no wait, since that
+host saves the version before it runs the part. What remains is a former standby that was down for the change. It may be gone for
+good, so the command cannot wait for it. This was reasoned out, and not built.
