@@ -58,6 +58,8 @@ class Record:
     """Each group that succeeded, with when it was ordered and when it came."""
     received: set[tuple[str, int, str]] = field(default_factory=set)
     """The group, the round and the first pair of each set that a sensor was told had counted."""
+    void: set[tuple[str, int]] = field(default_factory=set)
+    """The rounds that failed after a sensor had its set."""
     chances: list[float] = field(default_factory=list)
     refusals: Counter[str] = field(default_factory=Counter)
     others: list[tuple[float | None, bool]] = field(default_factory=list)
@@ -67,8 +69,11 @@ class Record:
 async def sense(client: entlink.AsyncClient, record: Record) -> None:
     while True:
         group = await client.receive_group()
-        record.received.add((group.name, group.round, group.blocks[0].ids[0]))
         client.release(group.blocks[0])
+        if (await client.group_outcome(group)).fulfilled:
+            record.received.add((group.name, group.round, group.blocks[0].ids[0]))
+        else:
+            record.void.add((group.name, group.round))
 
 
 async def read(client: entlink.AsyncClient, order: entlink.AsyncOrder[Any]) -> None:
@@ -180,7 +185,7 @@ def measure(row: Row, groups: int) -> str:
         f"{row.links} x {row.pairs}, {'busy' if row.is_busy else 'idle'}, {row.deadline_ms} ms: "
         f"{len(good) / groups:.1%} of {groups} (target {row.target:.0%}, "
         f"stated {sum(record.chances) / groups:.1%}), {untrue} untrue, "
-        f"{len(record.returned) - len(good) - untrue} late, "
+        f"{len(record.returned) - len(good) - untrue} late, {len(record.void)} void rounds, "
         f"good for a median {statistics.median(good or [0]):.0f} ms"
     )
     if record.refusals:

@@ -26,6 +26,7 @@ class Application:
         self.out, self.app, self.rng = out, app, Random(f"{seed}{app}")
         self.record = Record(out / "records", app)
         self.clients: dict[str, entlink.AsyncClient] = {}
+        self.heard: dict[str, int] = {}  # No call returns before its client's latest event.
         self.ids, self.tasks = map(str, itertools.count()), set()
 
     async def run(self) -> None:
@@ -71,6 +72,7 @@ class Application:
                 self.record.write("stall", since=before)
 
     def note(self, node: str, event: events.Event) -> None:
+        self.heard[node] = event.at_ns
         if not (order := getattr(event, "order", None)):
             return
         write = partial(self.record.write, node=node, peer=order.peer, order=order.name)
@@ -88,11 +90,18 @@ class Application:
                 pairs["bits"] = [*getattr(block, "outcomes", ())]
                 write("pairs", position=block.position, lost=block.lost, **pairs)
 
+    def note_return(self, node: str, blocks) -> None:
+        for block in (block for block in blocks if not block.lost):
+            pairs = {"ids": [*block.ids], "bells": [*block.bells]}
+            self.record.write("returned", node=node, at=max(block.at_ns, self.heard[node]), **pairs)
+
     async def receive(self, node: str) -> None:
         client = self.clients[node]
         while True:
             if self.app == "group":
-                self.spawn(self.use_group(node, await client.receive_group()))
+                group = await client.receive_group()
+                self.note_return(node, group.blocks)
+                self.spawn(self.use_group(node, group))
             else:
                 self.spawn(self.read(node, await client.receive()))
 
@@ -100,6 +109,7 @@ class Application:
         periods = []
         async for block in order:
             if order.terms.mode == "keep":
+                self.note_return(node, [block])
                 periods += [block.period] * (block.period is not None)
                 self.spawn(self.measure(node, block))
         await order.outcome()
@@ -137,6 +147,7 @@ class Application:
         receivers, asked, group = [(peer, self.app) for peer in peers(node)], now(), None
         try:
             group = await self.clients[node].create_group(receivers, confidence=0.3, **terms)
+            self.note_return(node, group.blocks)
             name, result = group.name, "Group"
         except (GroupFailed, *NOT_PLACED) as error:
             name, result = getattr(error, "group", None) or error.order, type(error).__name__

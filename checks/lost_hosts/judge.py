@@ -34,6 +34,7 @@ class Judge:
             first = next(iter(story.values()))[0]
             ends = name[0], next(n for n in (first["node"], first["peer"]) if n != name[0])
             self.outcome(name, story, ends, self.pairs(name, story, ends))
+        self.returns()
         self.bits()
         self.groups()
         self.waits()
@@ -129,6 +130,18 @@ class Judge:
             self.expect("O13 fulfilled means all pairs", kept == terms["pairs"], (name, kept))
         return None
 
+    def returns(self) -> None:
+        """A stored pair is delivered where a call returns it, whatever `on_event` was told."""
+        returned = set()
+        for block in self.all["returned"]:
+            for pair, bell in zip(block["ids"], block["bells"], strict=True):
+                returned.add((block["node"], pair))
+                self.good("O15 good when its call returns", pair, block["at"], 0.9, bell)
+        for block in self.all["pairs"]:
+            if block["app"] in ("sensor", "group") and not block["lost"]:
+                holds = all((block["node"], pair) in returned for pair in block["ids"])
+                self.expect("O16 delivered only by a call", holds, (block["order"], block["node"]))
+
     def bits(self) -> None:
         """All bits are along Z, so on a perfect link they differ just for the labels 2 and 3."""
         found, bells = defaultdict(dict), {}
@@ -150,17 +163,21 @@ class Judge:
         for name, state in self.states.items():
             if state == "fulfilled":
                 fulfilled[name.rpartition(".")[0]].add(name)
+        for view in self.all["group"]:
+            for leg in view["sets"].keys() - fulfilled[view["name"]]:
+                is_told = bool(self.orders[leg][view["node"], "void"])
+                self.expect("G6 a set that did not count is void", is_told, view)
         for call in self.all["call"]:
             name, hub = call["name"], call["node"]
             self.on_time("G1 a group ends in time", call, call["asked"] + call["deadline_ms"] * MS)
             if call["result"] != "Group":
-                self.expect("G2 no group, at any end", not (views[name] or fulfilled[name]), call)
+                self.expect("G2 no group, no fulfilled leg", not fulfilled[name], call)
                 continue
             whole = next(view for view in views[name] if view["node"] == hub)
-            others = [view for view in views[name] if view is not whole]
+            others = [v for v in views[name] if v is not whole and v["round"] == whole["round"]]
             holds = sorted(view["node"] for view in others) == sorted(peers(hub))
             holds &= {k: v for view in others for k, v in view["sets"].items()} == whole["sets"]
-            holds &= {view["round"] for view in others} == {whole["round"]}
+            holds &= all(view["round"] <= whole["round"] for view in views[name])
             holds &= {*map(len, whole["sets"].values())} == {call["pairs"]}
             self.expect("G3 one group, at every end", holds, views[name])
             self.expect("G4 only its legs are fulfilled", fulfilled[name] == {*whole["sets"]}, name)

@@ -15,6 +15,7 @@ from . import (
     bad_disks,
     changes,
     client_rules,
+    groups,
     lies,
     refusals,
     repeats,
@@ -36,7 +37,7 @@ def run(out: Path, prefixes: list[str], seed: int) -> None:
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS | lies.DRILLS
     rounds = [list(drills.items()) for drills in (light, rollbacks.DRILLS | repeats.DRILLS)]
-    loaded = attrition.DRILLS | sharing.DRILLS | refusals.DRILLS | standing.DRILLS
+    loaded = attrition.DRILLS | sharing.DRILLS | refusals.DRILLS | standing.DRILLS | groups.DRILLS
     loaded_jobs = list(loaded.items())
     cpus = len(os.sched_getaffinity(0))
     for jobs, at_once in *((jobs, len(jobs)) for jobs in rounds), (loaded_jobs, max(1, cpus // 2)):

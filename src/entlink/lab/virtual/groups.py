@@ -1,6 +1,7 @@
 """Runs the client library's groups in an application of the virtual cluster."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from entlink.client import events
 from entlink.client.errors import EntlinkError
@@ -13,6 +14,7 @@ from entlink.lab.virtual.player import QuirkyPlayer
 from entlink.lab.virtual.process import Process
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER
+from entlink.wire.client_messages import Ok
 
 
 class VirtualGroup:
@@ -34,6 +36,8 @@ class VirtualGroup:
         self.ended_at = self.good_until = NEVER
         self.wake_at = NEVER
         """Unlike the group's other times, this is on the application's clock."""
+        self.cancelled_while_open: list[Leg] = []
+        """The legs that had no outcome when a cancel of theirs was answered `ok`."""
         self._answers: Answers = {}
         receivers = [(peer, session.credential.app) for peer in peers]
         self.gathering = Gathering(
@@ -47,6 +51,14 @@ class VirtualGroup:
     def hear(self, event: events.Event) -> None:
         if isinstance(event, events.Answered) and event.ref in self._answers:
             self._answers[event.ref] = event.answer
+
+    def cancel_a_leg(self, operator: QuirkyPlayer) -> None:
+        def note(leg: Leg, answer: events.Answer) -> None:
+            if isinstance(answer, Ok) and not (answer.unknown or leg.is_over):
+                self.cancelled_while_open.append(leg)
+
+        if leg := next((leg for leg in self.gathering.legs if not leg.is_over), None):
+            operator.cancel_by_name(leg.name, partial(note, leg))
 
     def advance(self) -> None:
         try:

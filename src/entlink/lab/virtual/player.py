@@ -183,13 +183,15 @@ class QuirkyPlayer(Player):
         self._on_answer.clear()
         self._session.close(now, detach=detach)
 
-    def cancel_by_name(self, name: str) -> None:
+    def cancel_by_name(
+        self, name: str, on_answer: Callable[[events.Answer], object] | None = None
+    ) -> None:
         """As the receiver would, or the requester from anywhere."""
         if order := self._open.get(name):
             self.cancel(order)
         else:
             self._record(records.Cancelled(*self._about(name, self._clock())))
-            self.ask(wire.Cancel, None, order=name)
+            self.ask(wire.Cancel, on_answer, order=name)
 
     def look_up(self, name: str, on_error: Callable[[str], object] | None = None) -> None:
         asked = self._true_time(self._clock())

@@ -45,6 +45,8 @@ class CaseGroup(Struct, frozen=True):
     node: str
     peers: tuple[str, ...]
     terms: Terms
+    cancel_after_s: float | None = None
+    """An operator then cancels the first leg that is still open."""
 
 
 class Strike(Struct, frozen=True):

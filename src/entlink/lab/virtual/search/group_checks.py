@@ -35,6 +35,9 @@ def groups_are_true(cluster: Cluster) -> Iterator[Failure]:
         if group.ended_at > due and not met & {"kill_app", "pause_app", "slew"}:
             yield Failure("late_group", f"{group.gathering.name}: {group.result}")
         yield from _only_its_round_counts(group)
+        for leg in group.cancelled_while_open:
+            if leg.outcome and leg.outcome.fulfilled:
+                yield Failure("cancelled_leg_fulfilled", leg.name)
         if isinstance(group.result, Group) and not met & _SPOILS_SETS:
             this = group.result.name, group.result.round
             views = [view for view in received if (view.group.name, view.group.round) == this]

@@ -7,6 +7,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from entlink.lab.scenario import Link
 from entlink.lab.virtual.search.case import Case, CaseGroup
 from entlink.lab.virtual.search.strikes import log_uniform
 from entlink.model.orders import MAX_START_MS, Terms
@@ -43,7 +44,23 @@ def with_groups(rng: Random, case: Case) -> Case:
         before_s = round(max(at_s - rng.uniform(0, life_ms / 1000), 0), 4)
         groups.append(CaseGroup(before_s, rng.choice(apps), hub, peers, terms))
     habits = case.habits | {f"z/{app}": case.habits[f"{hub}/{app}"] for app in apps}
-    return replace(case, links=links, habits=habits, groups=tuple(groups))
+    habits = {who: replace(h, reads_legs=rng.choice((0, 0, 0.5, 1))) for who, h in habits.items()}
+    case = replace(case, links=links, habits=habits, groups=tuple(groups))
+    return _with_long_rounds(rng, case) if rng.random() < 0.5 else case
+
+
+def _with_long_rounds(rng: Random, case: Case) -> Case:
+    """A slow link keeps the other links' sets waiting through whole faults, and through cancels."""
+    hub = case.groups[0].node
+    slow = Link(hub, "y", 8, 1, 10, 100_000, rng.choice((3e-5, 1e-4)), 0.98, 60_000)
+    groups = []
+    for group in case.groups[-2:]:
+        terms = replace(group.terms, pairs=min(group.terms.pairs, 3), deadline_ms=2500)
+        terms = replace(terms, min_fidelity=0.25, confidence=0)
+        cancel_after_s = rng.choice((None, None, round(log_uniform(rng, 0.01, 1), 4)))
+        peers = *group.peers, slow.b
+        groups.append(replace(group, peers=peers, terms=terms, cancel_after_s=cancel_after_s))
+    return replace(case, links=(*case.links, slow), groups=(*case.groups, *groups))
 
 
 def _timed(rng: Random, terms: Terms) -> Terms:

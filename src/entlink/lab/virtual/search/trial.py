@@ -112,7 +112,7 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
             cluster.at(request.at_s + meddling.after_s, who.post, _meddle, who, meddling, name)
     for group in case.groups:
         hub = cluster.app(group.node, group.app)
-        cluster.at(group.at_s, hub.post, _place_group, hub, group)
+        cluster.at(group.at_s, hub.post, _place_group, cluster, hub, group)
     cluster.run(
         max([each.at_s for each in case.requests] + [g.at_s for g in case.groups], default=0)
     )
@@ -125,9 +125,12 @@ def _place(requester: ApplicationProcess, request: CaseOrder) -> None:
         requester.player.place(request.peer, request.terms, id=request.id)
 
 
-def _place_group(hub: ApplicationProcess, group: CaseGroup) -> None:
+def _place_group(cluster: Cluster, hub: ApplicationProcess, group: CaseGroup) -> None:
     if not hub.session.closed:
-        hub.group(group.peers, group.terms)
+        placed = hub.group(group.peers, group.terms)
+        if group.cancel_after_s is not None:
+            operator, at_s = cluster.operator(group.node), cluster.now_s + group.cancel_after_s
+            cluster.at(at_s, operator.post, lambda: placed.cancel_a_leg(operator.player))
 
 
 def _meddler(cluster: Cluster, request: CaseOrder, by: Meddler) -> ApplicationProcess:

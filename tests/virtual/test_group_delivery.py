@@ -1,0 +1,164 @@
+"""A group's sets are delivered only where a call returns them, and only while they exist."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.client.errors import GroupFailed
+from entlink.client.groups import handing
+from entlink.client.groups.handing import Group
+from entlink.client.leg import Leg
+from entlink.lab.audit import records
+from entlink.lab.audit.report import Doubt
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits, QuirkyPlayer
+from entlink.lab.virtual.search.draw import DRAWS
+from entlink.lab.virtual.search.group_checks import groups_are_true
+from entlink.lab.virtual.search.trial import run_case
+from entlink.lab.virtual.timing import Timing
+from entlink.node.service import choices, readers
+from entlink.node.service.waits import DiskWaits
+from entlink.wire import client_messages as wire
+from tests.support.defects import wrap
+from tests.support.groups import group_terms, run_groups, star, successes
+from tests.support.virtual import audited, link, recorded
+
+LONG = replace(group_terms(12, 8000), min_fidelity=0.8, hold_ms=50)
+
+
+def waiting_group(reads_legs=0, fast="a", **timing):
+    """The fast link's set has waited past its first T, and the slow link needs two seconds more."""
+    slow = link("h", "s", emitters=1, success_prob=4e-5, decay_ms=60_000)
+    links = [link(*sorted((fast, "h")), decay_ms=60_000), slow]
+    cluster = Cluster(links, seed=1, timing=Timing(**timing))
+    cluster.app(fast).habits = Habits(reads_legs=reads_legs)
+    group = cluster.app("h").group([fast, "s"], LONG)
+    cluster.run(0.4)
+    assert group.gathering.legs[0].waiting_set and not recorded(cluster, records.Stored, "h")
+    return cluster, group
+
+
+def result_of(cluster, group):
+    cluster.run_until(lambda: group.result is not None)
+    cluster.run(0.1)
+    audited(cluster, Doubt)
+    assert list(groups_are_true(cluster)) == []
+    return group.result
+
+
+@pytest.mark.parametrize("reads_legs", [0, 1])
+@pytest.mark.parametrize("timing", [{}, {"workers": 2}, {"steady_clients": False}], ids=str)
+def test_a_set_can_wait_for_seconds_and_through_new_sessions(reads_legs, timing):
+    cluster, group = waiting_group(reads_legs, **timing)
+    for fault in ("rekey", "a"), ("disconnect", "a"), ("disconnect", "h"), ("kill_station", "a:h"):
+        cluster.inject(*fault, for_s=0.01)
+        cluster.run(0.2)
+    assert isinstance(result_of(cluster, group), Group)
+    assert len(cluster.app("a").notebook.received) == 1 - reads_legs
+
+
+@pytest.mark.parametrize("reads_legs", [0, 1])
+@pytest.mark.parametrize(
+    "fault",
+    [("kill", "a"), ("kill", "h"), ("move_station", "a:h")],
+    ids=" ".join,
+)
+def test_a_set_that_was_reset_while_it_waited_is_never_returned(fault, reads_legs):
+    cluster, group = waiting_group(reads_legs)
+    cluster.inject(*fault, for_s=0.1)
+    assert isinstance(result_of(cluster, group), GroupFailed)
+    assert not cluster.app("a").notebook.received
+
+
+@pytest.mark.parametrize("value", [0, 1], ids=["is killed", "closes"])
+def test_a_group_fails_if_a_receiver_goes_while_its_set_waits(value):
+    cluster, group = waiting_group()
+    cluster.inject("kill_app", "a/app", for_s=0.1, value=value)
+    assert result_of(cluster, group).reason == "handover_missed"
+
+
+@pytest.mark.parametrize("reads_legs", [0, 1])
+@pytest.mark.parametrize(("fast", "node"), ["aa", "ah", "zz", "zh"])
+def test_a_leg_that_is_cancelled_while_its_set_waits_fails_at_once(fast, node, reads_legs):
+    cluster, group = waiting_group(reads_legs, fast)
+    answers, leg = [], group.gathering.legs[0]
+    operator = cluster.operator(node)
+    operator.post(operator.player.cancel_by_name, leg.name, answers.append)
+    cluster.run_until(lambda: answers, within_s=0.1)
+    assert isinstance(answers[0], wire.Ok) and str(leg.outcome) == "failed: cancelled"
+    assert isinstance(result_of(cluster, group), GroupFailed)
+
+
+@pytest.mark.parametrize("habits", [Habits(), Habits(brink=0.3), Habits(dawdle=1, dawdle_ns=10**7)])
+def test_receivers_get_no_decayed_set_however_late_they_call(habits):
+    cluster, peers = star(3, seed=2)
+    cluster.app(peers[0]).habits = habits
+    results = run_groups(cluster, peers, group_terms(8, 600), 8, pause_s=0.05)
+    audited(cluster)
+    assert list(groups_are_true(cluster)) == [] and successes(results) > 10
+
+
+def test_only_the_holder_can_choose_a_round():
+    cluster, group = waiting_group()
+    for node, peer in ("h", "a"), ("a", "h"):
+        for process in cluster.operator(node), cluster.app("a"):
+            choice = wire.Choose(group.gathering.legs[0].name, peer, now=process.now())
+            process.post(process.session.outbox.send, choice)
+    cluster.run(0.1)
+    assert not cluster.app("a").notebook.received
+
+
+def acknowledged_on_arrival(patch):
+    def announce(original, leg, now):
+        original(leg, now)
+        if leg.waiting_set and not leg.is_requester:
+            leg.take(now)
+
+    wrap(patch, Leg, "_announce_pairs", announce)
+
+
+def returned_by_a_later_call(patch):
+    kept = {}
+
+    def hand_over(original, session, *args):
+        earlier, kept[session] = kept.get(session), original(session, *args)
+        return earlier and replace(earlier, round=args[0][0].terms.round)
+
+    wrap(patch, handing, "hand_over", hand_over)
+
+
+def resets_go_unheard(patch):
+    def choose(original, leg, now, **how):
+        original(leg, now, **how)
+        leg.receive(replace(leg.waiting_set, chosen=True, deliver_by=leg.fail_at), now)
+
+    def take_at_once(original, player, event):
+        player.habits = replace(player.habits, reads_legs=1)
+        original(player, event)
+
+    for module in readers, choices:
+        patch.setattr(module, "is_called_off", lambda *_: False)
+    wrap(patch, QuirkyPlayer, "handle", take_at_once)
+    wrap(patch, Leg, "choose", choose)
+
+
+def cancels_go_unheard(patch):
+    def add(original, waits, order, connection, is_done, *more):
+        original(waits, order, connection, lambda o: o.record.ended or is_done(o), *more)
+
+    resets_go_unheard(patch)
+    wrap(patch, DiskWaits, "add", add)
+
+
+@pytest.mark.parametrize(
+    ("defect", "kind"),
+    [
+        (acknowledged_on_arrival, "false_fulfilment"),
+        (returned_by_a_later_call, "below_minimum"),
+        (resets_go_unheard, "below_claimed_bound"),
+        (cancels_go_unheard, "cancelled_leg_fulfilled"),
+    ],
+)
+def test_the_search_finds_each_way_of_delivering_too_soon(defect, kind, monkeypatch):
+    defect(monkeypatch)
+    trials = (run_case(DRAWS["groups"](seed)) for seed in range(400))
+    assert any(failure.kind == kind for trial in trials for failure in trial.failures)
