@@ -207,7 +207,9 @@ def processor(kind=(), misread=None):
             super().obey(command, now)
 
     driver = device(_operate=_operate_with_moves)
-    driver.open_processor = lambda site: Processor(_RegisterOfBits.seeded(site.node.encode()))
+    driver.open_processor = lambda site: Processor(
+        _RegisterOfBits.seeded(site.node.encode()), site.node
+    )
     return driver
 
 
