@@ -71,7 +71,7 @@ def test_code_in_the_heap_keeps_its_lines_names_and_texts():
         gather()
         assert node.Node.advance.__code__ is not loaded
         compiled = inside(node.__spec__.loader.get_code(node.__name__), "Node")
-        for name in "advance", "_may_pause", "stop":
+        for name in "advance", "_is_quiet", "stop":
             assert described(vars(node.Node)[name].__code__) == described(inside(compiled, name))
         assert node.Node.stop.__doc__.startswith("Call before")
     """)
