@@ -8,6 +8,6 @@
 
 **Fix.** The command fails if such a host answers any other's probes. It says of the rest only that they do not answer.
 
-**What is left.** The token works on that host until it reaches etcd again.
+**What is left.** The token works on that host until it reaches etcd again, or gets an export.
 
 **Test.** `test_an_edit_fails_while_a_host_that_has_lost_only_etcd_serves_on` in tests/takeover/test_etcd_faults.py.

@@ -268,3 +268,13 @@ def test_no_host_is_exported_to_a_folder_with_anothers_secrets(tmp_path, capsys)
     had = (out := export_host(layout, "10.0.0.1", tmp_path / "out")).parts_with_secrets()
     assert command(layout, "export", "10.0.0.2", out.directory) == 2
     assert "another host's secrets" in capsys.readouterr().err and out.parts_with_secrets() == had
+
+
+def test_an_earlier_file_that_names_a_removed_application_is_not_exported(layout, tmp_path, capsys):
+    earlier = layout.network_file.read_bytes()
+    changes.remove_application(layout, "bob")
+    layout.network_file.write_bytes(earlier)
+    assert command(layout, "export", "127.0.0.1", tmp_path / "out") == 2
+    assert "none for 'bob'" in capsys.readouterr().err and not (tmp_path / "out").exists()
+    changes.remove_application(layout, "bob")
+    assert command(layout, "export", "127.0.0.1", tmp_path / "out") == 0

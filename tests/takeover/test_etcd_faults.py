@@ -2,10 +2,8 @@
 
 import json
 import shutil
-from datetime import datetime
+from datetime import UTC, datetime
 from unittest.mock import Mock
-
-from cryptography import x509
 
 from entlink.cli import reload
 from entlink.runtime.config.board import Board
@@ -18,7 +16,7 @@ from entlink.runtime.takeover.timers import Timers
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C, start_etcd
-from tests.takeover.test_etcd import links_file
+from tests.takeover.test_etcd import is_admitted, links_file
 from tests.takeover.test_lost_hosts import TRIANGLE, waits
 
 
@@ -137,9 +135,8 @@ def test_an_edit_fails_while_a_host_that_has_lost_only_etcd_serves_on(site, caps
 
 
 def test_a_given_authority_is_trusted_whatever_the_date(tmp_path, monkeypatch):
-    real = x509.CertificateBuilder.not_valid_before
     monkeypatch.setattr(
-        x509.CertificateBuilder, "not_valid_before", lambda own, _: real(own, datetime(2200, 1, 1))
+        "entlink.runtime.config.certificates.VALID_FROM", datetime(2200, 1, 1, tzinfo=UTC)
     )
     layout = Layout(tmp_path)
     (ca := layout.etcd_tls_files[0]).parent.mkdir()
@@ -147,3 +144,21 @@ def test_a_given_authority_is_trusted_whatever_the_date(tmp_path, monkeypatch):
         path.write_text(text)
     with start_etcd(tmp_path / "etcd", f"--cert-file={ca}", f"--key-file={tmp_path}/key") as etcd:
         assert Etcd(layout, [etcd.url], PATIENCE_S).get("absent") is None
+
+
+def test_an_export_that_is_ahead_of_its_hosts_version_revokes_a_token_and_stops_no_node(
+    site, tmp_path
+):
+    revoked = shutil.copy(site.first.credential("a", "bob"), tmp_path)
+    site.running.pop(A).close()
+    site.running.pop(SPARE).close()
+    assert command(site.first, "app", "remove", "bob", "a") == 0
+    site.etcd.kill()
+    site.start(A)
+    eventually(
+        lambda: not command(site.layout(A), "takeover", "trust-files") and is_admitted(revoked)
+    )
+    site.export(A)
+    eventually(lambda: not is_admitted(revoked))
+    site.running[A].restart("a")
+    await_link(site.first, "a", "b")

@@ -34,11 +34,15 @@ def rotate(site, phases, *hosts):
 
 def test_a_standby_takes_a_node_only_once_it_has_a_new_applications_token(site, capsys):
     assert command(site.first, "app", "add", "carol", "b") == 0
-    assert "could not take over, as it lacks the secrets" in site.said(capsys, "status")
+    eventually(lambda: "not take over, as it lacks the secrets" in site.said(capsys, "status"))
     site.kill(B)
-    site.lapse(B)
-    site.await_reports(lambda report: report.silent == [B])
-    assert "lacks the secrets" in rules.obstacles(site.latest, site.board.notices())["b"]
+
+    def is_kept_back():
+        site.lapse(B)
+        why = rules.obstacles(site.latest, notices := site.board.notices()).get("b")
+        return notices.reports[SPARE].silent == [B] and "lacks the secrets" in (why or "")
+
+    eventually(is_kept_back)
     site.export(SPARE)
     site.await_take_over(B)
     eventually(lambda: is_admitted(site.first.credential("b", "carol")))

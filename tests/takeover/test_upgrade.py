@@ -5,6 +5,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+from entlink.runtime.config.board import Board
 from entlink.runtime.parts import control, locks
 from tests.support.cluster import eventually
 from tests.support.commands import await_link, link_state
@@ -21,14 +22,16 @@ def install(folder, release):
     (info / "METADATA").write_text(f"Metadata-Version: 2.1\nName: entlink\nVersion: {release}\n")
 
 
-def run_up(site, tmp_path, stack):
+def run_up(site, tmp_path, stack, *options):
     """Start every host again with the real command."""
     site.kill(*HOSTS)
     ups = []
     for host in HOSTS:
         command = sys.executable, "-m", "entlink", "up", "--host", host, "-d", tmp_path / host
         env = os.environ | {"PYTHONPATH": str(tmp_path / "packages" / host)}
-        ups.append(subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True))
+        ups.append(
+            subprocess.Popen([*command, *options], env=env, stdout=subprocess.PIPE, text=True)
+        )
         stack.enter_context(ups[-1])
         stack.callback(ups[-1].terminate)
     assert all(any("Ready" in line for line in up.stdout) for up in ups)
@@ -65,3 +68,25 @@ def test_a_host_that_dies_as_the_others_switch_is_taken_over(site, tmp_path):
         site.await_take_over(C)
         eventually(lambda: link_state(site.first, "b", "c") == "idle")
         assert state_of(site, "c", earlier) == "fulfilled"
+
+
+def test_all_hosts_come_back_from_an_interrupted_switch_although_their_options_are_outdated(
+    site, tmp_path, capsys, monkeypatch
+):
+    announce, interruptions = Board.announce, [KeyboardInterrupt]
+
+    def announce_and_interrupt(board, upgrade, _for_s=0):
+        announce(board, upgrade, 3600)
+        if upgrade and upgrade.switches and interruptions:
+            raise interruptions.pop()
+
+    with ExitStack() as stack:
+        ups = run_up(site, tmp_path, stack, "--app", "alice")
+        runs = {report.run for report in site.board.notices().reports.values()}
+        site.said(capsys, "app", "remove", "alice", "c", status=0)
+        monkeypatch.setattr(Board, "announce", announce_and_interrupt)
+        site.said(capsys, "upgrade", status=130)
+        assert site.board.notices().upgrade.switches
+        site.await_reports(lambda report: report.run not in runs)
+        await_link(site.first, "a", "b")
+        assert [up.poll() for up in ups] == [None] * 4

@@ -63,7 +63,8 @@ def run(args: argparse.Namespace) -> int:
         signal.signal(number, signal.default_int_handler)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, no status can be read
     started_s = time.monotonic()
-    layout = _find_or_create(args)
+    is_switching = _LAST_MARK in os.environ  # The network may have changed since the first start.
+    layout = layout_of(args) if is_switching else _find_or_create(args)
     baton = Baton(os.environ.pop(_LAST_MARK, ""), new_mark())
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})  # until it can be passed on
     try:

@@ -56,7 +56,8 @@ def run(args: argparse.Namespace) -> int:
         if args.dry_run:
             return 0
         began_s = time.monotonic()
-        board.announce(Upgrade(upgrade.id, switches=True), lasts_s)
+        afterwards = Upgrade(upgrade.id, switches=True)  # Once one host may have heard, all must.
+        board.announce(afterwards, lasts_s)
         _await_all(
             board,
             hosts,
@@ -64,7 +65,6 @@ def run(args: argparse.Namespace) -> int:
             args.timeout,
             "these hosts have not restarted:",
         )
-        afterwards = Upgrade(upgrade.id, switches=True)
     finally:
         with suppress(EtcdDown):
             board.announce(afterwards, _STARTING_S)

@@ -7,7 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from entlink.runtime.config import files, generations, incarnations, publishing, upkeep
-from entlink.runtime.config.keyring import load_keyring
+from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -32,11 +32,25 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
             network, published = publishing.publish(layout)
         else:
             upkeep.follow_addresses(layout, network)
+        _check_secrets(layout, network)
         generations.make_removals_final(layout)
         for host, directory in directories.items():
             _export_secrets(layout, network, host, directory)
             data = published or layout.network_file.read_bytes()
             files.write(Layout(directory).network_file, data, files.PUBLIC)
+
+
+def _check_secrets(layout: Layout, network: Network) -> None:
+    """A file that was edited by hand, or put back, can name what has no secrets."""
+    for node in sorted(network.nodes.keys() & layout.parts_with_secrets()):
+        if layout.is_for(network.nodes[node].host):
+            keyring = load_keyring(layout, node)
+            try:
+                node_config(network, node, keyring)
+            except NetworkError as error:
+                raise NetworkError(
+                    f"nothing was exported, as {error} Remove that, and add it again if you need it"
+                ) from None
 
 
 def _export_secrets(layout: Layout, network: Network, host: str, directory: Path) -> None:

@@ -27,6 +27,7 @@ class Custody:
         """The fingerprint of those that it has."""
         self.lacks: list[str] = []
         self._file_stamp = -1
+        self._has_news = False
         self._secrets_stamps: dict[Path, int] = {}
         if self.is_confirmed:  # An earlier warden of this supervisor has died.
             self.version = Version.parse(self._memory.read(), "the supervisor's version")
@@ -40,6 +41,11 @@ class Custody:
         """Whether the parts may run with the version."""
         return not self._layout.awaits_version
 
+    @property
+    def _has_all_secrets(self) -> bool:
+        entry = self.version.network.hosts.get(self._host)
+        return entry is not None and entry.secrets == self.secrets
+
     def adopt(self, version: Version) -> None:
         assert version.revision.descends_from(self.version.revision)
         self._carry_holds(version)
@@ -52,12 +58,16 @@ class Custody:
 
     def tend(self) -> None:
         """Follow what an operator has copied into the folder."""
-        if any(files.stamp(path) != stamp for path, stamp in self._secrets_stamps.items()):
-            had, entry = self.secrets, self.version.network.hosts.get(self._host)
+        is_copying = any(files.stamp(path) != at for path, at in self._secrets_stamps.items())
+        if is_copying:
+            had = self.secrets
             self._check_secrets()
-            if entry and had != self.secrets == entry.secrets:  # The copy is complete.
-                log.info("has its new secrets")
-                self._signal_supervisor(control.RELOAD)
+            self._has_news |= had != self.secrets
+        # A copy is complete if it fits the version. One for another version is, once it has paused.
+        if self._has_news and (self._has_all_secrets or not is_copying):
+            log.info("has its new secrets")
+            self._has_news = False
+            self._signal_supervisor(control.RELOAD)
         if self.is_confirmed and files.stamp(self._layout.network_file) != self._file_stamp:
             self._save(self.version)
 
@@ -103,8 +113,9 @@ class Custody:
         with suppress(NetworkError):
             keys = hosts_keys.read_keys(layout)
         self.secrets = versions.fingerprint(network, self._host, keyrings, keys)
-        has_all = (entry := network.hosts.get(self._host)) and entry.secrets == self.secrets
-        complete = {*held} if has_all else secret_marks.complete_parts(network, keyrings)
+        complete = (
+            {*held} if self._has_all_secrets else secret_marks.complete_parts(network, keyrings)
+        )
         self.lacks = [part for part in held if part not in complete]
 
 
