@@ -17,4 +17,7 @@ have had those pairs. The end with the earlier backup reports them as lost.
 **What stays.** An application that reads the order while its node's disk is empty is told that those pairs are lost, and the
 other that they are void. That cannot be taken back, so `restore` still fails and names the order.
 
+No node can do better. Take two runs that are the same until the application reads, and let a backup be restored later in only one. In the other, the contract has the node report those pairs as lost, and it cannot
+wait for ever. So it reports them in both. To hand them over afterwards would report a pair twice, and would give one end key material that the other has discarded as void.
+
 **Test.** `test_ends_get_back_the_outcomes_that_only_the_later_backup_has` and the next two in tests/virtual/test_restores.py.

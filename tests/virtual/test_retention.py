@@ -44,7 +44,20 @@ def test_a_pause_does_not_use_up_the_time_for_unsaved_outcomes(paused):
     assert not cluster.nodes["b"].node._links.get("a:b").end.book.open
 
 
-def test_nor_the_time_of_a_finished_order():
+def test_outcomes_that_are_given_up_leave_the_disk_while_the_other_application_is_paused():
+    cluster = Cluster([FAST], retention_s=5)
+    reader = idle_reader(cluster)
+    order = acknowledged(cluster, "a", "b", key(1000, 3000))
+    cluster.inject("pause_app", "a", for_s=1000)
+    cluster.run(4)
+    secret = bytes(outcomes(reader)["outcomes"])
+    assert len(secret) > 50 and on_disk(cluster, "b", secret)
+    reader.close()
+    cluster.run(40 + 65)
+    assert look_up(cluster, "b", order.name).lost and not on_disk(cluster, "b", secret)
+
+
+def test_a_pause_does_not_use_up_the_time_of_a_finished_order():
     cluster = Cluster([FAST], retention_s=80)
     order = fulfil(cluster)
     cluster.run(65)  # for the checkpoint that archives it

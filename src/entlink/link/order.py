@@ -247,11 +247,15 @@ class LinkOrder(Struct, eq=False):
         self.outcomes = {at: kept for at, kept in self.outcomes.items() if at <= stamp}
 
     def erase_acknowledged_outcomes(self) -> None:
-        """The acknowledged part of a batch becomes zeros, as it is never sent again."""
+        """The acknowledged part of a batch becomes zeros, as it is never sent again.
+
+        Batches that this end has given up are erased too.
+        """
         through = self.cursor.through
+        needed_from = max(through, self.record.notes.voided_through[self.side])
         outcomes, self.outcomes = self.outcomes, {}
         for commit in self.record.commits:
-            if commit.end > through and (kept := outcomes.get(commit.stamp)):
+            if commit.end > needed_from and (kept := outcomes.get(commit.stamp)):
                 if (done := through - commit.position) > 0:
                     bases, bits = (bytes(done) + each[done:] for each in (kept.bases, kept.bits))
                     kept = SavedOutcomes(kept.name, kept.stamp, bases, bits)

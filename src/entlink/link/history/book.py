@@ -41,6 +41,7 @@ from entlink.wire.records import (
     Forgotten,
     Found,
     Marks,
+    Noted,
     OrderArchived,
     OrderOpened,
     Record,
@@ -300,7 +301,7 @@ class Book(metaclass=Slotted):
             rules.apply(order.record, change)
             if order.is_ordinary and not rules.is_usual(order.record, change):
                 order.deviate()
-            if order.outcomes and isinstance(change, Acked):
+            if order.outcomes and isinstance(change, Acked | Noted):
                 order.erase_acknowledged_outcomes()
             return order
         if filed := self.filed(change.name):
