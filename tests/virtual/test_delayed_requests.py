@@ -2,8 +2,10 @@
 
 import pytest
 
+from entlink.wire import client_messages as wire
+from tests.support.disks import acknowledged
 from tests.support.raw_client import RawClient
-from tests.support.virtual import ONE_PAIR, run_to_end
+from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.virtual.test_hub_as_one_node import ANY_NODE, node_of
 from tests.virtual.test_stalled_workers import worker
 from tests.virtual.test_workers import HUB, client_at, how
@@ -14,6 +16,42 @@ def running(cluster, app, name):
     client.answer_pings()
     cluster.run(0.01)
     return client
+
+
+def take_over(client, order):
+    return client.line("resume", order=order.name, peer="a", through=0, take_over=True, claim=1)
+
+
+def reader_of(cluster, order):
+    links = (core.links.by_peer.get("a") for core in cluster.nodes[HUB].cores)
+    link = next(filter(None, links))
+    reader = link.readers.connection_of(link.end.book.open[order.name])
+    return reader and reader.client
+
+
+@ANY_NODE
+@pytest.mark.parametrize("ends", [(HUB, "a"), ("a", HUB)], ids=["requester", "receiver"])
+@pytest.mark.parametrize("then", ["waits", "lets_go", "hangs_up"])
+def test_a_late_take_over_leaves_the_order_with_the_later_client(workers, ends, then):
+    """If the client gives up, even its `hello` is late, so the node cannot date its lines."""
+    cluster = node_of(workers)
+    order, token = acknowledged(cluster, *ends, key(4000)), cluster.app(HUB).credential.token
+    first = running(cluster, "app" if then == "waits" else None, "first")
+    hello = first.line("hello", version=wire.VERSION, app="app", token=token, client="first")
+    late = hello * (then != "waits") + take_over(first, order)
+    late += first.line("let_go", order=order.name, peer="a") * (then == "lets_go")
+    second = running(cluster, "app", "second")
+    assert second.answer_to(take_over(second, order))["holding"]
+    first.write(late)
+    if then == "hangs_up":
+        first.close()
+        first._pongs = False
+    cluster.run(0.2)
+    assert reader_of(cluster, order) == "second"
+    told = [(each.get("holding"), each["attended"]) for each in first.of_type("status")]
+    assert told == [(None, True)] * (then == "waits")
+    if then != "hangs_up":
+        assert first.answer_to(take_over(first, order))["holding"]
 
 
 @ANY_NODE

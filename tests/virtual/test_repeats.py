@@ -174,6 +174,7 @@ def test_every_claim_is_answered_and_one_client_ends_up_the_holder(ends, rivals)
     clients = []
     for name in ("heir", *rivals):
         clients.append(client := ends.client(name))
+        client.answer_pings()
         client.write(ends.resumption(client, take_over=name != "holder"))
         ends.cluster.run(0.02)
     ends.cluster.run(1)

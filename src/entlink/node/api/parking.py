@@ -37,10 +37,13 @@ class _Parked(NamedTuple):
     """Whether its answer would rest on the order's absence, which the peer must confirm."""
     pong_by: int = 0
     """Until then it waits for a fresh reading of its client's clock."""
+    pongs: int = 0
+    """It waits until its connection has sent so many."""
 
     def awaits_pong(self, now: int) -> bool:
         clock = self.connection.clock
-        return now < self.pong_by and clock.is_pinged and clock.doubt_ns > 0
+        is_in_doubt = now < self.pong_by and clock.is_pinged and clock.doubt_ns > 0
+        return is_in_doubt or self.connection.pongs < self.pongs
 
 
 class _Outlook(NamedTuple):
@@ -138,7 +141,23 @@ class Parking:
             order = end.book.open.get(name)
             if order and (order.app == connection.app or self._is_operator(connection)):
                 order.is_unwanted = True
+        if type(request) is client.LetGo and (queue := self.orders.get(end)):
+            for parked in queue.take(name, connection):
+                if not (type(parked.request) is client.Resume and parked.request.take_over):
+                    queue.add(name, parked)  # The client has given up only its take-overs.
         self._add(name, end, _Parked(connection, request, _size(request), arrived, False))
+
+    def await_client(
+        self, end: End, connection: ClientConnection, request: client.Resume, arrived: int, now: int
+    ) -> bool:
+        """Keep a request until a later `pong` shows that its client has not given it up.
+
+        Returns whether it is kept.
+        """
+        if is_kept := connection.pongs < (pongs := connection.roll_call(arrived, now)):
+            parked = _Parked(connection, request, _size(request), arrived, False, pongs=pongs)
+            self._add(request.order, end, parked)
+        return is_kept
 
     def await_word(
         self, end: End, connection: ClientConnection, request: _AboutAnOrder, arrived: int, now: int

@@ -247,6 +247,9 @@ class Requests:
             # The answer would be `unknown`, but it may be this node that is out of date.
             self._parking.await_word(link.end, connection, request, arrived, now)
             return
+        may_displace = link.claims.may_displace(order, connection, request)
+        if may_displace and self._parking.await_client(link.end, connection, request, arrived, now):
+            return
         holds = request.take_over or order.record.holder.client == connection.client
         if request.deadline is not None and order.side == REQUESTER and holds:
             is_guess = order.expires is None or order.uncertainty_ns
@@ -254,7 +257,8 @@ class Requests:
             if is_guess and self._parking.await_pong(*asked, arrived, now):
                 return
             link.restate(order, request.deadline, connection.clock, now)
-        link.claims.resume(order, Claim(connection, request), now)
+        claim = Claim(connection, request, connection.made_by(request, arrived))
+        link.claims.resume(order, claim, now)
 
     def _find(
         self,

@@ -26,6 +26,8 @@ from entlink.wire.records import RECEIVER, REQUESTER
 class Claim:
     connection: ClientConnection
     request: Resume
+    made_by: int
+    """When the client made it, at the latest."""
     place: Seating = Seating.WAIT
     is_wanted: bool = True
     """If this is false, the client has let go, but the lead may yet make it the holder."""
@@ -54,6 +56,14 @@ class Claims:
         self._holders = holders
         self._progress = progress
 
+    def may_displace(self, order: LinkOrder, connection: ClientConnection, request: Resume) -> bool:
+        """Whether it takes the order from a client that may have come after it was sent."""
+        if not request.take_over or request.if_abandoned:
+            return False
+        if claim := self.pending.get(order.name):
+            return claim.client != connection.client
+        return seat.may_have_later_client(connection.client, order)
+
     def resume(self, order: LinkOrder, claim: Claim, now: int) -> None:
         end, connection, request = self._end, claim.connection, claim.request
         order.deviate()
@@ -64,9 +74,12 @@ class Claims:
             line = {who: each for who, each in waiting.items() if not each.connection.closed}
             self._in_line[order.name] = line | {claim.client: claim}
             return
-        if request.if_abandoned and not (is_repeat or connection.closed):
+        if (request.if_abandoned or request.take_over) and not (is_repeat or connection.closed):
             found = self._holders.status(order, now)
-            if not seat.may_be_replaced(claim.client, request.gone, order, found):
+            if seat.is_overtaken(claim.client, claim.made_by, order, found) or (
+                request.if_abandoned
+                and not seat.may_be_replaced(claim.client, request.gone, order, found)
+            ):
                 claim.answer(found)
                 return
         if statements.knows_more(end.link, claim.client, request, order):
@@ -181,6 +194,8 @@ class Claims:
         if place is Seating.WAIT:
             self.pending[order.name] = claim
             return
+        if request.take_over:
+            order.claimed_at = claim.made_by
         if place is Seating.TAKE_OVER and not order.record.ended:  # The cursor below may seal it.
             end.role.tell(TakeOver(order.name, claim.client, request.lifeline), now)
         order = self._progress.acknowledge(order, connection, request, now, displaces=True)

@@ -15,6 +15,9 @@ the outcome. The client that placed the order is also its *holder*, which decide
 The record keeps each end's last seat, and the holder's, as a `Seat`. A client *gives up* its seat
 by `let_go`, which `LinkOrder.is_released` shows.
 
+A take-over can be late. It loses to one that was made after it, and displaces no successor until
+its client has shown that it still wants the order.
+
 `place_for` answers a client that asks by `resume`, and `offered_at` says when a receiving client
 gets an order unasked. Nothing here changes anything: `Claims` and `Receiving` act on the answers.
 """
@@ -112,6 +115,17 @@ def offered_at(seat: Seat, order: LinkOrder, listening_since: int, *, is_newcome
     if order.left_at:
         return order.left_at + RECONNECT_GRACE_NS
     return listening_since + VERDICT_GRACE_NS
+
+
+def may_have_later_client(client: str, order: LinkOrder) -> bool:
+    """Whether the seat's client may have come after this one asked. Its first client cannot."""
+    return bool(order.seat.generation or order.claimed_at) and order.seat.client != client
+
+
+def is_overtaken(client: str, made_by: int, order: LinkOrder, status: Status) -> bool:
+    """Whether another client has the order, by a take-over that was made after this client's."""
+    is_wanted = status.attended or (status.state == "running" and not order.is_released)
+    return is_wanted and made_by < order.claimed_at and order.seat.client != client
 
 
 def is_abandoned(client: str, gone: str, order: LinkOrder, status: Status) -> bool:
