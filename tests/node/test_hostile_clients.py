@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.hostile import Hostile
@@ -15,10 +16,10 @@ REQUESTS = 300
 PAIRS = 300
 
 
-def misbehave(seed, damage):
+def misbehave(seed, damage, workers):
     """`rogue` at both ends sends hostile requests, while `app` runs a key order between them."""
     rng = Random(seed)
-    cluster = Cluster([link()], ("app", "rogue"), seed=seed)
+    cluster = Cluster([link()], ("app", "rogue"), seed=seed, timing=Timing(workers=workers))
     for node in "ab":
         cluster.app(node, "rogue").kill()
     order = cluster.app("a").order("b", key(PAIRS))
@@ -52,9 +53,9 @@ def misbehave(seed, damage):
 
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("damage", [0, 0.5])
-@pytest.mark.parametrize("seed", range(16))
-def test_no_request_crashes_a_node_or_disturbs_another_application(seed, damage):
-    cluster, order = misbehave(seed, damage)
+@pytest.mark.parametrize(("seed", "workers"), [(seed, 1 if seed < 16 else 3) for seed in range(20)])
+def test_no_request_crashes_a_node_or_disturbs_another_application(seed, workers, damage):
+    cluster, order = misbehave(seed, damage, workers)
     assert run_to_end(cluster, order) == ["fulfilled"]
     assert len(delivered(cluster, "a", order)) >= PAIRS
     for node, peer in ("ab", "ba"):

@@ -4,11 +4,13 @@ import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
+from entlink.node.api import reports
 from tests.support.processors import PERFECT, Programmer, op
 from tests.support.raw_client import RawClient
+from tests.support.twins import Script
 from tests.support.virtual import link
 from tests.virtual.test_programs import stored
-from tests.virtual.test_workers import HUB
+from tests.virtual.test_workers import HUB, how, order
 
 ANY_NODE = pytest.mark.parametrize("workers", [1, 3])
 
@@ -45,3 +47,32 @@ def test_requests_with_one_ref_each_get_their_own_answer(workers):
     answers = sorted(event["type"] for event in client.events if event.get("ref") == 1)
     assert answers == ["error", "links", "status", "status"]
     assert [each["peer"] for each in client.of_type("links")[0]["links"]] == ["a", "z"]
+
+
+@ANY_NODE
+@pytest.mark.parametrize(("kind", "fields"), [("cancel", {"ref": 1}), ("ack", {"through": 10})])
+def test_a_request_that_names_a_peer_changes_no_order_on_another_link(workers, kind, fields):
+    client = RawClient(cluster := node_of(workers), HUB, "raw")
+    client.write(order(client, "a"))
+    cluster.run(1)
+    for peer in "za":
+        client.send(kind, order="m/raw/o", peer=peer, **fields)
+        cluster.run(0.2)
+        assert bool(client.of_type("ended") + client.of_type("complete")) == (peer == "a")
+
+
+@ANY_NODE
+def test_an_error_in_a_request_that_only_reads_closes_only_its_connection(workers, monkeypatch):
+    cluster = node_of(workers)
+    unlucky, other = (RawClient(cluster, HUB, "raw", name) for name in ("unlucky", "other"))
+    monkeypatch.setattr(reports, "neighbour", lambda *_: [][0])
+    assert unlucky.answer_to(unlucky.line("get_links", ref=1))["code"] == "busy"
+    assert how(other.answer_to(order(other, "a"))) == "acknowledged" and unlucky.closed
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_requests_get_the_same_answers(seed):
+    plain, hub = (Script(node_of(workers, seed), seed) for workers in (1, 2 + seed % 2))
+    for _ in range(100):
+        (requests, expected), (_, heard) = plain.step(), hub.step()
+        assert heard == expected, requests

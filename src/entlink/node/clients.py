@@ -116,7 +116,7 @@ class Clients(metaclass=Slotted):
         connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
-        if stale := clients.get(hello.client):
+        if stale := clients.pop(hello.client, None):
             stale.reject(_REPLACED)
         clients[hello.client] = connection
         retention_ms = self.config.retention_s * 1000.0

@@ -9,6 +9,7 @@ from entlink.link import knowledge
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
+from entlink.node.api.look_up import if_meant
 from entlink.node.api.parking import held_order
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -54,7 +55,7 @@ def answer_cancel(
     A node with an old network file may not know of every link, so it says whom it has asked.
     """
     name, ref = request.order, request.ref
-    named = refused_on(links, name)
+    named = refused_on(links, request)
     refusal = named.tally.refusal_of(name) if named else None
     if refusal and connection.is_first_with(name, refusal.submitted):
         connection.send(Ok(ref))
@@ -99,8 +100,9 @@ def made_no_order(
     return not (is_admitted or link.placing.is_asking(name, connection.client, submitted))
 
 
-def refused_on(links: NodeLinks, name: str) -> ServedLink | None:
-    return next((link for link in links if link.tally.refusal_of(name)), None)
+def refused_on(links: NodeLinks, request: Cancel) -> ServedLink | None:
+    meant = (link for link in links if if_meant(link, request))
+    return next((link for link in meant if link.tally.refusal_of(request.order)), None)
 
 
 def unasked(peers: list[str], ref: int) -> Error:

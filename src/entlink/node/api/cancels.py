@@ -5,7 +5,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.node.api.absences import answer_cancel, is_about, refused_on, unasked
-from entlink.node.api.look_up import link_for
+from entlink.node.api.look_up import if_meant, link_for
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
@@ -27,8 +27,8 @@ def handle(
     is_operator = clients.is_operator(connection)
     link = link_for(links, connection, request)
     if link is None and (is_own or is_operator):
-        link = links.asked_on(name) or refused_on(links, name)
-    incoming_on = links.to(origin_of(name))
+        link = if_meant(links.asked_on(name), request) or refused_on(links, request)
+    incoming_on = if_meant(links.to(origin_of(name)), request)
     if link is None and incoming_on and not incoming_on.end.replica.caught_up:
         link = incoming_on  # This disk may have lost the order.
     if link and knowledge.must_wait(link.end, name):

@@ -25,12 +25,8 @@ def link_of(
     name = request.order
     if name in connection.reading:
         return links.use(connection.reading[name])
-    if not isinstance(request, Ack) and request.peer:
-        link = links.to(request.peer)
-        if link and (knowledge.must_wait(link.end, name) or link.end.book.has(name)):
-            return link
-        if link and link.end.book.may_lack(name):
-            return link
+    if not isinstance(request, Ack) and (link := _named_link(links, request)):
+        return link
     return links.of_order(name)
 
 
@@ -39,9 +35,23 @@ def link_for(
 ) -> ServedLink | None:
     """The link for which the connection's earlier requests on the order wait, or its own."""
     may_wait = links.parking.orders and request.order not in connection.reading
-    if may_wait and (end := links.parking.end_of(request.order, connection)):
-        return links.use(end.link)
-    return link_of(links, connection, request)
+    end = links.parking.end_of(request.order, connection) if may_wait else None
+    link = links.use(end.link) if end else link_of(links, connection, request)
+    return if_meant(link, request) or (link and _named_link(links, request))
+
+
+def if_meant(link: ServedLink | None, request: Ack | Cancel) -> ServedLink | None:
+    """A request that names a `peer` changes no order on another link."""
+    return link if link and request.peer in (None, link.end.config.peer) else None
+
+
+def _named_link(links: NodeLinks, request: Ack | Cancel | LookUp) -> ServedLink | None:
+    """The link to the request's `peer`, if that may have the order."""
+    if not (request.peer and (link := links.to(request.peer))):
+        return None
+    name, book = request.order, link.end.book
+    may_have = knowledge.must_wait(link.end, name) or book.has(name) or book.may_lack(name)
+    return link if may_have else None
 
 
 def answer_look_up(

@@ -1,6 +1,6 @@
 """Checks each request of a client, and takes it to the link that it concerns."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from entlink.link import knowledge
@@ -55,10 +55,10 @@ class Requests:
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
-            client.LookUp: partial(answer_look_up, links, clients),
-            client.GetOrders: self._get_orders,
-            client.GetLinks: self._get_links,
-            client.Inspect: console.handle,
+            client.LookUp: _contained(partial(answer_look_up, links, clients)),
+            client.GetOrders: _contained(self._get_orders),
+            client.GetLinks: _contained(self._get_links),
+            client.Inspect: _contained(console.handle),
             client.GetUsage: console.handle,
             client.Drain: console.handle,
             client.Hello: _refuse_hello,
@@ -208,7 +208,7 @@ class Requests:
     def _ack(
         self, connection: ClientConnection, request: client.Ack, now: int, arrived: int = 0
     ) -> None:
-        if name_of_link := connection.reading.get(request.order):
+        if not request.peer and (name_of_link := connection.reading.get(request.order)):
             link = self._links.use(name_of_link)
         else:
             link = link_for(self._links, connection, request)
@@ -375,6 +375,18 @@ class Requests:
         else:
             key = connection.app, connection.client, ref
             link.end.operations.operate(key, request, connection.send, now)
+
+
+def _contained(handler: Callable[..., None]) -> Callable[..., None]:
+    """A request that only reads leaves nothing half changed, so its failure spares the node."""
+
+    def handle(connection: ClientConnection, request: client.Request, now: int) -> None:
+        try:
+            handler(connection, request, now)
+        except Exception:
+            connection.fail()
+
+    return handle
 
 
 def _is_offered(link: ServedLink, connection: ClientConnection, order: LinkOrder) -> bool:

@@ -118,8 +118,12 @@ def offered_at(seat: Seat, order: LinkOrder, listening_since: int, *, is_newcome
 
 
 def may_have_later_client(client: str, order: LinkOrder) -> bool:
-    """Whether the seat's client may have come after this one asked. Its first client cannot."""
-    return bool(order.seat.generation or order.claimed_at) and order.seat.client != client
+    """Whether the seat's client may have come after this one asked.
+
+    Neither the order's first client can have, nor one that this process has never seen.
+    """
+    has_seen_successor = order.seat.generation and (order.attended or order.left_at)
+    return bool(has_seen_successor or order.claimed_at) and order.seat.client != client
 
 
 def is_overtaken(client: str, made_by: int, order: LinkOrder, status: Status) -> bool:

@@ -41,7 +41,7 @@ class Routes:
     def workers_for(self, request: client.Request) -> Collection[int]:
         division = self._division
         match request:
-            case client.Order(_, peer):
+            case client.Order(_, peer) | client.Ack(peer=str(peer)) | client.Cancel(peer=str(peer)):
                 return (self._of_peer(peer),)
             case client.Ack(name) | client.Cancel(name) | client.LookUp(name) if (
                 origin := origin_of(name)

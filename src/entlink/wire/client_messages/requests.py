@@ -126,7 +126,7 @@ class Ack(_Request, omit_defaults=True):
     opened: Count = 0
     """If given, it is ignored for any other order of this name."""
     peer: Name | None = None
-    """If given, `sync` can say that the node has no link to this peer."""
+    """If given, it counts only on that link, and `sync` can say that the node has no such link."""
 
 
 class Resume(_Request, omit_defaults=True):
@@ -215,7 +215,7 @@ class Cancel(_Question, omit_defaults=True):
     gone: Lifeline = ""
     """As in `resume`."""
     peer: Name | None = None
-    """As in `look_up`."""
+    """If given, no order on another link is cancelled."""
     opened: Count = 0
     """If given, no other order of this name is cancelled."""
 
