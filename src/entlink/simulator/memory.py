@@ -149,6 +149,7 @@ class Memory:
         x, y, z = axis = werner.axis_of(action.basis, frame)
         bit = int(self._random.random() >= self._chance_of_zero(action.half, end, axis, now))
         half.found_along = (-x, -y, -z) if bit else axis
+        self._truth.half_measured(end, self.pairs[action.half].born, bit, now)
         self.release(end, [action.half], True, now)
         return bit
 

@@ -61,6 +61,11 @@ class TruthWriter:
             t, node = self._host_time(now), self._ends[end]
             self._unwritten.append(records.HalvesEnded(t, self._link, node, born, by_application))
 
+    def half_measured(self, end: int, born: int, bit: int, now: int) -> None:
+        if self._write and born:
+            t, node = self._host_time(now), self._ends[end]
+            self._unwritten.append(records.HalfMeasured(t, self._link, node, born, bit))
+
     def measured(self, batch: ClosedBatch, prefix: str, seq: int) -> None:
         if self._write:
             t, until = self._host_time(batch.first_at), self._host_time(batch.last_at)

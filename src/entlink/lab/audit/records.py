@@ -62,6 +62,42 @@ class Fault(_Record):
     value: float = 0.0
 
 
+class Arrived(_Record):
+    """A moved node's successor started, and its neighbours learnt of that, from `t` to `until`."""
+
+    t: Nanoseconds
+    until: Nanoseconds
+    node: str
+
+
+class Timed(_Record):
+    """How slow the machine of these nodes is, as timed from outside them. No name means all."""
+
+    t: Nanoseconds
+    sync_ns: Nanoseconds
+    wait_ns: Nanoseconds = 0
+    """How long a process that woke had to wait for a CPU, on average."""
+    nodes: tuple[str, ...] = ()
+
+
+class CpuLoad(_Record):
+    """How full the CPUs of these nodes were, as measured from outside them. No name means all."""
+
+    t: Nanoseconds
+    until: Nanoseconds
+    share: float
+    nodes: tuple[str, ...] = ()
+
+
+class Configured(_Record):
+    """What the operator has set for all nodes. Without it, they forget and spoil nothing."""
+
+    t: Nanoseconds
+    retention_s: float | None = None
+    processor_decay_ms: float | None = None
+    gate_error: float = 0.0
+
+
 class Sharing(_Record):
     """A node's settings from `t` on, if they are not the defaults. `weights` is by application."""
 
@@ -217,6 +253,19 @@ class Released(_AboutOrder):
     count: int
 
 
+class Read(_AboutOrder):
+    """The application measured its half of a stored pair, and was told `bit` at `t`.
+
+    What both ends did to their halves before must leave the parity in this basis as it was.
+    """
+
+    pair: str
+    basis: Literal["x", "z"]
+    bit: Annotated[int, Meta(ge=0, le=1)]
+    gates: int = 0
+    """How many a program applied to it in the node's processor."""
+
+
 class Cursor(_AboutOrder):
     """The application has saved the pairs before position `through`, counting lost ones."""
 
@@ -258,11 +307,11 @@ class LookedUp(_AboutOrder):
 Batch = Stored | Measured | Lost
 OrderRecord = (
     Submitted | Refused | Acknowledged | Incoming | Stored | Measured | Lost | Void | Released
-    | Cursor | Resumed | Cancelled | Outcome | LookedUp | Missed
+    | Cursor | Resumed | Cancelled | Outcome | LookedUp | Missed | Read
 )  # fmt: skip
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading
-    | Sharing | OrderRecord
+    | Arrived | Timed | CpuLoad | Configured | Sharing | OrderRecord
 )  # fmt: skip
 
 
@@ -310,6 +359,16 @@ class HalvesEnded(_Record):
     by_application: bool
 
 
+class HalfMeasured(_Record):
+    """The memory at `node` measured its half of the pair that was born at this time."""
+
+    t: Nanoseconds
+    link: str
+    node: str
+    born: int
+    bit: Annotated[int, Meta(ge=0, le=1)]
+
+
 class MeasuredBatch(_Record):
     """Pairs attempted from `t` to `until`, and measured at once. `a` is the lower-named end."""
 
@@ -345,4 +404,4 @@ class Closed(_Record):
     link: str
 
 
-TruthRecord = Header | Born | Attempted | HalvesEnded | MeasuredBatch | Down | Closed
+TruthRecord = Header | Born | Attempted | HalvesEnded | HalfMeasured | MeasuredBatch | Down | Closed

@@ -43,6 +43,7 @@ from entlink.wire import client_messages as wire
 READY_WITHIN_NS = 10 * SECOND
 READY_POLL_NS = 10 * MS
 CLOCK_NAME = "virtual"
+TIMED_SYNCS = 9
 
 
 class ClusterNotReady(Exception):
@@ -102,6 +103,8 @@ class Cluster:
         self._start()
         loop.run_until(warm_up_ns)
         self.start_ns = self.faults.start_ns = loop.now
+        gate_error = float(max(processor.one_qubit_error, processor.two_qubit_error))
+        self.history.append(records.Configured(0, retention_s, processor.decay_ms, gate_error))
         self.history.append(records.RunStarted(loop.now))
 
     @property
@@ -198,6 +201,7 @@ class Cluster:
             application.post(lambda a=application: a.player.cancel_open())
         self.run(settle_s)
         self.history += [each for node in self.nodes.values() for each in node.sharing[1:]]
+        self.history += self._gauge()
         self.history.append(records.RunEnded(self.loop.now))
 
     def close(self) -> None:
@@ -211,6 +215,14 @@ class Cluster:
         # Through JSON, so that the audit sees exactly what it would read from a file.
         history = json.decode(json.encode(self.history), type=list[HistoryRecord])
         return audit(history, self.truth, links_of(Scenario([*self.links.values()])))
+
+    def _gauge(self) -> Iterator[HistoryRecord]:
+        """What the disks and CPUs were like. A process that is not confined needs no CPU."""
+        now, rng = self.loop.now, self._rng("gauge")
+        yield from (records.Timed(now, self._timing.sync.draw(rng)) for _ in range(TIMED_SYNCS))
+        yield records.CpuLoad(0, now, 0.0)
+        for cpus in dict.fromkeys(node.cpus for node in self.nodes.values() if node.cpus):
+            yield from cpus.loads(tuple(n for n, node in self.nodes.items() if node.cpus is cpus))
 
     def _record(self, record: HistoryRecord) -> None:
         self.history.append(record)

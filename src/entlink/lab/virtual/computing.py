@@ -25,6 +25,8 @@ from entlink.wire.program_messages import (
 Script = Generator[list[Operation], list[int], None]
 """It yields programs, and is sent each one's results for as long as no qubit is gone."""
 Ask = Callable[[list[Operation], Callable[[events.Answer], None]], None]
+MOST_GATES = 9
+"""Of a teleportation."""
 
 
 class Swap(NamedTuple):
@@ -43,7 +45,7 @@ def parity_of(pair: str, bell: int) -> int:
     return bell >> 1 if basis_for(pair) == Z else bell & 1
 
 
-def teleported(pair: str, prefix: str, flipped_bits: dict[str, int]) -> Script:
+def teleported(pair: str, prefix: str, note_bit: Callable[[int], object]) -> Script:
     near, far = f"{prefix}.near", f"{prefix}.far"
     yield [MoveQubit(pair), NewQubit(near), NewQubit(far)]
     yield [ApplyGate(pair, "y")]
@@ -51,7 +53,8 @@ def teleported(pair: str, prefix: str, flipped_bits: dict[str, int]) -> Script:
     *_, phase, flip = yield _bell_measurement(pair, near)
     if corrections := [ApplyGate(far, "x")] * flip + [ApplyGate(far, "z")] * phase:
         yield [*corrections]
-    (flipped_bits[pair],) = yield [MeasureQubit(far, basis_for(pair))]
+    (bit,) = yield [MeasureQubit(far, basis_for(pair))]
+    note_bit(bit)
 
 
 def parked(pair: str) -> Script:

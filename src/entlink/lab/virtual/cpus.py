@@ -1,6 +1,11 @@
 """A machine's CPUs, for tests in which computing takes time."""
 
 import heapq
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from entlink.lab.audit.records import CpuLoad
+from entlink.model.time import SECOND
 
 
 class Cpus:
@@ -10,9 +15,17 @@ class Cpus:
         self.turn_ns = turn_ns
         """What a turn usually costs."""
         self._free_at = [0] * count
+        self._used_ns: defaultdict[int, Counter[object]] = defaultdict(Counter)  # by second
 
-    def book(self, cost_ns: int, now: int) -> int:
+    def book(self, process: object, cost_ns: int, now: int) -> int:
         """Returns the wait for a CPU."""
         start = max(self._free_at[0], now)
         heapq.heapreplace(self._free_at, start + cost_ns)
+        self._used_ns[start // SECOND][process] += cost_ns
         return start - now
+
+    def loads(self, nodes: tuple[str, ...]) -> Iterator[CpuLoad]:
+        """In each second, that of all CPUs, or of the busiest process if that is higher."""
+        for second, used_ns in self._used_ns.items():
+            share = max(used_ns.total() / len(self._free_at), *used_ns.values()) / SECOND
+            yield CpuLoad(second * SECOND, (second + 1) * SECOND, share, nodes)

@@ -232,7 +232,8 @@ class VirtualHosts:
     def _start(self, process: Movable) -> None:
         process.revive()
         if isinstance(process, NodeProcess):
-            self._first_cores[process.name] = process.cores
+            self._first_cores[process.name], now = process.cores, self._loop.now
+            self._cluster.history.append(records.Arrived(now, now + _POLL_NS, process.name))
 
     def _tell(self, host: str) -> None:
         """Give a host the latest version, unless it is out of reach."""

@@ -217,9 +217,15 @@ class VirtualInjector:
         new.kill()
         loop.call_in(start_ns, new.revive)
         self._moved_at[name] = loop.now
-        news = [partial(moves.reload, neighbour) for neighbour in moves.neighbours(name)]
-        for tell in (*news, *(partial(moves.redirect, client) for client in moves.clients(name))):
-            loop.call_in(round(_length_ns(fault) * new.rng.random()), tell)
+        known_ns = start_ns
+        for neighbour in moves.neighbours(name):
+            lag_ns = round(_length_ns(fault) * new.rng.random())
+            loop.call_in(lag_ns, moves.reload, neighbour)
+            known_ns = max(known_ns, lag_ns)
+        for client in moves.clients(name):
+            loop.call_in(round(_length_ns(fault) * new.rng.random()), moves.redirect, client)
+        if name in self._nodes:
+            self._record(records.Arrived(loop.now + start_ns, loop.now + known_ns, name))
         if fault.value == REBOOTS:
             old.kill()
             return old.revive

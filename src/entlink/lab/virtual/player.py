@@ -26,7 +26,7 @@ from entlink.lab.bench.load.player import Player
 from entlink.lab.virtual import computing
 from entlink.lab.virtual.computing import basis_for
 from entlink.model.orders import Reason, Terms
-from entlink.model.physics import Basis
+from entlink.model.physics import Basis, Z
 from entlink.model.time import NEVER, US
 from entlink.wire import client_messages as wire
 from entlink.wire.program_messages import Operation
@@ -312,7 +312,7 @@ class QuirkyPlayer(Player):
             return
         if self._does(self.habits.compute):
             for pair in pair_ids:
-                computing.play(self._script_for(pair), self._run_program)
+                computing.play(self._script_for(name, pair), self._run_program)
             self._record(records.Released(*self._about(name, now), len(pair_ids)))
             return
         if not self._does(self.habits.measure):
@@ -323,10 +323,11 @@ class QuirkyPlayer(Player):
             flips = [wire.Rotation(pair, "y", math.pi) for pair in some]
             self.ask(wire.Operate, partial(self._measure_flipped, name, some), actions=flips)
 
-    def _script_for(self, pair: str) -> computing.Script:
+    def _script_for(self, name: str, pair: str) -> computing.Script:
         notebook = self._notebook
         if self._does(0.6):
-            return computing.teleported(pair, self._rng.randbytes(8).hex(), notebook.flipped_bits)
+            note_bit = partial(self._note_bit, name, pair, gates=computing.MOST_GATES)
+            return computing.teleported(pair, self._rng.randbytes(8).hex(), note_bit)
         if other := self._parked.pop(basis_for(pair), None):
             return computing.swapped(other, pair, notebook.swaps)
         self._parked[basis_for(pair)] = pair
@@ -343,14 +344,18 @@ class QuirkyPlayer(Player):
             super()._release(name, pair_ids, self._clock())
             return
         readings = [wire.Measurement(pair, basis_for(pair)) for pair in pair_ids]
-        self.ask(wire.Operate, partial(self._note_bits, pair_ids), actions=readings)
+        self.ask(wire.Operate, partial(self._note_bits, name, pair_ids), actions=readings)
         self._record(records.Released(*self._about(name, self._clock()), len(pair_ids)))
 
-    def _note_bits(self, pair_ids: list[str], answer: events.Answer) -> None:
+    def _note_bits(self, name: str, pair_ids: list[str], answer: events.Answer) -> None:
         if isinstance(answer, wire.Results):
             for pair, bit in zip(pair_ids, answer.results, strict=True):
                 if bit is not None:
-                    self._notebook.flipped_bits[pair] = bit
+                    self._note_bit(name, pair, bit)
+
+    def _note_bit(self, name: str, pair: str, bit: int, gates: int = 0) -> None:
+        self._notebook.flipped_bits[pair], is_z = bit, basis_for(pair) == Z
+        self._record(records.Read(*self._about(name), pair, "z" if is_z else "x", bit, gates))
 
     def _sooner_or_later(self, chore: Callable[[], object]) -> None:
         if self._does(self.habits.dawdle):

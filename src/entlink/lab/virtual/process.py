@@ -187,7 +187,7 @@ class Process(ABC):
     def _compute(self, cpus: Cpus) -> int:
         cost_ns = int(self.rng.expovariate(1 / cpus.turn_ns))
         self.cpu_ns += cost_ns
-        return cpus.book(cost_ns, self.loop.now) + cost_ns
+        return cpus.book(self, cost_ns, self.loop.now) + cost_ns
 
     def _proceed(self) -> None:
         if self._in_turn:
