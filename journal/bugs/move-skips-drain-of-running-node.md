@@ -7,6 +7,7 @@
 **Cause.** Any failure to get a report counted as a lost node. One of our own tests moved a node in just this way, and passed because the pairs were made up.
 
 **Fix.** Without `--now` or `--force`, `move` refuses a silent node that listens, that an operator has stopped, or whose host has a lease. It names every other node that it does not drain.
+The original script cannot finish now, as it logs in to the unmoved node with the new certificate. It passes once it exports to that host after the refusal.
 
 **Cost.** A stopped or hung node needs `--now`.
 

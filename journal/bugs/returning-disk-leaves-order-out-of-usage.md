@@ -7,8 +7,11 @@
 **Cause.** After any restart of both ends, the merge of two records assumed that the prevailing row held the order, so as never to count it twice.
 
 **Fix.** The catch-up decides, as it knows how far each end's epochs reach. The later word stands, unless the ends have different histories that used the same epoch numbers.
-That needs both ends to have served from disks that lack an epoch. The order may then still be left out, in a row that says `presumed` or `incomplete`.
+Each end then looks at whose row has prevailed.
+
+**What failed.** The first fix left the order out whenever the epoch numbers overlapped, which was wrong in 6 of 32 scripted cases.
+Two limits remain, both only after both ends have served from old or empty disks. A catch-up that breaks off hides whose row prevailed, and two histories that have each added orders to one row keep only one total. Such a row says `presumed` or `incomplete`.
 
 **Cost.** None.
 
-**Test.** The last test in tests/virtual/test_usage_of_old_disks.py, and both seeds in tests/virtual/test_open_seeds.py.
+**Test.** The tests of returning disks and of two histories in tests/virtual/test_usage_of_old_disks.py, and both seeds in tests/virtual/test_open_seeds.py.

@@ -249,7 +249,13 @@ def test_a_move_that_would_leave_a_removed_links_orders_behind_is_refused(make_h
     assert command(first, "move", "a", "--to", NEW) == 2
     assert "of a:b behind, as b has left the network" in capsys.readouterr().err
     assert state_of(first, "a", "kept") == "fulfilled"
+    assert command(hosts.layout(OLD), "backup", "a", backup := first.directory / "a.zip") == 0
     assert command(first, "move", "a", "--to", NEW, "--force") == 0
+    hosts.reload(OLD, OTHER)
+    hosts.start(NEW)
+    await_link(first, "a", "c")
+    assert command(hosts.layout(NEW), "restore", "a", backup) == 0
+    eventually(lambda: state_of(first, "a", "kept") == "fulfilled")
 
 
 def test_a_drain_keeps_a_moves_pause_and_a_move_that_gives_up_ends_it(make_hosts, capsys):

@@ -8,7 +8,6 @@ from entlink.lab.virtual.search.trial import run_case
 
 SEEDS = {
     ("turmoil", 400001723, True): "a late reader's set outlasts its standing order's rest",
-    ("programs", 400021071, True): "usage takes a spare qubit for one of a later grant",
     ("standing", 400040374, False): "an heir that was told `unknown` hastens `unconfirmed`",
     ("turmoil", 400038458, False): "a link refuses orders while it changes its stated fidelity",
     ("programs", 400058901, True): "the audit forgets a restart whose news a cut holds up",
@@ -53,6 +52,10 @@ def test_an_order_whose_refusal_is_late_news_leaves_the_usage_only_once():
 @pytest.mark.parametrize("case", [(140000011, "turmoil", False), (600008944, "archives", True)])
 def test_usage_has_an_order_that_a_returning_disk_had_archived(case):
     assert run_case(case_of(*case)).failures == []
+
+
+def test_usage_takes_no_spare_qubit_for_one_of_a_later_grant():
+    assert run_seed(400021071, "programs", split=True).failures == []
 
 
 def test_an_order_that_only_a_second_old_disk_has_breaks_no_promise():

@@ -11,10 +11,11 @@ from entlink.lab.virtual.search.sweep import case_of, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.search.usage import accounts_of, usage_at
 from entlink.lab.virtual.timing import Timing
+from entlink.link.hardware.grants import Withdrawn
 from entlink.link.history import deferral
 from entlink.link.lead.epochs import Epochs
 from entlink.link.usage import meter
-from entlink.model.time import SECOND
+from entlink.model.time import NEVER, SECOND
 from entlink.monitor.usage_report import UsageReport
 from entlink.storage import shelf
 from entlink.wire import client_messages as wire
@@ -448,6 +449,19 @@ def test_qubit_time_runs_until_each_release_and_a_kill_leaves_it_unknown():
     cluster.run(10)
     agreed(cluster)
     assert total(cluster, "a").qubits_untimed == 2
+
+
+@pytest.mark.parametrize(("ceiling", "timed"), [(NEVER, 0), (0, 0), (1, 1)])
+def test_a_spare_qubit_is_timed_only_if_its_own_grant_is_known_to_have_it(ceiling, timed):
+    cluster = Cluster([link()])
+    run_to_end(cluster, cluster.app("a").order("b", replace(ONE_PAIR, hold_ms=1000)))
+    end = end_of(cluster, "b")
+    (later,) = end.qubits.by_pair.values()
+    cluster.run(20)
+    earlier = Withdrawn(later.order, replace(later.grant, stamp=1), 0, ceiling)
+    end.qubits.spare(earlier, later.herald, now := cluster.nodes["b"].now())
+    end.qubits.lose_all(now)
+    assert sum(qubits for qubits, _ in end.hold_times.unsaved.values()) == timed
 
 
 def test_only_the_operator_may_read_usage():

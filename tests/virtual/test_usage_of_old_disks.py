@@ -137,3 +137,49 @@ def test_an_order_counts_although_both_ends_restart_before_the_disk_that_archive
     restart(cluster, a=after)
     agreed(cluster, "presumed")
     assert total(cluster, "a").fulfilled == 1
+
+
+def orders_after_two_histories(monkeypatch, count, first_epochs, second_epochs):
+    """Both histories have these orders open at first, and only the first archives one of them."""
+
+    def open_epochs(epochs):
+        for _ in range(epochs):
+            restart(cluster, b=checkpointed(cluster, "b"))
+
+    cluster = Cluster([link()])
+    with monkeypatch.context() as patch:
+        lead = type(end_of(cluster, "a").role)
+        file, filing = lead._file, set()
+        patch.setattr(lead, "_file", lambda s, o, now: o.name in filing and file(s, o, now))
+        one, *_ = fulfil(cluster, count)
+        cluster.run(3)
+        old = {node: checkpointed(cluster, node) for node in "ab"}
+        filing.add(one.name)
+        open_epochs(first_epochs)
+        filing.clear()
+        of_first_history = checkpointed(cluster, "a")
+        restart(cluster, **old)
+        open_epochs(second_epochs)
+    restart(cluster, a=of_first_history)
+    filed(cluster)
+    return total(cluster, "a").fulfilled
+
+
+@pytest.mark.parametrize("first", range(1, 5))
+@pytest.mark.parametrize("second", range(4))
+@pytest.mark.parametrize("count", [1, 2])
+def test_each_order_counts_once_when_two_histories_meet(monkeypatch, count, first, second):
+    assert orders_after_two_histories(monkeypatch, count, first, second) == count
+
+
+@pytest.mark.xfail(strict=True, reason="one history's total replaces the other's")
+def test_a_row_has_the_orders_of_both_histories_that_have_added_to_it():
+    cluster = Cluster([link()])
+    fulfil(cluster, 3)
+    filed(cluster)
+    backup = checkpointed(cluster, "a")
+    restart(cluster, a={}, b={})
+    fulfil(cluster, 2)
+    filed(cluster)
+    restart(cluster, a=backup)
+    assert total(cluster, "a").fulfilled == 5

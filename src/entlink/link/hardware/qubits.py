@@ -70,6 +70,8 @@ class Hold:
     """The link has changed since the herald, so the pairs are not handed over again."""
     is_spare: bool = False
     """Only the other end may hand the pairs over."""
+    ceiling: int = NEVER
+    """Where a spare's grant was closed, if this end has heard. The order lacks any later pair."""
     overstays: bool = False
     """The hold has lasted so long that the lead has been told."""
     timed: int = 0
@@ -162,7 +164,7 @@ class Qubits:
         withdrawn.heralded += len(herald.halves)
         hold = self.hold(withdrawn.order, withdrawn.grant, withdrawn.heralded, herald, True, now)
         hold.hold_ns, hold.waived_here, hold.is_spare = 0, True, True
-        hold.waived_there = hold.position >= withdrawn.ceiling
+        hold.ceiling, hold.waived_there = withdrawn.ceiling, hold.position >= withdrawn.ceiling
         self.reclaim(hold, now)
         return hold
 
@@ -170,6 +172,8 @@ class Qubits:
         withdrawn.ceiling = ceiling
         for hold in self._review(withdrawn.order, now):
             hold.waived_there |= hold.position >= ceiling
+            if hold.grant.stamp == withdrawn.grant.stamp:
+                hold.ceiling = ceiling
 
     def stop_handing_over(self, now: int) -> None:
         """The pairs that no client has been sent are lost."""

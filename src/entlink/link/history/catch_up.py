@@ -14,7 +14,7 @@ after any message, so each must leave a disk that claims no more than it has.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -118,6 +118,7 @@ class CatchUp:
                     self._save(sheet)
                 if known:
                     self._take_open(known)
+                self._keep(self._usage.corrections())
                 if known is not None and not more:
                     self._finish(gap_after)
             case Merged(corrections, more):
@@ -152,7 +153,7 @@ class CatchUp:
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
         self._plan_copy(theirs)
-        self._usage.begin(theirs.usage)
+        self._usage.begin(theirs.usage, is_one_history=_is_one_history(self._mine.marks, marks))
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
@@ -237,7 +238,7 @@ class CatchUp:
                 continue
             kept = self.left.give_way(entry.record)
             if entry.name in book.open:
-                self._count_once(entry.record)
+                self._keep(self._usage.compare(entry.record))
             if self._gives_way_to(entry.record) and (
                 entry.name in book.open or book.filed(entry.name) != entry
             ):
@@ -254,7 +255,7 @@ class CatchUp:
                 continue
             self.their_revisions.setdefault(name, record.revision)
             kept = self.left.give_way(record)
-            self._count_once(record)
+            self._keep(self._usage.compare(record))
             is_wanted, mine = self._gives_way_to(record), book.find(name)
             if mine is None:
                 self._take_unknown(record)
@@ -266,11 +267,6 @@ class CatchUp:
                     self._save(entry)
             self._keep(kept)
 
-    def _count_once(self, theirs: Record) -> None:
-        assert self._theirs is not None
-        if not _is_one_history(self._mine.marks, self._theirs.marks):
-            self._corrections += self._usage.count_once_across_histories(theirs)
-
     def _forget(self, forgotten: Forgotten) -> None:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
         order = self._book.open.get(forgotten.name)
@@ -278,7 +274,7 @@ class CatchUp:
             self._save(Untold(order.record))
         self._save(forgotten)
 
-    def _keep(self, entries: list[OrderOpened | SavedOutcomes]) -> None:
+    def _keep(self, entries: Iterable[OrderOpened | SavedOutcomes]) -> None:
         for entry in entries:
             self._save(entry)
             if isinstance(entry, OrderOpened):

@@ -53,12 +53,18 @@ class UsageExchange:
         """This end was given every order up to this stamp, either open or within its usage."""
         self._were_open = set(book.open)  # A catch-up may drop an order for the peer's copy.
         self.unsent_days: deque[int] = deque()
+        self._own_sheets: dict[int, Sheet | None] | None = None
+        """If the ends have different histories, this end's sheets from before the merge."""
+        self._doubted: list[Record] = []
+        """How this end's records must be corrected if the peer's rows prevail."""
 
-    def begin(self, theirs: UsageSummary) -> None:
+    def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
         self._theirs, mine = theirs, self.summary.digests
         if theirs.set_aside:
             self._settle(theirs.set_aside)
             mine = self._meter.digests()
+        if not is_one_history:
+            self._own_sheets = {day: self._meter.sheet(day) for day in mine}
         self.unsent_days += sorted(day for day in mine if mine[day] != theirs.digests.get(day))
 
     def next_sheets(self) -> list[Sheet]:
@@ -83,25 +89,28 @@ class UsageExchange:
             return replace(record, hour=None)
         return record
 
-    def count_once_across_histories(self, theirs: Record) -> list[OrderOpened]:
-        """Returns what the peer must save too, if it is not sure whose row of this order prevails.
+    def compare(self, theirs: Record) -> list[OrderOpened]:
+        """Call before two copies of an order are merged. Returns what both ends must save.
 
-        One copy may say that its row lacks the order, which the other's row holds. The later word
-        is right, unless both disks were once old, so that the histories have used the same epochs.
+        One copy may say that its row lacks the order, which the other's row holds. In one history
+        the later word is right. If two have used the same epochs, the row that prevails decides.
         """
-        order = self._book.find(theirs.ticket.name)
-        if order is None or (mine := order.record).opened != theirs.opened:
+        before = self._own_sheets
+        if before is None or not (order := self._book.find(theirs.ticket.name)):
             return []
-        for copy, other, reach in (mine, theirs, self._theirs), (theirs, mine, self.summary):
-            later, earlier = copy.counted, other.counted
-            if not (later and earlier and earlier < later) or rules.was_refused(copy):
-                continue
-            may_be_outranked = later.version >> STAMP_BITS <= reach.stamp >> STAMP_BITS
-            if may_be_outranked and any(earlier.amount) and not any(later.amount):
-                entry = OrderOpened(replace(copy, counted=replace(later, amount=earlier.amount)))
-                self._save(entry)
-                return [entry]
+        if doubted := _as_if_outranked(order.record, theirs, self._theirs.stamp):
+            self._doubted.append(doubted)
+        doubted = _as_if_outranked(theirs, order.record, self.summary.stamp)
+        if doubted and not self._meter.has_overtaken(doubted, before):
+            return [OrderOpened(doubted)]
         return []
+
+    def corrections(self) -> list[OrderOpened]:
+        """Call after each message that may have brought rows. Both ends must save the result."""
+        before = self._own_sheets or {}
+        due = [record for record in self._doubted if self._meter.has_overtaken(record, before)]
+        self._doubted = [record for record in self._doubted if record not in due]
+        return list(map(OrderOpened, due))
 
     def finish(self, *, have_both_restarted: bool, are_disks_old: bool) -> None:
         """Call once the peer's sheets and open orders are here."""
@@ -158,6 +167,17 @@ class UsageExchange:
         times = (each.whole_before_s for each in (self.summary, self._theirs))
         start_s = max((time for time in times if EVER < time <= now_s), default=began_s)
         return min(start_s, now_s), max(start_s, now_s)
+
+
+def _as_if_outranked(record: Record, other: Record, other_stamp: int) -> Record | None:
+    """The record as it must be if the other copy's row prevails, if that makes a difference."""
+    later, earlier = record.counted, other.counted
+    if not (later and earlier and earlier < later and record.opened == other.opened):
+        return None
+    is_lacking = any(earlier.amount) and not (any(later.amount) or rules.was_refused(record))
+    if is_lacking and later.version >> STAMP_BITS <= other_stamp >> STAMP_BITS:
+        return replace(record, counted=replace(later, amount=earlier.amount))
+    return None
 
 
 def _as_it_stands(order: SetAside, book: Book) -> SetAside:

@@ -10,7 +10,7 @@ from msgspec import msgpack
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history.book import Book
 from entlink.link.history.log import SharedLog
-from entlink.model.time import SECOND, US
+from entlink.model.time import NEVER, SECOND, US
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.usage import FOLLOWER_HOLDS, LEAD_HOLDS, NOTHING, Figures, UsageRows
 
@@ -38,8 +38,8 @@ class HoldTimes:
         hold.timed += count
         if hold.sent_to and not hold.waived_here:
             held_ns = count * min(now - hold.since, record.ticket.terms.hold_ns)
-        elif hold.is_spare and hold.position >= record.committed:  # The order may lack them.
-            return
+        elif hold.is_spare and not hold.position < hold.ceiling < NEVER:
+            return  # The order may lack them, and have other pairs at their positions.
         else:
             held_ns = 0
         key = record.hour, hold.order.flow, record.ticket.receiver

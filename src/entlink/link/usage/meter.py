@@ -132,6 +132,14 @@ class Meter(metaclass=Slotted):
             return False
         return self.version(_key_of(record, record.hour, ORDERS)) > stamp
 
+    def has_overtaken(self, record: Record, before: dict[int, Sheet | None]) -> bool:
+        """Whether the order's row is now greater than it was in these sheets."""
+        if record.hour is None:
+            return False
+        key, sheet = _key_of(record, record.hour, ORDERS), before.get(record.hour // HOURS_A_DAY)
+        rows = sheets.rows_of(sheet) if sheet else {}
+        return (self._value(key) or _EMPTY) > rows.get(key, _EMPTY)
+
     def increase(self, key: RowKey, amount: Amount, stamp: int) -> Row | None:
         """Add to one of this end's own rows. Returns it, or None if it cannot be read."""
         if (value := self._value(key)) is None:
