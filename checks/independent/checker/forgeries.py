@@ -351,10 +351,8 @@ def a_modest_application_shut_out(f: Forger):
 
 
 @forgery("5.5")
-def a_flood_that_keeps_out_most_modest_orders(f: Forger):
+def a_modest_application_that_is_mostly_refused(f: Forger):
     f.forget_faults()
-    flood = next(order for order in f.orders() if order.client.app == FLOOD_APP)
-    f.edit(flood.outcome, t=flood.outcome["t"] + 3600 * SECOND)
     for number, order in enumerate(o for o in f.orders() if o.client.app == MODEST_APP):
         if number % 4:
             f.edit(order.placing, state="refused", reason="overloaded", cause="queue")
@@ -433,10 +431,15 @@ def a_good_link_called_noisy(f: Forger):
 
 
 @forgery("7.2")
-def a_paused_node_that_admits(f: Forger):
+def a_paused_node_that_admits(f: Forger, **details):
     order = f.order()
     header = {"t": 0, "name": "forger", "role": "conductor", "clock": order.client.clock}
     pause = {"kind": "fault", "t": order.submit["t"] - SECOND, "name": "0", "action": "pause"}
     f.records.parts.append(
-        [header, pause | {"target": order.submit["peer"], "links": [order.link]}]
+        [header, pause | {"target": order.submit["peer"], "links": [order.link]} | details]
     )
+
+
+@forgery("7.2")
+def a_paused_worker_that_admits(f: Forger):
+    a_paused_node_that_admits(f, links_of_worker=[f.order().link])

@@ -173,13 +173,14 @@ def _stopped_nodes_admit_nothing(order: Order, history: History, findings: Findi
     placed = order.submit["t"]
     for fault in history.faults_during(order.link, order.client.clock, placed, placed):
         paused = fault["action"] == "pause" and fault["target"] == order.submit["peer"]
-        paused = paused and not fault.get("one_worker")  # The other workers serve on.
+        paused = paused and order.link in fault.get("links_of_worker", fault["links"])
         timed = fault["clock"] == order.client.clock
         if paused and timed and fault["t"] + STANDS_STILL < placed < fault["end"]:
             # The end of a fault is written a moment after it.
             early = order.answer == "acknowledged"
             early = early and order.requester["answer"][0]["t"] < fault["end"] - FROZEN
-            findings.expect("7.2 a paused node stands still", not early, order.id)
+            part = "worker" if "links_of_worker" in fault else "node"
+            findings.expect(f"7.2 a paused {part} stands still", not early, order.id)
 
 
 def _fulfilment(order: Order, history: History, findings: Findings) -> None:

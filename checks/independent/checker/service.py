@@ -22,8 +22,6 @@ OWN_BAD_LUCK = (None, "deadline", "hopeless", "handover_missed")
 HOLDS_END_MS = 1000  # by then, every qubit that was held is back
 MODEST_APP, FLOOD_APP = "modest", "flood"
 MODEST_SHARE_FULFILLED = 0.85
-FLOOD_WAKE = 500 * MS  # For so long, orders that the flood has delayed can be in the way.
-MOST_LOST_IN_A_CROWD = 1 / 3  # The known issues allow a sixth for a flood, and as much for others.
 
 
 def check(history: History, truth: Truth, findings: Findings) -> None:
@@ -62,40 +60,12 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     for link, orders in by_link.items():
         _rare("5.2 chances are true", link, orders, [1 - _chance(o) for o in orders], findings)
     if modest:
-        judged = [order for order in modest if not _kept_out_by_others(order, history)]
-        risks = [1 - MODEST_SHARE_FULFILLED] * len(judged)
-        _rare("5.5 modest beside a flood", MODEST_APP, judged, risks, findings)
-        risks = [MOST_LOST_IN_A_CROWD] * len(modest)
-        _rare("5.5 modest in a crowd", MODEST_APP, modest, risks, findings)
-        findings.figures["5.5 kept out, but not by the flood"] = len(modest) - len(judged)
+        risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
+        _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
         _answered_promptly(modest, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
         refusals = Counter(answer.get("cause") or answer["reason"] for answer in answers)
         findings.figures["5.5 refusals, by their cause"] = dict(refusals.most_common())
-
-
-def rivals_of(order: Order, history: History, before: int = 0) -> set[str]:
-    """The applications that had the link or its qubits while this order waited, or just before."""
-    asked, answered = order.submit["t"] - before, order.requester["answer"][0]["t"]
-    return {
-        other.client.app
-        for other in history.orders
-        if other.submit["t"] < answered
-        and other.answer == "acknowledged"
-        and other.link == order.link
-        and other is not order
-        and asked - other.terms.get("hold_ms", 0) * MS - TRIP
-        < (other.outcome["t"] if other.outcome else other.deadline)
-    }
-
-
-def _kept_out_by_others(order: Order, history: History) -> bool:
-    """It was refused for the link's time or qubits, which others had and the flood had not."""
-    if order.answer != "refused" or len({client.clock for client in history.clients}) > 1:
-        return False
-    rivals, cause = rivals_of(order, history), order.requester["answer"][0].get("cause")
-    is_in_wake = FLOOD_APP in rivals_of(order, history, FLOOD_WAKE)
-    return cause in ("queue", "qubits") and bool(rivals) and not is_in_wake
 
 
 def _answered_promptly(modest: list[Order], findings: Findings) -> None:

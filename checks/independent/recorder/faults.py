@@ -72,21 +72,29 @@ class Faults:
         if not targets:
             return
         target = self._rng.choice(targets)
-        with self._during(action, target, one_worker=what == "worker") as name:
+        if what == "worker":
+            await self._inject_in_worker(action, target, for_s)
+            return
+        with self._during(action, target) as name:
             if what == "datagrams":
                 await self._drop(name, action, target, for_s)
-            elif what == "worker":
-                await self._upset_worker(action, self._processes[target], for_s)
             else:
                 await self._upset(action, target, for_s)
 
+    async def _inject_in_worker(self, action: str, node: str, for_s: float) -> None:
+        if workers := self._processes[node].workers():
+            pid = self._rng.choice(workers)
+            links = self._layout.links_of_worker(node, pid)
+            with self._during(action, node, links_of_worker=links):
+                await self._upset_worker(action, self._processes[node], pid, for_s)
+
     @contextlib.contextmanager
-    def _during(self, action: str, target: str, *, one_worker: bool = False) -> Iterator[str]:
+    def _during(self, action: str, target: str, **details: object) -> Iterator[str]:
         """Records a fault, and keeps others from its target meanwhile."""
         name, was_busy = str(next(self._names)), target in self._busy
         node, _, app = target.partition("/")
         links = self._layout.links_of(node)
-        who = {"node": node, "app": app} if app else {"one_worker": one_worker}
+        who = {"node": node, "app": app} if app else details
         self._record.write("fault", name=name, action=action, target=target, links=links, **who)
         self._busy.add(target)
         for link in links if not app else ():
@@ -141,11 +149,9 @@ class Faults:
             await asyncio.sleep(for_s)
         self._firewall.lift(name)
 
-    async def _upset_worker(self, action: str, node: Process, for_s: float) -> None:
+    async def _upset_worker(self, action: str, node: Process, pid: int, for_s: float) -> None:
         """A node whose worker is killed must end by itself, so that it can be started again."""
-        if not (workers := node.workers()):
-            return
-        os.kill(pid := self._rng.choice(workers), SIGSTOP if action == "pause" else SIGKILL)
+        os.kill(pid, SIGSTOP if action == "pause" else SIGKILL)
         await asyncio.sleep(for_s)
         if action == "pause":
             if pid in node.workers():

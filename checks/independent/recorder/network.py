@@ -7,9 +7,10 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from hashlib import sha256
 from pathlib import Path
 
-from .processes import Process
+from .processes import Process, open_files
 
 ENTLINK = str(Path(sys.executable).with_name("entlink"))
 START_TIMEOUT_S = 60
@@ -72,6 +73,18 @@ class Layout:
             for name, link in self.links.items()
             if part in name.split(":") or part in (link["station"], name, "*")
         ]
+
+    def links_of_worker(self, node: str, pid: int) -> list[str]:
+        """The links whose tags are in the range of the ledger that this process has open."""
+        logs = (path for path in open_files(pid) if path.match("shares-*/*/log.*"))
+        if (log := next(logs, None)) is None:
+            return []  # It is still starting.
+        starts = [ledger.name for ledger in log.parents[1].iterdir() if ledger.is_dir()]
+
+        def ledger_of(link: str) -> str:
+            return max(start for start in starts if start <= sha256(link.encode()).hexdigest())
+
+        return [link for link in self.links_of(node) if ledger_of(link) == log.parent.name]
 
     def peers(self, node: str) -> dict[str, dict]:
         """Each neighbour, with the calibration of the link to it."""

@@ -111,6 +111,15 @@ class Process:
         return ended
 
 
+def open_files(pid: int) -> list[Path]:
+    paths = []
+    with contextlib.suppress(OSError):
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                paths.append(descriptor.readlink())
+    return paths
+
+
 def _limit_files(pid: int, size: int) -> None:
     with contextlib.suppress(ProcessLookupError):
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
