@@ -125,12 +125,28 @@ def test_a_flood_on_a_crowded_machine_leaves_room_whether_or_not_it_is_thinned(
     assert not any(order.declined and order.declined.cause == "cpu" for order in modest)
 
 
-def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out():
-    runs = [modest_and_flood(LINKS[0], 70, seed=seed) for seed in range(4)]
+def share_shut_out(orders):
+    causes = [order.declined and order.declined.cause for order in orders]
+    return sum(cause in ("cpu", "cold", "delay") for cause in causes) / len(causes)
+
+
+@pytest.mark.parametrize("per_s", [50, 70])
+def test_no_sound_disk_is_blamed_and_no_old_delay_shuts_an_application_out(per_s):
+    runs = [modest_and_flood(LINKS[0], per_s, seed=seed) for seed in range(4)]
     assert any(is_refused_for_cpu(flood) for _, flood in runs)
-    causes = [order.declined and order.declined.cause for modest, _ in runs for order in modest]
-    assert "disk" not in causes
-    assert sum(cause in ("cpu", "cold", "delay") for cause in causes) < len(causes) / 10
+    orders = [order for modest, _ in runs for order in modest]
+    assert not any(order.declined and order.declined.cause == "disk" for order in orders)
+    assert share_shut_out(orders) < 0.1
+    assert max(share_shut_out(modest) for modest, _ in runs) < 1 / 3
+
+
+@pytest.mark.xfail(
+    reason="slow hand-overs get a run of orders refused", raises=AssertionError, strict=True
+)
+def test_no_single_run_shuts_a_tenth_of_its_orders_out():
+    """One life in fifteen does."""
+    for seed in range(150):
+        assert share_shut_out(modest_and_flood(LINKS[0], 70, seed=seed)[0]) < 0.1
 
 
 def test_a_slow_link_closes_none_of_its_nodes_others():

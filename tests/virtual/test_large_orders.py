@@ -14,6 +14,7 @@ from tests.support.virtual import audited, link, recorded, run_to_end
 BRIGHT = link(qubits=100, success_prob=5e-4, decay_ms=345)
 """5,000 pairs a second, each above fidelity 0.9 for 40 ms."""
 SET = Terms("keep", 8, 0.9, 60, together=True, hold_ms=2)
+SLOWER = as_measured(3, 6, 9)
 
 
 def beside_sets(cluster, pairs):
@@ -62,10 +63,32 @@ def test_pairs_that_come_faster_than_they_can_be_handed_over_share_heralds():
     audited(cluster)
 
 
-def test_slow_hand_overs_seldom_refuse_or_fail_an_order_of_many_heralds():
-    cluster, ends = Cluster([BRIGHT], seed=1, timing=as_measured(2.5, 4.5, 8)), []
+def many_heralds(timing, pause_s=0, seed=1):
+    """How 25 large orders in a row end."""
+    cluster, ends = Cluster([BRIGHT], seed=seed, timing=timing), []
     for _ in range(25):
-        cluster.run(0.5)
+        cluster.run(pause_s)
         ends += run_to_end(cluster, beside_sets(cluster, 1000))
+    return cluster, ends
+
+
+def test_slow_hand_overs_seldom_refuse_or_fail_an_order_of_many_heralds():
+    cluster, ends = many_heralds(as_measured(2.5, 4.5, 8), pause_s=0.5)
     assert ends.count("fulfilled") >= 23
     audited(cluster)
+
+
+def test_slower_ones_with_no_pause_break_no_promise():
+    cluster, ends = many_heralds(SLOWER)
+    assert ends.count("fulfilled") >= 14  # The mean is 23, and luck moves it by 2.
+    assert sum(end.startswith("failed") for end in ends) <= 4
+    audited(cluster)
+
+
+@pytest.mark.xfail(
+    reason="a few slow hand-overs get several orders refused", raises=AssertionError, strict=True
+)
+def test_they_too_seldom_refuse_or_fail_such_an_order():
+    """One life in three falls short."""
+    for seed in range(1, 26):
+        assert many_heralds(SLOWER, seed=seed)[1].count("fulfilled") >= 23

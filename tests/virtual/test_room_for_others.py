@@ -1,5 +1,7 @@
 """An order is refused for another application's sake only where that helps."""
 
+from statistics import fmean
+
 import pytest
 from msgspec.structs import replace
 
@@ -86,6 +88,7 @@ def test_a_flood_that_can_be_neither_passed_nor_waited_for_rests(flood, per_s):
     hardware = link(success_prob=1e-4, decay_ms=600)
     runs = [Run(requests, 61, hardware, seed=seed) for seed in range(5)]  # Each varies by 0.03.
     assert sum(run.share_fulfilled("modest", after_s=6) for run in runs) / len(runs) > 0.9
+    assert min(run.share_fulfilled("modest", after_s=6) for run in runs) > 0.84
     refusals = [order.declined for order in runs[0].orders("flood", after_s=6) if order.declined]
     assert max(refusal.retry_after_ms for refusal in refusals) > 1000
 
@@ -142,14 +145,30 @@ def test_another_flows_easy_orders_do_not_excuse_a_flood():
     assert run.fulfilled("flood") > 200
 
 
-@pytest.mark.parametrize(("seeds", "share"), [(5, 0.8), (96, 0.88)])
-def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin(seeds, share):
+def share_beside_a_patient_order(seed):
+    """In many seeds, the measured delays put the chance just under the confidence."""
     patient = Request(0, "patient", Terms("keep", 2500, 0.8, 60_000, hold_ms=0))
     requests = [Request(1 + n / 2, "modest", SENSING) for n in range(24)]
-    # In many seeds, the measured delays put the chance just under the confidence.
-    timing = as_measured(4, 6, 12)
-    runs = [Run([patient, *requests], 13.5, MARGINAL, timing=timing, seed=n) for n in range(seeds)]
-    assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > share
+    run = Run([patient, *requests], 13.5, MARGINAL, timing=as_measured(4, 6, 12), seed=seed)
+    return run.share_fulfilled("modest")
+
+
+def test_a_patient_order_in_the_queue_does_not_deny_another_its_narrow_margin():
+    shares = [share_beside_a_patient_order(seed) for seed in range(96)]
+    assert fmean(shares[:5]) > 0.8 and fmean(shares) > 0.88
+    assert sum(share <= 0.8 for share in shares) <= 26  # The mean is 13.
+    assert min(shares) > 0.1
+
+
+@pytest.mark.xfail(
+    reason="beside the patient order, its chance stays just under its confidence",
+    raises=AssertionError,
+    strict=True,
+)
+def test_it_denies_that_margin_in_no_life():
+    """It does in one life of seven."""
+    for seed in range(96):
+        assert share_beside_a_patient_order(seed) > 0.8
 
 
 def test_a_set_that_needs_luck_can_still_be_passed():

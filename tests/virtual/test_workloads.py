@@ -183,6 +183,7 @@ def test_a_modest_application_gets_through_that_crowd_on_a_link_that_barely_serv
     requests = traffic(60, modest=(SENSING, 2)) + motley(60)
     runs = [Run(requests, 61, hardware(20, 20, 61), seed=seed) for seed in range(4)]
     assert sum(run.share_fulfilled("modest") for run in runs) / len(runs) > 0.85
+    assert min(run.share_fulfilled("modest") for run in runs) > 0.75
 
 
 def test_a_link_that_takes_one_order_at_a_time_serves_a_flood_from_its_warm_memory():
