@@ -10,10 +10,9 @@ again. A key order and a standing order ran on with no client, and the acknowled
 **Fix.** When a client hangs up or asks for a `sync`, its waiting cancels and its acknowledgements of measured pairs are also written
 to the order's record, if this disk has the order open. Both only grow, so the catch-up merges them like any other fact. The requests still wait, and are handled as before.
 
-**What we did not use.** Logging the requests themselves. A backup could then bring one back for a later order of the same name.
-
-**Left.** An acknowledgement of stored pairs can close a grant, and one on a restored disk may be of another past. Those stay in memory only.
-So does all that is said of an order which this disk lacks.
+**The second fix.** That left out verdicts, acknowledgements of stored pairs, and all that is said of an order which the disk lacks. We had rejected logging the requests themselves, since a backup
+could bring one back for a later order of the same name. They are now logged with the order's opening stamp, which rules that out, and a start puts them back in line.
+A request is still not logged if neither its client nor the disk knows that stamp, which means that the order was never acknowledged to that client.
 
 **Cost.** One sync.
 

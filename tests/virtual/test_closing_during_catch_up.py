@@ -6,6 +6,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.node.api import parking
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
+from tests.support.ledgers import checkpoint
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import link
 
@@ -13,12 +14,13 @@ from tests.support.virtual import link
 class Restarted:
     """A node is back without its peer, and so is the holder of an order with 100 unsaved pairs."""
 
-    def __init__(self, node, peer, fault="kill"):
+    def __init__(self, node, peer, fault="kill", ordered=None):
         self.cluster = cluster = Cluster([link()], seed=1)
         self.node, self.name = node, f"{node}/app/k"
         placing = {"id": "k", "peer": peer, "receiver": "app", "submitted": cluster.loop.now}
-        RawClient(cluster, node, "app").send("order", terms=terms(pairs=100), **placing)
+        RawClient(cluster, node, "app").send("order", terms=ordered or terms(pairs=100), **placing)
         cluster.run(1)
+        self.opened = cluster.operator(node).ask(wire.LookUp, order=self.name).opened
         cluster.inject("pause", peer, for_s=2)
         cluster.inject(fault, node, for_s=0.1)
         cluster.run(0.5)
@@ -95,6 +97,36 @@ def test_its_pairs_are_acknowledged_though_its_node_restarts_again(requester, re
     case.cluster.run(0.1)
     case.cluster.inject("kill", requester, for_s=0.1)
     assert case.status().acknowledged[0] == 50
+
+
+@ENDS
+@pytest.mark.parametrize("checkpoints", [False, True])
+@pytest.mark.parametrize("last", ["cancel", "verdict"])
+def test_a_second_restart_keeps_all_that_it_said_of_an_order_that_the_disk_lacks(
+    requester, receiver, checkpoints, last
+):
+    case = Restarted(requester, receiver, "wipe")
+    case.holder.send("resume", through=50, claim=1, opened=case.opened, **case.about)
+    case.holder.send("ack", order=case.name, through=70)
+    fields = {"ref": 1} if last == "cancel" else {"outcome": "failed", "reason": "cancelled"}
+    case.holder.send(last, **fields, **case.about)
+    case.hang_up()
+    case.cluster.run(0.1)
+    if checkpoints:
+        checkpoint(case.cluster, requester)
+    case.cluster.inject("power_cut", requester, for_s=0.1)
+    status = case.status()
+    assert (status.state, status.reason, status.acknowledged[0]) == ("failed", "cancelled", 70)
+
+
+@ENDS
+def test_a_second_restart_keeps_its_acknowledgement_of_stored_pairs(requester, receiver):
+    case = Restarted(requester, receiver, ordered=terms(mode="keep", pairs=4))
+    case.holder.send("resume", through=4, claim=1, **case.about)
+    case.hang_up()
+    case.cluster.run(0.1)
+    case.cluster.inject("kill", requester, for_s=0.1)
+    assert case.status().acknowledged[0] == 4
 
 
 @ENDS

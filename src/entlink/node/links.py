@@ -1,11 +1,12 @@
 """A node's links, and which of them need attention."""
 
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 from typing import Any
 
 from entlink._native import ChannelSet, RepeatBudget
 from entlink.link.history.book import link_of_filed
-from entlink.link.history.entries import Entry
+from entlink.link.history.entries import Entry, LastWord
 from entlink.link.host import Host
 from entlink.model.config import LinkEnd, NodeConfig
 from entlink.model.names import ends_of, link_name
@@ -90,7 +91,11 @@ class NodeLinks(metaclass=Slotted):
         self._take_on(config, now)
         for name, entry in log.recover():
             if name:
-                (self._by_name.get(name) or self._add_removed(name)).end.book.apply(entry)
+                end = (self._by_name.get(name) or self._add_removed(name)).end
+                if type(entry) is LastWord:
+                    self.parking.recover(end, entry, now)
+                else:
+                    end.book.apply(entry)
         for name in sorted({*log.ledger.links} - {*self._by_name}):
             self._add_removed(name)
         self.configure(config, now)
@@ -112,7 +117,7 @@ class NodeLinks(metaclass=Slotted):
 
     def snapshot(self) -> Iterator[tuple[str, Entry]]:
         for name, link in self._by_name.items():
-            for entry in link.end.book.snapshot():
+            for entry in chain(link.end.book.snapshot(), self.parking.snapshot(link.end)):
                 yield name, entry
 
     def configure(self, config: NodeConfig, now: int) -> None:

@@ -78,8 +78,21 @@ class Untold(Struct, frozen=True, array_like=True, tag=30):
     record: Record
 
 
+class LastWord(Struct, frozen=True, array_like=True, tag=39):
+    """A request of a client that has hung up, which waits until this end can answer for its order.
+
+    With no request, it says that all of the order's last words have been carried out.
+    """
+
+    name: str
+    app: str = ""
+    client: str = ""
+    request: bytes = b""
+    """A line of the client protocol."""
+
+
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet | SetAside
+    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet | SetAside | LastWord
 )  # fmt: skip
 """The log stores each entry with the name of its link."""

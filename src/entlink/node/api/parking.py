@@ -10,15 +10,16 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from msgspec import json
+from msgspec.structs import replace
 
 from entlink.link import knowledge
 from entlink.link.end import End
-from entlink.link.history.entries import Lacks
+from entlink.link.history.entries import Lacks, LastWord
 from entlink.model.limits import MAX_PARKED, MAX_PARKED_BYTES
 from entlink.model.names import origin_of
 from entlink.model.orders import Terms
 from entlink.model.time import NEVER
-from entlink.node.connection import ClientConnection
+from entlink.node.connection import ClientConnection, Outbox
 from entlink.wire import client_messages as client
 
 _AboutAnOrder = client.Ack | client.Resume | client.LetGo | client.Verdict | client.Cancel
@@ -26,6 +27,7 @@ _Request = client.Order | _AboutAnOrder
 _OVERHEAD_BYTES = 512
 _LAST_WORDS_BYTES = MAX_PARKED_BYTES // 4
 """One application's closed clients may leave so much waiting, of each kind of request."""
+_decode = json.Decoder(_AboutAnOrder).decode
 
 
 class _Parked(NamedTuple):
@@ -39,6 +41,8 @@ class _Parked(NamedTuple):
     """Until then it waits for a fresh reading of its client's clock."""
     pongs: int = 0
     """It waits until its connection has sent so many."""
+    entry: LastWord | None = None
+    """How the log has it, once its client has hung up."""
 
     def awaits_pong(self, now: int) -> bool:
         clock = self.connection.clock
@@ -95,13 +99,15 @@ class _Queue:
         self.bytes[connection.app] += parked.size
         self.wake(name)
 
-    def keep_last_word(self, name: str, parked: _Parked) -> None:
+    def keep_last_word(self, name: str, parked: _Parked) -> bool:
+        """Returns whether there was room."""
         app, kind = parked.connection.app, type(parked.request)
         earlier = self.last_words.get(name, {}).get(key := (app, parked.connection.client, kind))
         size = self._last_bytes[app, kind] + parked.size - (earlier.size if earlier else 0)
         if size <= _LAST_WORDS_BYTES:
             self.last_words.setdefault(name, {})[key], self._last_bytes[app, kind] = parked, size
             self.wake(name)
+        return size <= _LAST_WORDS_BYTES
 
     def take_last_words(self, name: str) -> list[_Parked]:
         taken = self.last_words.pop(name, {})
@@ -232,6 +238,7 @@ class Parking:
                 for connection, request, _, arrived, *_ in queue.take_last_words(name):
                     connection.reading[name] = end.link  # Another link may have that name too.
                     self.handle(connection, request, now, arrived)
+                end.replica.save(LastWord(name))
         for name in list(queue.inquiries):
             if end.book.may_lack(name) and end.peer_word.can_come(now):
                 end.archive_copy.ask(name)
@@ -290,10 +297,40 @@ class Parking:
         for end, queue in self.orders.items():
             for name in list(queue.by_connection.get(connection, ())):
                 awaited.append((end, name))
+                order = end.book.open.get(name)
+                opened = order.record.opened if order else 0
                 for parked in queue.take(name, connection):
-                    if _outlasts_its_client(parked.request) and not connection.rejected:
-                        queue.keep_last_word(name, parked)
+                    if not isinstance(request := parked.request, client.Order | client.LetGo):
+                        opened = request.opened or opened
+                    if _outlasts_its_client(request) and not connection.rejected:
+                        entry = _entry_of(parked, opened)
+                        if queue.keep_last_word(name, parked._replace(entry=entry)) and entry:
+                            end.replica.save(entry, urgent=True)
         return awaited
+
+    def snapshot(self, end: End) -> Iterator[LastWord]:
+        for words in self.orders[end].last_words.values() if end in self.orders else ():
+            yield from (parked.entry for parked in words.values() if parked.entry)
+
+    def recover(self, end: End, entry: LastWord, now: int) -> None:
+        queue = self.orders.get(end) or self.orders.setdefault(end, _Queue())
+        if not entry.request:
+            queue.take_last_words(entry.name)
+            return
+        sender, request = ClientConnection(-1, Outbox(), now, now), _decode(entry.request)
+        sender.app, sender.client, sender.closed = entry.app, entry.client, True
+        sender.flow, sender.greeted_at = f"{end.host.node}/{entry.app}", NEVER
+        parked = _Parked(sender, request, _size(request), now, False, entry=entry)
+        queue.keep_last_word(entry.name, parked)
+
+
+def _entry_of(parked: _Parked, opened: int) -> LastWord | None:
+    """A backup can bring the request back at any time, so it must say which order it means."""
+    sender, request = parked.connection, parked.request
+    if isinstance(request, client.Order | client.LetGo) or not opened:
+        return None
+    line = json.encode(replace(request, opened=opened))
+    return LastWord(request.order, sender.app, sender.client, line)
 
 
 def held_order(request: _Request) -> int:
