@@ -69,11 +69,11 @@ class Record:
 async def sense(client: entlink.AsyncClient, record: Record) -> None:
     while True:
         group = await client.receive_group()
-        client.release(group.blocks[0])
         if (await client.group_outcome(group)).fulfilled:
             record.received.add((group.name, group.round, group.blocks[0].ids[0]))
         else:
             record.void.add((group.name, group.round))
+        client.release(group.blocks[0])
 
 
 async def read(client: entlink.AsyncClient, order: entlink.AsyncOrder[Any]) -> None:

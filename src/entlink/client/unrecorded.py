@@ -23,7 +23,8 @@ MAX_REPORTS = 65_536
 """This is more than the orders that a client can know of. Past it, the oldest is forgotten."""
 REPORTS_PER_SYNC = 512
 """Their lines may have to wait at the node, which hangs up on a client that has too many."""
-FIRST_RETRY_NS = 10 * MS
+FIRST_RETRY_NS, LAST_RETRY_NS = 10 * MS, 160 * MS
+"""A link that is still behind then lacks its peer, unless it is judging an order of this client."""
 
 
 class Unrecorded(Struct, frozen=True, omit_defaults=True):
@@ -141,7 +142,8 @@ class Reports:
                 report = self._report_of(order, with_ack=True, with_verdict=False)
                 if report and report.ack not in (None, acks.get(order.name)):
                     self._kept[id(report)] = report
-        if any(report.peer in behind for report in self._kept.values()):
+        may_pass = self._retry_ns <= LAST_RETRY_NS or self._orders.unrecorded
+        if may_pass and any(report.peer in behind for report in self._kept.values()):
             self.retry_at, self._retry_ns = now + self._retry_ns, 2 * self._retry_ns
 
     def _followed(self, now: int) -> Iterable[LiveOrder]:

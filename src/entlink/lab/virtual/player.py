@@ -116,6 +116,7 @@ class QuirkyPlayer(Player):
         self._chores: list[tuple[int, int, Callable[[], object]]] = []
         self._tie_breaker = itertools.count()
         self._legs = Inbox()
+        self._came_at: dict[str, int] = {}  # by open leg, when its set came
         self._parked: dict[Basis, str] = {}
         self._on_answer: dict[int, Callable[[events.Answer], object]] = {}
 
@@ -163,7 +164,7 @@ class QuirkyPlayer(Player):
         for block in group.blocks:
             pairs = block.prefix, block.seqs, bytes(block.bells), block.fidelities
             self._record(records.Stored(*self._about(block.order), *pairs, None))
-            release_at = max(block.born_ns) + terms.hold_ns
+            release_at = self._came_at.get(block.order, block.at_ns) + terms.hold_ns
             heapq.heappush(self._holds, (release_at, block.order, block.ids))
             self.wake_at = min(self.wake_at, release_at)
 
@@ -226,6 +227,11 @@ class QuirkyPlayer(Player):
         self.wake_at = min(self.wake_at, chores[0][0] if chores else NEVER)
 
     def handle(self, event: events.Event) -> None:
+        if isinstance(event, events.OrderEvent) and isinstance(leg := event.order, Leg):
+            if leg.waiting_set:
+                self._came_at.setdefault(leg.name, event.at_ns)
+            else:
+                self._came_at.pop(leg.name, None)
         if isinstance(event, events.PairsVoided):
             self._notebook.voids.append((event.order.name, event.positions))
         elif isinstance(event, events.OrderEnded) and _is_cancelled_by_its_group(event):
