@@ -95,3 +95,12 @@ def test_a_closed_lane_still_delivers_its_clients_last_words(home, monkeypatch):
     home.listener.close(lane)
     home.turn()
     assert home.read_to_end(far) == 1000 * LINE
+
+
+@pytest.mark.xfail(reason="a lane fails at a full door", raises=AssertionError, strict=True)
+def test_a_lane_waits_for_room_at_a_paused_workers_door(home):
+    home.far_door.listen(1)
+    for _ in range(4):
+        home.listener.dial(0, home.greet()[1])
+    home.turn()
+    assert home.closed == []

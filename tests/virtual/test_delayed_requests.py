@@ -94,3 +94,15 @@ def test_a_drain_reaches_a_worker_whose_lane_has_failed():
     client.send("drain", ref=1)
     cluster.run(2)
     assert all(core._host.draining for core in cluster.nodes[HUB].cores)
+
+
+@pytest.mark.xfail(reason="no earlier line dates it", raises=AssertionError, strict=True)
+def test_a_drain_whose_hello_is_as_late_does_not_undo_its_undoing():
+    cluster = node_of(1)
+    first, token = RawClient(cluster, HUB), cluster.operator(HUB).credential.token
+    late = first.line("hello", version=wire.VERSION, app="operator", token=token, client="first")
+    late += first.line("drain", ref=1)
+    cluster.run(1)
+    cluster.operator(HUB).ask(wire.Drain, draining=False)
+    first.answer_to(late)
+    assert not cluster.inspect(HUB).draining
