@@ -94,3 +94,16 @@ def test_an_instant_past_the_hold_is_an_error():
     cluster.app("a").order("b", TERMS)
     cluster.run(1)
     assert answers[1].code == "invalid" and "hold_ms" in answers[1].message
+
+
+def test_each_pair_of_a_timed_request_counts_from_its_own_herald():
+    cluster, answers = Cluster([link()]), []
+    app = cluster.app("a")
+    app.habits, seen = Habits(hoard=1), app.watch()
+    for wait_s in 0.6, 0.1:
+        app.order("b", Terms("keep", 1, 0.8, 300, hold_ms=1000))
+        cluster.run(wait_s)
+    actions = [wire.Measurement(block.ids[0], Z) for block in blocks_in(seen)]
+    app.post(lambda: app.player.ask(wire.Operate, answers.append, actions=actions, after_ms=900))
+    cluster.run(1)
+    assert len(answers[0].results) == 2 and None not in answers[0].results

@@ -40,7 +40,7 @@ Action = client.Rotation | client.Measurement | Moving
 
 @dataclass(slots=True, eq=False)
 class _QubitRequest:
-    """One request's actions on this link."""
+    """Those of one request's actions on this link that are due at one time."""
 
     app: str
     actions: Sequence[Action]
@@ -48,12 +48,30 @@ class _QubitRequest:
     conclude: Callable[[Done, int], None]
 
 
+class _Gathering:
+    """Joins the results of a request whose actions are done at several times."""
+
+    def __init__(self, actions: int, conclude: Callable[[Done, int], None]) -> None:
+        self._whole, self._missing = Done(0, [None] * actions, {}), actions
+        self._conclude = conclude
+
+    def add(self, indexes: list[int], done: Done, now: int) -> None:
+        for index, result in zip(indexes, done.results, strict=False):
+            self._whole.results[index] = result
+        for place, index in enumerate(indexes):
+            if place in done.parcels:
+                self._whole.parcels[index] = done.parcels[place]
+        self._missing -= len(indexes)
+        if not self._missing:
+            self._conclude(self._whole, now)
+
+
 @dataclass(slots=True)
 class _Account:
     """One application's operations."""
 
     repeats: Repeats = field(default_factory=Repeats)
-    timed: set[_QubitRequest] = field(default_factory=set)
+    timed: dict[_QubitRequest, RememberedRequest] = field(default_factory=dict)
     started: int = 0
     """How many operations wait for the device, or for the processor."""
 
@@ -98,19 +116,29 @@ class Operations:
             send(client.Error("invalid", "`after_ms` is longer than the order's `hold_ms`", ref))
             return
         account.repeats.add(asker, ref, asked)  # A refused one must not follow later ones.
-        if (len(account.timed) if request.after_ms else account.started) >= MAX_WAITING:
+        if (len({*account.timed.values()}) if request.after_ms else account.started) >= MAX_WAITING:
             asked.finish(client.Error("busy", "this application has too many actions waiting", ref))
             return
         asked.notes = [hold.forgotten_refs for hold in holds]
         answer = partial(self._answer, app, request, asked)
-        operation = _QubitRequest(app, request.actions, holds, answer)
-        if request.after_ms:
-            after_ns, heralded = int(request.after_ms * MS), max(h.herald.bound_at for h in holds)
-            at = min(self._clock.local_after(heralded + after_ns), now + after_ns)
-            account.timed.add(operation)
+        if not request.after_ms:
+            self._start(_QubitRequest(app, request.actions, holds, answer), now)
+            return
+        gathering = _Gathering(len(request.actions), answer)
+        for at, indexes in self._timetable(app, request, now).items():
+            actions = [request.actions[index] for index in indexes]
+            operation = _QubitRequest(app, actions, holds, partial(gathering.add, indexes))
+            account.timed[operation] = asked
             self._alarms[self._start, operation] = at
-        else:
-            self._start(operation, now)
+
+    def _timetable(self, app: str, request: client.Operate, now: int) -> dict[int, list[int]]:
+        """The actions' indexes, by when they are due. Each counts from its own pair's herald."""
+        after_ns, table = int(request.after_ms * MS), defaultdict[int, list[int]](list)
+        for index, action in enumerate(request.actions):
+            hold = self._qubits.hold_of(app, action.pair)
+            at = self._clock.local_after(hold.herald.bound_at + after_ns) if hold else now
+            table[min(max(at, now), now + after_ns)].append(index)
+        return table
 
     def has_room(self, app: str) -> bool:
         return self._accounts[app].started < MAX_WAITING
@@ -203,7 +231,7 @@ class Operations:
 
     def _start(self, operation: _QubitRequest, now: int) -> None:
         account = self._accounts[operation.app]
-        account.timed.discard(operation)
+        account.timed.pop(operation, None)
         self._last_number += 1
         command = Operate(self._last_number, [], {})
         for action in operation.actions:

@@ -423,8 +423,6 @@ def _is_valid(connection: ClientConnection, objection: str | None, ref: int | No
 
 def _is_meant(order: LinkOrder, connection: ClientConnection, request: _AboutPairs) -> bool:
     """Whether the request is about this order, and comes from a client that may make it."""
-    if isinstance(request, client.LetGo):
-        return True
     if request.opened and request.opened != order.record.opened:
         return False
     if type(request) is client.Verdict and order.side == REQUESTER:

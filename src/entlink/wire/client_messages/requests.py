@@ -170,6 +170,8 @@ class LetGo(_Request, omit_defaults=True):
     peer: Name
     offer_again: bool = False
     """From a receiver: it may still be offered the order, if it accepts it."""
+    opened: Count = 0
+    """As in `ack`."""
 
 
 class Choose(_Request, omit_defaults=True):
@@ -252,7 +254,7 @@ class Operate(_Question):
 
     actions: Annotated[list[Rotation | Measurement], Meta(min_length=1, max_length=256)]
     after_ms: Annotated[float, Meta(ge=0, le=MAX_HOLD_MS)] = 0
-    """Wait until this long after the latest of these pairs' heralds, on the link's clock."""
+    """Each action waits until this long after its pair's herald, on the link's clock."""
 
 
 class RunProgram(_Question):
