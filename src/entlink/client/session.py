@@ -321,6 +321,9 @@ class Session:
     def cancel(self, order: ClientOrder, now: int) -> None:
         """The outcome follows as usual, and says whether this came in time."""
         (order := live(order)).cancel(now)
+        if order.detached:
+            self._reports.keep(order, now, with_ack=False)
+            self._reports.sync_if_due(now)
         self._orders.review(order)
 
     def abandon(self, order: ClientOrder, now: int) -> None:
