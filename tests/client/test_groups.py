@@ -211,6 +211,25 @@ def test_a_set_that_names_its_start_can_be_repeated_by_its_id(cluster, clients):
             order(later, id, pairs=1)
 
 
+def test_a_standing_order_with_a_named_start_can_be_repeated(cluster):
+    terms = {"pairs": 1, "min_fidelity": 0.8, "period_ms": 333.3, "periods": 300, "confidence": 0.5}
+    ids, call = (f"standing-{number}" for number in itertools.count()), {}
+
+    def place():
+        call.update(terms, id=next(ids), start_ns=entlink.now_ns() + 900_000_000)
+        return first.create_standing("b", "bob", **call)
+
+    with entlink.Client(cluster.credential("b", "bob")) as bob:
+        bob.accept("*/alice")
+        first = entlink.Client(cluster.credential("a", "alice")).connect()
+        once_admitted(place)
+        first.close(detach=True)
+        with entlink.Client(cluster.credential("a", "alice")) as later:
+            with pytest.raises(entlink.Refused, match="id_in_use"):
+                later.create_standing("b", "bob", **call | {"periods": 299})
+            assert later.create_standing("b", "bob", **call).resumed
+
+
 def test_the_example_claims_nothing_from_a_few_states():
     estimate = runpy.run_path(EXAMPLES / "ghz.py")["estimate"]
     fidelity, error = estimate({stabiliser: [1] for stabiliser in range(7)})

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from math import isclose
 from operator import index
 from typing import Any
 
@@ -162,9 +163,9 @@ def create(
         session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
-        if order.declined.reason is Reason.ID_IN_USE and start_ns is not None and not terms.periods:
+        if order.declined.reason is Reason.ID_IN_USE and start_ns is not None:
             status = yield from _caught_up_status(client, order.name)
-            if _is_same_set(status, peer, receiver, order.terms):
+            if _is_same_call(status, peer, receiver, order.terms):
                 return (yield from _inherit(client, order, status, auto_ack))
         raise Refused(order.name, order.declined)
     if order.declined:
@@ -184,18 +185,26 @@ def _starting_at(start_ns: int, terms: Terms, now: int) -> tuple[Terms, int]:
     except TypeError:
         raise InvalidRequest("`start_ns` must be a whole number, on the clock `now_ns`") from None
     start_ms = -(-wait_ns // MS)
+    return _with_start(terms, start_ms), now + wait_ns - start_ms * MS
+
+
+def _with_start(terms: Terms, start_ms: float) -> Terms:
     if terms.periods:
         terms = replace(terms, deadline_ms=terms.deadline_ms + start_ms - (terms.start_ms or 0))
-    return replace(terms, start_ms=start_ms), now + wait_ns - start_ms * MS
+    return replace(terms, start_ms=start_ms)
 
 
-def _is_same_set(status: wire.Status, peer: str, receiver: str, terms: Terms) -> bool:
+def _is_same_call(status: wire.Status, peer: str, receiver: str, terms: Terms) -> bool:
     """The time until a named start differs whenever its call is repeated."""
     earlier = status.terms
     if earlier is None or earlier.start_ms is None:
         return False
-    is_alike = replace(earlier, start_ms=terms.start_ms) == terms
-    return is_alike and (status.peer, status.receiver) == (peer, receiver)
+    earlier = _with_start(earlier, terms.start_ms or 0)
+    return (
+        isclose(earlier.deadline_ms, terms.deadline_ms)
+        and replace(earlier, deadline_ms=terms.deadline_ms) == terms
+        and (status.peer, status.receiver) == (peer, receiver)
+    )
 
 
 def _inherit(
