@@ -10,7 +10,7 @@
 Each end then looks at whose row has prevailed.
 
 **What failed.** The first fix left the order out whenever the epoch numbers overlapped, which was wrong in 6 of 32 scripted cases.
-Two limits remain, both only after both ends have served from old or empty disks. A catch-up that breaks off hides whose row prevailed, and two histories that have each added orders to one row keep only one total. Such a row says `presumed` or `incomplete`.
+One limit remains, and only after both ends have served from old disks: a catch-up that breaks off can hide whose row prevailed. We then prefer leaving the order out to counting it twice. No run has shown that. Such a row says `presumed` or `incomplete`.
 
 **Cost.** None.
 

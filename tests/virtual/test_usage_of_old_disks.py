@@ -172,13 +172,14 @@ def test_each_order_counts_once_when_two_histories_meet(monkeypatch, count, firs
     assert orders_after_two_histories(monkeypatch, count, first, second) == count
 
 
-@pytest.mark.xfail(strict=True, reason="one history's total replaces the other's")
-def test_a_row_has_the_orders_of_both_histories_that_have_added_to_it():
+@pytest.mark.parametrize("are_empty", [False, True])
+def test_a_row_has_the_orders_of_both_histories_that_have_added_to_it(are_empty):
     cluster = Cluster([link()])
+    old = {node: {} if are_empty else checkpointed(cluster, node) for node in "ab"}
     fulfil(cluster, 3)
     filed(cluster)
     backup = checkpointed(cluster, "a")
-    restart(cluster, a={}, b={})
+    restart(cluster, **old)
     fulfil(cluster, 2)
     filed(cluster)
     restart(cluster, a=backup)

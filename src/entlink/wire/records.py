@@ -13,7 +13,7 @@ from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
-from entlink.wire.usage import Counted
+from entlink.wire.usage import ORDERS, Counted
 
 REQUESTER, RECEIVER = 0, 1
 BOTH_SIDES = 1 << REQUESTER | 1 << RECEIVER
@@ -209,6 +209,8 @@ class Record(Struct, array_like=True):
     """The hour of its admission, on the lead's wall clock. Without one it is not counted."""
     counted: Counted | None = None
     """How much of the order the link's usage holds. If two copies differ, the greater is right."""
+    part: int = ORDERS
+    """The part of its hour's usage that it counts in."""
 
     @property
     def granted(self) -> int:

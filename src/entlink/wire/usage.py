@@ -19,6 +19,11 @@ order that was `SetAside`.
 """
 
 
+def part_of_history(lineage: int) -> int:
+    """Two histories' orders are in different rows, so that neither's total replaces the other's."""
+    return ADMISSIONS + 1 + lineage % (1 << 31)
+
+
 class Figures(NamedTuple):
     """The meaning of each number in an `Amount`."""
 
@@ -105,8 +110,10 @@ class SetAside(Struct, frozen=True, array_like=True, tag=73):
     key: RowKey
     """The order gets this row of its own when the ends meet."""
     amount: Amount
+    shared: RowKey
+    """The row that the lead would have added it to."""
     version: int
-    """That of the row which the order would have shared, as this end had it."""
+    """That row's, as this end had it."""
     held: Amount
     """How much of the order that row held."""
 

@@ -46,7 +46,7 @@ from entlink.wire.records import (
     OrderOpened,
     Record,
 )
-from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows
+from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows, part_of_history
 
 _MAX_ANCESTRY = 32
 _NOTHING = Lacks()
@@ -143,6 +143,11 @@ class Book(metaclass=Slotted):
     def counted_through(self) -> int:
         """The meter holds no order that was archived after this stamp."""
         return max(self._filed_through, self.epoch << STAMP_BITS)
+
+    @property
+    def usage_part(self) -> int:
+        """For the orders that are admitted now."""
+        return part_of_history(self._lineage)
 
     @property
     def wall_s(self) -> int:

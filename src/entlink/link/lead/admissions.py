@@ -255,7 +255,7 @@ class Admissions:
             grant, slot, stamp = None, None, self._epochs.stamp()
         seat = Seat(0, holder, request.lifeline)
         record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
-        record.run = end.hardware.station.run_name
+        record.run, record.part = end.hardware.station.run_name, end.book.usage_part
         record.clock, record.reservation = request.clock, job.reservation
         record.submitted, record.hour = request.submitted, end.host.wall_ns() // HOUR_NS
         if job.starts is not None:

@@ -130,7 +130,7 @@ class UsageExchange:
 
     def _lacking(self, theirs: SetAside, mine: SetAside | None) -> Amount:
         """How much of the order is not in the later of the ends' shared rows."""
-        is_mine_later = self._meter.shared_version(theirs.key) > theirs.version
+        is_mine_later = self._meter.version(theirs.shared) > theirs.version
         if mine is None:
             return NOTHING if is_mine_later else minus(theirs.amount, theirs.held)
         return minus(furthest(mine.amount, theirs.amount), (mine if is_mine_later else theirs).held)
@@ -182,7 +182,7 @@ def _as_if_outranked(record: Record, other: Record, other_stamp: int) -> Record 
 
 def _as_it_stands(order: SetAside, book: Book) -> SetAside:
     """A catch-up that broke off may have brought a later row, which then counts as the peer's."""
-    is_overtaken = book.meter.shared_version(order.key) > order.version
+    is_overtaken = book.meter.version(order.shared) > order.version
     return replace(order, version=-1) if is_overtaken else order
 
 

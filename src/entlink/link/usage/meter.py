@@ -75,7 +75,7 @@ class Meter(metaclass=Slotted):
         """What the order's record must say for its row to hold all that it has used so far."""
         if record.hour is None:
             return record.counted
-        key = _key_of(record, record.hour, ORDERS)
+        key = _key_of(record, record.hour, record.part)
         if (value := self._value(key)) is None:  # This epoch counts in a row of its own.
             key = *key[:3], stamp >> STAMP_BITS << STAMP_BITS
             value = self.recent.get(key, _EMPTY)
@@ -94,9 +94,9 @@ class Meter(metaclass=Slotted):
         before = record.counted or _UNCOUNTED
         if record.hour is None or before.version >= stamp:
             return record.counted
-        if (value := self._value(_key_of(record, record.hour, ORDERS))) is None:
+        if (value := self._value(_key_of(record, record.hour, record.part))) is None:
             return record.counted
-        return Counted(max(stamp, value[0]), ORDERS, before.amount, value[1])
+        return Counted(max(stamp, value[0]), record.part, before.amount, value[1])
 
     def note(self, record: Record) -> None:
         """Take the row that a record carries."""
@@ -110,11 +110,8 @@ class Meter(metaclass=Slotted):
         if record.hour is None:
             return None
         key, held = _key_of(record, record.hour, -record.opened), record.counted or _UNCOUNTED
-        return SetAside(key, amount_of(record, True), self.shared_version(key), held.amount)
-
-    def shared_version(self, key: RowKey) -> int:
-        """The version of the row that the lead adds such orders to."""
-        return self.version((*key[:3], ORDERS))
+        shared = _key_of(record, record.hour, record.part)
+        return SetAside(key, amount_of(record, True), shared, self.version(shared), held.amount)
 
     def version(self, key: RowKey) -> int:
         """It is 0 if this end lacks the row."""
@@ -130,13 +127,16 @@ class Meter(metaclass=Slotted):
         """Whether the order's row has changed after this stamp."""
         if record.hour is None:
             return False
-        return self.version(_key_of(record, record.hour, ORDERS)) > stamp
+        return self.version(_key_of(record, record.hour, record.part)) > stamp
 
     def has_overtaken(self, record: Record, before: dict[int, Sheet | None]) -> bool:
         """Whether the order's row is now greater than it was in these sheets."""
         if record.hour is None:
             return False
-        key, sheet = _key_of(record, record.hour, ORDERS), before.get(record.hour // HOURS_A_DAY)
+        key, sheet = (
+            _key_of(record, record.hour, record.part),
+            before.get(record.hour // HOURS_A_DAY),
+        )
         rows = sheets.rows_of(sheet) if sheet else {}
         return (self._value(key) or _EMPTY) > rows.get(key, _EMPTY)
 
