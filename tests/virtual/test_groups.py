@@ -196,6 +196,18 @@ def test_every_counter_offer_is_admitted(change, reason):
     checked(cluster)
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_idle_links_admit_the_offers_to_random_groups(seed):
+    rng = Random(seed)
+    cluster, peers = star(rng.randint(1, 4), seed)
+    terms = group_terms(rng.randint(10, 16), rng.choice((50, 100)), rng.choice((0.9, 0.99)))
+    refusal = run_group(cluster, peers, replace(terms, hold_ms=rng.choice((5, 200, 1000, 1500))))
+    assert refusal.quote.counter_offers
+    for offer in refusal.quote.counter_offers:
+        cluster.run(8)
+        assert isinstance(run_group(cluster, peers, offer.terms), Group | GroupFailed)
+
+
 def test_rounds_whose_sets_are_all_kept_leave_the_reserve_free():
     cluster, (peer,) = star(1, seed=8)
     for node in "h", peer:
