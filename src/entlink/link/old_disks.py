@@ -19,10 +19,12 @@ from entlink.wire.station_messages import FailedOrderHashes, Totals
 
 
 def has_periods_left(order: LinkOrder, now: int) -> bool:
-    """Whether a standing order's last period has yet to start, as far as this end can tell."""
+    """Whether a standing order's last period surely has yet to start. A guess shows nothing."""
+    if order.expires is None or order.uncertainty_ns:
+        return False
     record, terms = order.record, order.record.ticket.terms
     last_starts_ns = record.span - ((terms.periods or 0) - 1) * terms.period_ns
-    return order.expires is not None and now < order.expires - last_starts_ns
+    return now < order.expires - last_starts_ns
 
 
 class OldDisks:
@@ -74,7 +76,7 @@ class OldDisks:
 
     def review_failure(self, order: LinkOrder, now: int) -> None:
         """Look for proof of a failure in the station's count and a standing order's timetable."""
-        is_early = order.standing and not order.uncertainty_ns and has_periods_left(order, now)
+        is_early = order.standing and has_periods_left(order, now)
         if is_early or self._had_too_few(order.record):
             self.note_short(order)
         if is_early or self._was_short(order):
