@@ -11,8 +11,9 @@ from entlink.client.errors import InvalidRequest
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Cause, Reason, Terms
-from entlink.model.time import MS
+from entlink.model.time import MS, US
 from tests.support.virtual import (
     ONE_PAIR,
     SENSING,
@@ -255,5 +256,18 @@ def test_a_reader_that_is_always_late_leaves_a_key_order_the_reserve_for_good(la
     order = cluster.app("a", "key").order("b", Terms("measure", 1000, 0.8, 10_000))
     cluster.run(0.05)
     cluster.app("a", "late").order("b", Terms.standing(1, 0.8, 50, 240, hold_ms=5))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    audited(cluster)
+
+
+@pytest.mark.parametrize("late", "ab")
+@pytest.mark.parametrize("hold_ms", [49, 50])
+def test_the_rest_for_a_set_that_is_kept_for_two_periods_comes_once_it_is_free(late, hold_ms):
+    hardware = link_with(qubits=1, success_prob=1e-3, decay_ms=1e6)
+    cluster = Cluster([hardware], ("late", "other"), timing=Timing(timer_lateness=Span(US, US)))
+    cluster.app(late, "late").player.habits = Habits(brink=1)
+    cluster.app("a", "late").order("b", Terms.standing(1, 0.8, 100, 200, hold_ms=hold_ms))
+    cluster.run(0.02)
+    order = cluster.app("a", "other").order("b", Terms("keep", 40, 0.8, 8000, hold_ms=0))
     assert run_to_end(cluster, order) == ["fulfilled"]
     audited(cluster)

@@ -108,8 +108,8 @@ class LinkOrder(Struct, eq=False):
     """The stamp of a standing order's last grant that was given a time limit."""
     planned_for_ns: int = 0
     """How slow a hand-over was when that grant was planned."""
-    rests_in: int | None = None
-    """The period that a standing order gives up, because its last set was kept too long."""
+    rests_until: int = 0
+    """A standing order gives up the periods before this, because a set was kept too long."""
     failing: Reason | None = None
     """Why the order is to fail, once its grant is closed."""
 

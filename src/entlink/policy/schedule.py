@@ -298,6 +298,13 @@ class Schedule(ABC):
         at = held.due_at + int(late_ns - max(held.kept_ns - booking.rhythm.plan.kept_ns, 0))
         return at if at < held.free_at else NEVER
 
+    def first_period_after(self, job: Job, first_half: int) -> int:
+        """The first whose turn leaves others a period's reserve, once this set is surely free."""
+        rhythm, free_at = self.standing.bookings[job].rhythm, self.held.by_half[first_half].free_at
+        if job.starts is None:
+            return 0
+        return math.ceil((free_at + rhythm.lead_ns - job.starts) / rhythm.period_ns + self.reserve)
+
     def recount(self, job: Job, remaining: int, made: int) -> None:
         """A measured job has had more pairs, or has lost some. Call `pace` next."""
         job.remaining, job.made = remaining, made

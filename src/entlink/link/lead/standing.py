@@ -71,7 +71,7 @@ class StandingOrders:
         """No period that has had a set, or that an application has given up, is served again."""
         record = order.record
         period = max(order.period, record.cursors[0].period, record.cursors[1].period)
-        self._reservations.policy.skip_to(job, period + (period == order.rests_in), record.starts)
+        self._reservations.policy.skip_to(job, max(period, order.rests_until), record.starts)
 
     def heralded(self, order: LinkOrder, job: Job, now: int) -> None:
         policy = self._reservations.policy
@@ -93,7 +93,8 @@ class StandingOrders:
         if now < (at := end.clock.local_after(at)):
             end.alarms[self.overstays, late_set] = at
         else:
-            order.rests_in = order.period
+            free_in = self._reservations.policy.first_period_after(job, first_half)
+            order.rests_until = max(order.rests_until, order.period + 1, free_in)
             end.fence(order, now)
 
     def rephased(self, order: LinkOrder, now: int) -> None:
