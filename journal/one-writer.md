@@ -22,3 +22,20 @@ Hold times also used the unflushed write. They now go with the next sync, within
 
 ## What it costs
 
+Commit 4ec6f8ad and its parent ran in turn, three times each, on an idle machine of 32 cores. The scenario was `tidewater --scale 0.5 --seconds 15 --seed 77`, whose applications were patient. Every audit was clean.
+
+| Figure | Before | After |
+|---|---|---|
+| The nodes' cores | 1.34, 1.40, 1.26 | 1.55, 1.62, 1.49 |
+| Stored orders fulfilled, % | 98.31, 98.58, 98.45 | 98.31, 98.67, 98.31 |
+| Hand-over p50, ms | 0.51, 0.52, 0.48 | 0.50, 0.52, 0.48 |
+| Hand-over p99, ms | 2.24, 1.56, 1.27 | 1.63, 1.81, 1.32 |
+| Memory, MB | 1,931, 1,931, 1,939 | 1,953, 1,959, 1,946 |
+
+So the nodes take 16% more CPU time. A later commit has the library send a verdict without waiting for the release. We did not time that apart, and it stays within the budgets of tests/virtual/test_budgets.py.
+
+## What we met on the way
+
+A timer for each sync changed the virtual cluster's random draws, and two tests with fixed seeds then failed. Both are marginal, before and after. With that timer,
+`test_soon_after_a_machine_was_full_each_link_admits_its_first_order[20-30-40]` failed for 21 of 200 seeds, and before the change for 18.
+`test_with_time_for_one_more_step_it_has_a_good_chance` with a slow disk failed for 11 of 64, and before for 6. We dropped the timer, which also saves CPU time, and left both tests as they were.

@@ -9,7 +9,7 @@
 **Fix.** [One thread does every write](../one-writer.md). A write that is late is timed in steps of 250 ms, so that a pause of the process counts for one step. After four, the node tells its log, its peers and `status`.
 The test also showed that an idle link refused measured orders for 17 s after one long sync, as in 0.4.0. The disk is now timed until that estimate is down again.
 
-**What failed.** A timer for every sync cost CPU time for nothing, so the watch begins at the node's next turn, which housekeeping brings within 2 s. At first the end of a stalled sync also
+**What failed.** A timer for every sync cost CPU time, and [upset two marginal tests](../one-writer.md#what-we-met-on-the-way). So the watch begins at the node's next turn, which housekeeping brings within 2 s. At first the end of a stalled sync also
 cleared the complaint, since one slow sample is passed over, and the log then alternated between the two states.
 
 **Left.** Archived orders are still read on the node's own thread. A read that never returns stops the node, which then looks paused.

@@ -21,7 +21,7 @@ RECORDS_4 = msgpack.decode(SAMPLE.with_name("entries-4.msgpack").read_bytes())
 
 RETIRED = {"Commit.unused", "Decided.hurry", "Notes.forgetful", "Removed.unused"}
 RETIRED |= {"Granted.behind_ns", "Record.behind_ns", "Record.allotted"}
-RETIRED |= {"Record.overlooked", "Record.taking"}
+RETIRED |= {"Record.overlooked", "Record.taking", "Acked.is_patient", "Decided.may_rest"}
 """The released fields that today's types lack. A field that has moved needs a test of its own."""
 SEATED = {
     *(f"Record.{field}" for field in ("holder", "replaced", "lifeline", "taken_over")),

@@ -84,8 +84,8 @@ class Applications(Protocol):
     def sealed(self, order: LinkOrder) -> None:
         """One of an ordinary order's applications has acknowledged all its pairs."""
 
-    def fulfilled(self, order: LinkOrder, tell_by: int) -> None:
-        """An ordinary order's verdict is now safe. A patient client can wait until `tell_by`."""
+    def fulfilled(self, order: LinkOrder) -> None:
+        """An ordinary order's verdict is now safe."""
 
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""

@@ -71,8 +71,6 @@ class LinkOrder(Struct, eq=False):
     """By commit stamp: this end's measurement results, until they are acknowledged."""
 
     # The order's clients
-    is_receiver_patient: bool = False
-    """Whether the requester's end has heard that the receiver can wait for the outcome."""
     attended: bool = False
     """Whether a client at this end is reading the order."""
     cancelled: Reason | None = None

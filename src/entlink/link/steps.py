@@ -85,7 +85,6 @@ class Steps:
     def _on_acked(self, acked: Acked, now: int) -> None:
         if order := self._replica.receive(acked):
             end, record = self._end, order.record
-            order.is_receiver_patient = acked.is_patient
             if order.stored and record.grant is None:
                 end.watch.acknowledged(order)
                 if order.heralded < record.committed:  # The herald that the peer has is late here.
@@ -129,7 +128,7 @@ class Steps:
                 elif stamp:
                     end.applications.announce(order, now)
                 elif type(fact) is Decided and fact.verdict.state == "fulfilled":
-                    end.applications.fulfilled(order, 0)
+                    end.applications.fulfilled(order)
                     end.role.advance(order, now)
                 else:
                     end.changed(order, now)

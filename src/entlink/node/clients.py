@@ -68,7 +68,6 @@ class Clients(metaclass=Slotted):
 
     def forget(self, connection: ClientConnection) -> None:
         connection.close()
-        self.outbox.unhurried.pop(connection, None)
         if self.connections.pop(connection.number, None):
             count_down(self._wildcards, connection.app, connection.wildcards)
         self.strangers.pop(connection, None)
@@ -112,7 +111,6 @@ class Clients(metaclass=Slotted):
             connection.clock.share(hello.now, connection.heard_at)
         if not connection.clock.is_shared:
             connection.clock.doubt_ns = connection.heard_at - connection.made_at
-        connection.is_patient = hello.patient
         connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})

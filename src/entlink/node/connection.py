@@ -35,22 +35,7 @@ _log = logging.getLogger("entlink.clients")
 class Outbox(dict["ClientConnection", list[Event]]):
     """By connection, the events that leave in this turn."""
 
-    __slots__ = ("next_round_at", "unhurried")
-
-    def __init__(self) -> None:
-        self.unhurried: dict[ClientConnection, list[Event]] = {}
-        """These leave with their connection's next event, or else in the next round."""
-        self.next_round_at = NEVER
-
-    def hurry(self, connection: "ClientConnection") -> None:
-        if events := self.unhurried.pop(connection, None):
-            self[connection] = events
-
-    def begin_round(self, next_at: int) -> None:
-        """The node is awake for its housekeeping, and will be again at that time."""
-        self.update(self.unhurried)
-        self.unhurried.clear()
-        self.next_round_at = next_at
+    __slots__ = ()
 
 
 class ClientConnection(metaclass=Slotted):
@@ -77,8 +62,6 @@ class ClientConnection(metaclass=Slotted):
         self.lifeline = ""
         self.backlog_sent = 0
         """How many old measured pairs the client has been sent since its last `pong`."""
-        self.is_patient = False
-        """Whether the client can wait to hear that an order is fulfilled, or its verdict safe."""
         self.closed = False
         self.rejected = False
         """Whether this node closed the connection."""
@@ -106,18 +89,7 @@ class ClientConnection(metaclass=Slotted):
 
     def send(self, event: Event) -> None:
         if not self.closed:
-            outbox = self._outbox
-            if (events := outbox.get(self)) is None:
-                events = outbox[self] = outbox.unhurried.pop(self, [])
-            events.append(event)
-
-    def send_by(self, at: int, event: Event) -> None:
-        """A patient client is not woken for this event alone, if another may come in time."""
-        outbox = self._outbox
-        if self.is_patient and at >= outbox.next_round_at and not (self.closed or self in outbox):
-            outbox.unhurried.setdefault(self, []).append(event)
-        else:
-            self.send(event)
+            self._outbox.setdefault(self, []).append(event)
 
     def await_link(self, peer: str) -> None:
         """This node's network file may be older than that link."""

@@ -85,10 +85,10 @@ class ServedLink(metaclass=Slotted):
             self.placing.acknowledged(order, now)
         self.readers.announce(order, now)
 
-    def fulfilled(self, order: LinkOrder, tell_by: int) -> None:
-        self.readers.fulfilled(order, tell_by)
+    def fulfilled(self, order: LinkOrder) -> None:
+        self.readers.fulfilled(order)
         if order.side == REQUESTER:
-            self.verdicts.recorded(order, tell_by)
+            self.verdicts.recorded(order)
 
     def report(self, order: LinkOrder, now: int) -> None:
         end, record = self.end, order.record
@@ -162,7 +162,7 @@ class ServedLink(metaclass=Slotted):
         if end.replica.caught_up:
             self.last_words.keep_house(now)
             end.old_disks.keep_house()
-        if len(end.book.open) == len(end.replica.resting) or not end.replica.caught_up:
+        if not (end.book.open and end.replica.caught_up):
             return end.is_removed
         for order in end.book.open.values():
             if not order.record.verdict:

@@ -210,7 +210,6 @@ class Node(metaclass=Slotted):
 
     def stop(self, *, stays_away: bool = False) -> None:
         """Call before a planned exit. The next output then asks for a last sync."""
-        self._clients.outbox.begin_round(NEVER)
         for link in self._links:
             if link.end.hold_times.unsaved:
                 link.end.hold_times.save(Pace.TWICE)
@@ -347,7 +346,6 @@ class Node(metaclass=Slotted):
         missed = (now - self._housekeeping_at) // HOUSEKEEPING_NS
         self._housekeeping_at += (missed + 1) * HOUSEKEEPING_NS
         self.channels.routine_at = self._housekeeping_at
-        self._clients.outbox.begin_round(self._housekeeping_at)
         retention_ns = int(self._clients.config.retention_s * SECOND)
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
         self._programs.keep_house(retention_ns, now)

@@ -32,12 +32,12 @@ def _usage_index(**fields: Any) -> usage.UsageIndex:
 
 
 MAKERS: dict[type[Struct], Callable[..., Struct]] = {
-    old.Acked: new.Acked,
+    old.Acked: lambda is_patient, **kept: new.Acked(**kept),
     old.Bequeathed: entries.Bequeathed,
     old.Commit: new.Commit,
     old.Committed: new.Committed,
     old.Counted: usage.Counted,
-    old.Decided: new.Decided,
+    old.Decided: lambda may_rest, **kept: new.Decided(**kept),
     old.Drains: new.Drains,
     old.DroppedOutcomes: entries.DroppedOutcomes,
     old.Epoch: new.Epoch,

@@ -95,12 +95,6 @@ class Synced(Struct, frozen=True, array_like=True, tag=33):
     received: int
 
 
-class Hurry(Struct, frozen=True, array_like=True, tag=38):
-    """The sender now waits for the resting verdicts to be safe."""
-
-    is_answer: bool = False
-
-
 class DiskState(Struct, frozen=True, array_like=True, tag=34):
     """The state of the sender's disk, whenever it changes. A session starts with the default."""
 
@@ -329,7 +323,6 @@ PeerMessage = (
     | RecallName
     | Recalled
     | Synced
-    | Hurry
     | DiskState
     | QubitsHeld
     | Echo

@@ -324,15 +324,11 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
     for_good: bool = False
     """No other client was sent the stored pairs that it lost, so none can yet hand them over."""
     settled: Settled | None = None
-    is_patient: bool = False
-    """Whether the client can wait to hear the order's outcome."""
 
 
 class Decided(Struct, frozen=True, array_like=True, tag=10):
     name: str
     verdict: RecordedVerdict
-    may_rest: bool = False
-    """Whether neither client waits for the verdict, which then needs no sync of its own."""
 
 
 class Rebased(Struct, frozen=True, array_like=True, tag=11):

@@ -106,7 +106,6 @@ class Replica:
         """Whether the peer has yet to sync something that is being waited for."""
         self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
         """The orders whose verdicts may not be on both disks, each with the last one that was."""
-        self.resting: set[str] = set()
         self._syncing_verdicts: dict[str, int] = {}  # this session's, by order
         self._channel = channel
         self._log = log

@@ -1,21 +1,15 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
-from functools import partial
-
 from entlink.link import knowledge, stages
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
-from entlink.model.time import MS
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
-
-_HURRY_NS = 100 * MS
-"""A look-up waits no longer than this for a peer or a disk."""
 
 
 def link_of(
@@ -58,30 +52,15 @@ def answer_look_up(
     links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
 ) -> None:
     """Peers whose archives this node has yet to copy are asked first."""
-    then, inquiries = (
-        partial(_answer_when_safe, links, clients, connection, request),
-        links.inquiries,
-    )
+
+    def then(now: int) -> None:
+        connection.send(look_up(links, clients, connection, request, now))
+
+    inquiries = links.inquiries
     link = link_of(links, connection, request) if links.copying else None
     should_ask = links.copying and not (link and request.order in link.end.book.open)
     if not (should_ask and inquiries.has_room and inquiries.ask(request.order, then, now)):
         then(now)
-
-
-def _answer_when_safe(
-    links: NodeLinks, clients: Clients, connection: ClientConnection, request: LookUp, now: int
-) -> None:
-    """A verdict that rests is made safe first, or its order would seem to be running still."""
-
-    def answer(_: bool, now: int) -> None:
-        connection.send(look_up(links, clients, connection, request, now))
-
-    name, link = request.order, link_of(links, connection, request)
-    if link and name in link.end.replica.resting and (order := link.end.book.open.get(name)):
-        safe_verdict = link.end.replica.safe_verdict
-        link.waits.add(order, connection, lambda o: bool(safe_verdict(o)), answer, now, _HURRY_NS)
-    else:
-        answer(True, now)
 
 
 def look_up(
@@ -121,7 +100,7 @@ def open_orders(
         return Error("busy", f"the link to {request.peer} is catching up", request.ref)
     listed = []
     for order in link.end.book.open.values():
-        if order.app == connection.app and order.name not in link.end.replica.resting:
+        if order.app == connection.app:
             found = link.holders.status(order, now)
             has_unread = not order.stored and order.cursor.through < found.committed
             if found.state == "running" or has_unread:

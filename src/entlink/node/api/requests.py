@@ -50,7 +50,7 @@ class Requests:
             client.Operate: self._operate,
             client.RunProgram: programs.handle,
             client.Pong: self._pong,
-            client.Hurry: self._hurry,
+            client.Hurry: lambda *_: None,
             client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,
             client.Accept: self._accept,
@@ -141,12 +141,6 @@ class Requests:
     def _quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         if _is_valid(connection, request.terms.objection, request.ref):
             self.ordering.quote(connection, request, now)
-
-    def _hurry(self, connection: ClientConnection, _: client.Hurry, now: int) -> None:
-        was_patient, connection.is_patient = connection.is_patient, False
-        self._clients.outbox.hurry(connection)
-        for link, order in self._orders_read_by(connection) if was_patient else ():
-            link.end.changed(order, now)  # Only an ordinary order's verdict rests.
 
     def _get_orders(
         self, connection: ClientConnection, request: client.GetOrders, now: int

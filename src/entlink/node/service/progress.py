@@ -49,8 +49,7 @@ class Progress:
             self._readers.taken(order, through, lost, taken_at)
             for_good = bool(lost) and end.qubits.waive(order, lost, connection.client, now)
         if order.stored and not order.standing:
-            cursor, is_patient = AckCursor(through, lost), connection.is_patient
-            acked = Acked(order.name, order.side, cursor, for_good, None, is_patient)
+            acked = Acked(order.name, order.side, AckCursor(through, lost), for_good)
         else:
             cursor = _cursor(order, through, lost, ack)
             acked = rules.settling(order.record, Acked(order.name, order.side, cursor, for_good))

@@ -205,10 +205,10 @@ class Readers(metaclass=Slotted):
         elif reader.sent >= record.committed:
             self._conclude(order, reader)
 
-    def fulfilled(self, order: LinkOrder, tell_by: int) -> None:
+    def fulfilled(self, order: LinkOrder) -> None:
         if order.side == RECEIVER and not (reader := self._readers[order.name]).concluded:
             ended = client.Ended(order.name, "fulfilled", None, order.record.committed)
-            reader.connection.send_by(tell_by, ended)
+            reader.connection.send(ended)
         self._unlink(order.name)
 
     def report(self, order: LinkOrder, now: int) -> None:

@@ -87,9 +87,9 @@ class Verdicts:
         if is_over or not order.stored:
             self.recorded(order)
 
-    def recorded(self, order: LinkOrder, tell_by: int = 0) -> None:
+    def recorded(self, order: LinkOrder) -> None:
         for connection in self.unrecorded.pop(order.name):
-            connection.send_by(tell_by, client.Recorded(order.name))
+            connection.send(client.Recorded(order.name))
 
     def speak_for_heir(self, order: LinkOrder, now: int, *, is_holder_gone: bool) -> None:
         """A client has asked to take over an order that has ended, and awaits the answer."""

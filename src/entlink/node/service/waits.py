@@ -39,14 +39,13 @@ class DiskWaits:
         is_done: Callable[[LinkOrder], bool],
         answer: Callable[[bool, int], None],
         now: int,
-        patience_ns: int = PATIENCE_NS,
     ) -> None:
         """`answer` is called once, and is told whether `is_done` came true in time."""
         if (done := is_done(order)) or self._by_app[connection.app] >= MAX_OPEN_PER_APPLICATION:
             answer(done, now)
             return
         order.deviate()
-        wait = _Wait(order.name, connection, is_done, answer, now + patience_ns)
+        wait = _Wait(order.name, connection, is_done, answer, now + PATIENCE_NS)
         self.by_order.setdefault(order.name, []).append(wait)
         insort(self._by_age, wait, key=lambda each: each.until)
         self._by_app[connection.app] += 1

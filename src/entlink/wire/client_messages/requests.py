@@ -54,13 +54,13 @@ class Hello(_Request):
     steady: bool | UnsetType = UNSET
     """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
     patient: bool = False
-    """The client can wait 2 s for a fulfilled order's `ended` or `recorded`."""
+    """Has no effect."""
     clock: Annotated[str, Meta(max_length=200)] = ""
     """The name of the client's clock. A node that reads the same clock need not allow for drift."""
 
 
 class Hurry(_Request):
-    """The client is no longer `patient`."""
+    """Has no effect."""
 
 
 class Pong(_Request):
@@ -194,7 +194,7 @@ class Verdict(_Request, omit_defaults=True):
     outcome: Outcome
     reason: Reason | None = None
     hurry: bool = False
-    """Has no effect. Only `patient` clients' verdicts are not synced at once."""
+    """Has no effect."""
     submitted: Count | None = None
     """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
     opened: Count = 0
