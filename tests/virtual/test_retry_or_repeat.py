@@ -55,10 +55,12 @@ def test_an_id_that_was_refused_as_link_down_is_not_refused_for_ever(cluster):
 def test_a_repeat_of_an_unanswered_order_is_told_to_try_again(cluster):
     first, second = (RawClient(cluster, "b", "app", name) for name in "xy")
     cluster.run(0.1)
-    cluster.inject("pause", "a", for_s=0.5)
+    cluster.inject("pause", "a", for_s=5)
     first.write(placing(first, "a"))
     cluster.run(0.01)
-    assert second.answer_to(placing(second, "a"))["quote"]["reason"] == "link_down"
+    second.write(placing(second, "a"))
+    cluster.run(1.5)
+    assert [line["quote"]["reason"] for line in second.of_type("refused")] == ["link_down"]
 
 
 @pytest.mark.parametrize("both_restart", [False, True])
@@ -217,3 +219,23 @@ def test_the_receivers_cancel_ends_as_cancelled_although_it_costs_a_pair(request
     cluster.run(0.05)
     cluster.app(receiver).ask(wire.Cancel, order=order.name)
     assert run_to_end(cluster, order) == ["failed: cancelled"]
+
+
+@pytest.mark.parametrize(
+    ("requester", "receiver", "receiving"),
+    [("a", "b", "app"), ("b", "a", "app"), ("b", "a", "nobody")],
+)
+def test_a_repeat_that_comes_before_the_first_answer_waits_for_it(
+    cluster, requester, receiver, receiving
+):
+    clients = [RawClient(cluster, requester, "app", name) for name in ("c1", "c2")]
+    cluster.run(0.1)
+    asked = {"terms": terms(pairs=10_000), "submitted": cluster.loop.now}
+    for client in clients:
+        client.answer_pings()
+        client.send("order", id="k", peer=receiver, receiver=receiving, **asked)
+    cluster.run(0.2)
+    reasons = [line["quote"]["reason"] for each in clients for line in each.of_type("refused")]
+    known = [line["state"] for each in clients for line in each.of_type("status")]
+    expected = ([], ["running"]) if receiving == "app" else (["not_accepting"] * 2, [])
+    assert (reasons, known) == expected

@@ -68,6 +68,10 @@ class Ordering:
         elif is_new and (quote := link.end.ration.objection(ticket, now, withheld)):
             stands_ns = link.end.ration.refuses_for_ns(quote, now)
             link.tally.refuse(connection, ticket, quote, now, submitted, stands_ns=stands_ns)
+        elif not is_new and link.placing.is_asking_for_another(
+            ticket, connection.client, submitted
+        ):
+            self._links.parking.park(name, link.end, connection, request, now)
         else:
             asking = _request(link, connection, ticket, deadline, request, now)
             link.placing.ask(asking, connection, None, deadline, now)

@@ -108,6 +108,13 @@ class Placing:
             asked and (asked.request.holder, asked.request.submitted) == (client, submitted)
         )
 
+    def is_asking_for_another(self, ticket: Ticket, client: str, submitted: int) -> bool:
+        """Whether another request for this very order still waits for its answer."""
+        asked = self.asked.get(ticket.name)
+        if not (asked and asked.connection and is_same_order(asked.request.ticket, ticket)):
+            return False
+        return not self.is_asking(ticket.name, client, submitted)
+
     def _has_stale_clock(self, now: int) -> bool:
         return now - self._end.hardware.station.heard_at > _STALE_CLOCK_NS
 
