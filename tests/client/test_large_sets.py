@@ -90,6 +90,31 @@ def test_trouble_in_a_later_part_loses_no_result_and_repeats_no_action(monkeypat
     assert done == actions[: 300 if code == "busy" else 200] and len(results) == len(done)
 
 
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_the_parts_of_a_timed_call_go_at_once_and_share_no_qubit(monkeypatch, is_busy):
+    script = Script()
+    client = Client(script.session.credential)
+    client._session = script.session
+    for module in "qubits", "waiting":
+        monkeypatch.setattr(f"entlink.client.calls.{module}.now_ns", lambda: script.now)
+    actions = [Rotation(f"a:b/{number % 300}", "z", number) for number in range(600)]
+    next(steps := qubits.operate(client, actions, after_ms=10))
+    lines = script.sent()
+    assert [len({action.pair for action in line.actions}) for line in lines] == [100] * 3
+    if is_busy:
+        script.say(Error("busy", "", lines.pop(1).ref))
+    with pytest.raises(StopIteration) as ending:
+        for _ in range(100):
+            for line in lines:
+                script.say(Results(line.ref, [int(action.angle) for action in line.actions]))
+            for event in iter(script.session.next_event, None):
+                client._dispatch(event)
+            script.wait(10 * MS)
+            next(steps)
+            lines = script.sent()
+    assert ending.value.value == [*range(600)] and not client._answers
+
+
 def test_real_processes_carry_it_too(make_cluster):
     """A machine that stalls in the hand-over loses the set. Its lines are then just as long."""
     cluster = make_cluster({(HERE, THERE): PERFECT})

@@ -2,10 +2,13 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import partial
+from itertools import count, takewhile
 
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient, Pairs
 from entlink.client.calls.waiting import answer_to, patiently
+from entlink.client.codec import check
 from entlink.client.errors import EntlinkError, InvalidRequest
 from entlink.client.frame import CORRECTION, Axis, corrected_basis
 from entlink.client.reader import Steps
@@ -16,19 +19,23 @@ from entlink.wire import client_messages as wire
 ACTIONS_PER_LINE = 200
 """So many fit in a request, even with the longest names."""
 
+Action = wire.Rotation | wire.Measurement
+
 
 def operate(
     client: BaseClient,
     /,
-    actions: Iterable[wire.Rotation | wire.Measurement],
+    actions: Iterable[Action],
     *,
     after_ms: float = 0,
 ) -> Steps[list[int | None]]:
     """Act on qubits in order. Each result is a bit, 0 for a rotation, or None if it was gone.
 
-    With `after_ms`, the node acts that long after the pairs' herald: one instant at both ends.
+    With `after_ms`, the node acts that long after each pair's herald: one instant at both ends.
     """
     listed, results = list(actions), list[int | None]()
+    if after_ms and len(listed) > ACTIONS_PER_LINE and (parts := _independent_parts(listed)):
+        return (yield from _operate_at_once(client, listed, parts, after_ms))
 
     def next_part() -> Steps[wire.Results]:
         some = listed[len(results) : len(results) + ACTIONS_PER_LINE]
@@ -43,6 +50,53 @@ def operate(
         error.results = results
         raise
     return results
+
+
+def _independent_parts(actions: list[Action]) -> list[list[int]] | None:
+    """The actions' indexes, in parts that share no qubit, unless one qubit has too many."""
+    by_pair: dict[str, list[int]] = {}
+    for start in range(0, len(actions), ACTIONS_PER_LINE):
+        check(wire.Operate(actions[start : start + ACTIONS_PER_LINE], ref=0, now=0))
+    for index, action in enumerate(actions):
+        by_pair.setdefault(action.pair, []).append(index)
+    parts: list[list[int]] = [[]]
+    for indexes in by_pair.values():
+        if len(indexes) > ACTIONS_PER_LINE:
+            return None
+        if len(parts[-1]) + len(indexes) > ACTIONS_PER_LINE:
+            parts.append([])
+        parts[-1] += indexes
+    return parts
+
+
+def _operate_at_once(
+    client: BaseClient, actions: list[Action], parts: list[list[int]], after_ms: float
+) -> Steps[list[int | None]]:
+    """A timed part that waited for the results of the one before would miss its instant."""
+    known, unread = dict[int, int | None](), dict[int, int]()
+
+    def send(part: list[int]) -> int:
+        some = [actions[index] for index in part]
+        return client.session.ask_aside(wire.Operate, now_ns(), actions=some, after_ms=after_ms)
+
+    def results_of(part: list[int]) -> Steps[wire.Results]:
+        return answer_to(client, unread.pop(part[0], 0) or send(part), wire.Results, after_ms / 1e3)
+
+    try:
+        for part in parts:
+            unread[part[0]] = ref = send(part)
+            client._answers[ref] = None
+        for part in parts:
+            answer = yield from patiently(client, partial(results_of, part))
+            known.update(zip(part, answer.results, strict=True))
+    except EntlinkError as error:
+        error.results = [known[index] for index in takewhile(known.__contains__, count())]
+        raise
+    finally:
+        for ref in unread.values():
+            client._answers.pop(ref, None)
+            client.session.forget(ref)
+    return [known[index] for index in range(len(actions))]
 
 
 def measure(

@@ -23,7 +23,7 @@ def answer_to(
     client: BaseClient, ref: int, expected: type[T], takes_s: float = 0, *, by: int = NEVER
 ) -> Steps[T]:
     give_up_at = min(after(client.timeout_s + takes_s), by)
-    client._answers[ref] = None
+    client._answers.setdefault(ref, None)
     try:
         while (answer := client._answers[ref]) is None:
             client.session.ensure_open()
