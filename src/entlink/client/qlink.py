@@ -3,29 +3,34 @@
 Packages in this field number Bell states and bases differently, so both are mapped by name.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
 import re
 import secrets
 from collections import OrderedDict, deque
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any
 
 import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found, unused-ignore]
 
 from entlink.client.aio import AsyncClient, AsyncOrder
-from entlink.client.blocks import MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
+from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
 from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Refused, Unanswered
 from entlink.client.qlink_bases import BasisChoice, draw, names_of
 from entlink.model.limits import WINDOW
 from entlink.model.names import MAX_ORDER_ID, origin_of
-from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Reason, Terms
+from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Lost, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
+from entlink.model.time import MS, SECOND
+from entlink.system.clock import now_ns
 
 MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""
+MEASURE_WITHIN_MS = 5
+"""Stored pairs that an adapter is to measure must keep the minimum fidelity for so long."""
 
 _MS_PER_TIME_UNIT = {0: 1e-3, 1: 1.0, 2: 1e3}
 _ERROR_CODES: dict[Reason | None, str] = {
@@ -98,7 +103,11 @@ class QlinkAdapter:
         ):
             yield [_error(create_id, origin, "UNSUPP")]
             return
-        if 0 < (terms := self._terms(request, streams)).deadline_ms < MIN_DEADLINE_MS:
+        if (
+            0
+            < (terms := self._terms(request, streams, bool(answer_type))).deadline_ms
+            < MIN_DEADLINE_MS
+        ):
             yield [_error(create_id, origin, "NOTIME")]
             return
         bases = (_choice(request, "local") if answer_type else BasisChoice()).bases()
@@ -153,14 +162,15 @@ class QlinkAdapter:
             raise InvalidRequest(f"there is no unclaimed qubit {logical_qubit_id}")
         return self._handles.pop(logical_qubit_id)
 
-    def _terms(self, request: Any, streams: bool) -> Terms:
+    def _terms(self, request: Any, streams: bool, is_measured: bool) -> Terms:
         if request.time_unit not in _MS_PER_TIME_UNIT:
             raise InvalidRequest(f"time_unit must be 0, 1 or 2, not {request.time_unit}")
         deadline_ms = request.max_time * _MS_PER_TIME_UNIT[request.time_unit] or MAX_DEADLINE_MS
         asked = request.number, request.minimum_fidelity, min(deadline_ms, MAX_DEADLINE_MS)
         if streams:
             return Terms("measure", *asked)
-        return Terms("keep", *asked, together=bool(request.atomic), hold_ms=self._hold_ms)
+        use_ms = min(MEASURE_WITHIN_MS, self._hold_ms) if is_measured else None
+        return Terms("keep", *asked, bool(request.atomic), self._hold_ms, use_within_ms=use_ms)
 
     async def _responses(
         self,
@@ -183,10 +193,12 @@ class QlinkAdapter:
         def expiries(spans: list[range]) -> list[Any]:
             return [expiry(span[0], span[-1]) for span in spans]
 
-        voids = _Voids()
-        recent: deque[StoredBlock | MeasuredBlock] = (
-            deque()
-        )  # the other end has reported on all before these
+        voids, has_missed = _Voids(), False
+        recent = deque[StoredBlock | MeasuredBlock]()  # The other end has reported on all earlier.
+
+        def last_expiries() -> list[Any]:
+            return expiries(voids.due(voids.named(order.take_void(), recent, is_last=True)))
+
         self._client._never_detached.add(order)  # A caller's error does not end this generator.
         try:
             async for block in order:
@@ -200,9 +212,10 @@ class QlinkAdapter:
                 if block.lost:
                     pass
                 elif isinstance(block, StoredBlock) and answer_type:
-                    if measured := await self._measure(block, common, named, answer_type):
-                        responses = measured
-                    else:  # A qubit was gone, so the request cannot be met.
+                    if done := await self._measure(block, order.terms, common, named, answer_type):
+                        responses = done
+                    else:  # A qubit was gone or too old, so the request cannot be met.
+                        has_missed = True
                         order._abandon()
                 elif isinstance(block, StoredBlock):
                     responses = self._kept(block, common)
@@ -210,19 +223,20 @@ class QlinkAdapter:
                     responses = _measured(block, common, names)
                 else:  # No response could state these bases, so the pairs are given up.
                     order._abandon()
-                given = _number(ids[-1]) + 1
-                responses += expiries(voids.due(order.take_void(forget=True), given))
-                yield responses
+                news = voids.named(order.take_void(forget=True), recent, is_last=False)
+                earlier = expiries(voids.due(news, _number(ids[0])))
+                yield [*earlier, *responses, *expiries(voids.due((), _number(ids[-1]) + 1))]
         finally:
             self._client._never_detached.discard(order)
             order.acknowledge()
             order._abandon()  # in case the caller stopped reading
-        responses = expiries(voids.due(order.take_void()))
+        responses = last_expiries()
         outcome = await order.outcome()
-        if not outcome.fulfilled:
-            yield [*responses, _error(create_id, origin, _ERROR_CODES.get(outcome.reason, "OTHER"))]
+        if has_missed or not outcome.fulfilled:
+            code = "EXPIRE" if has_missed else _ERROR_CODES.get(outcome.reason, "OTHER")
+            yield [*responses, _error(create_id, origin, code)]
             unconfirmed = await self._client.await_voids(order)
-            responses = expiries(voids.due(order.take_void()))
+            responses = last_expiries()
             blocks = (block for block in recent if block.end > unconfirmed.start)
             if ids := [pair.id for b in blocks for pair in b if pair.position in unconfirmed]:
                 responses.append(expiry(_number(ids[0]), _number(ids[-1])))
@@ -230,24 +244,44 @@ class QlinkAdapter:
             yield responses
 
     async def _measure(
-        self, block: StoredBlock, common: dict[str, int], bases: dict[str, Basis], answer_type: Any
+        self,
+        block: StoredBlock,
+        terms: Terms,
+        common: dict[str, int],
+        bases: dict[str, Basis],
+        answer_type: Any,
     ) -> list[Any] | None:
+        """The result is None unless every pair was measured while it was good enough."""
         names = [draw(bases, secrets.SystemRandom()) for _ in block]
-        try:
-            bits = await self._client.measure(block, [bases[name] for name in names])
-        except (NodeBusy, NodeUnreachable):
+        bits = await self._bits_of(block, [bases[name] for name in names], terms.hold_ns)
+        measured_by = now_ns()
+        if not bits or None in bits:
             return None
-        if None in bits:
+        if any(pair.fidelity_at(measured_by) < terms.min_fidelity for pair in block):
             return None
         return [
             answer_type(
                 **common,
-                **_about(pair, block, pair.fidelity),
+                **_about(pair, block, pair.fidelity_at(measured_by)),
                 measurement_outcome=bit,
                 measurement_basis=qlink.MeasurementBasis[name],
             )
             for pair, name, bit in zip(block, names, bits, strict=True)
         ]
+
+    async def _bits_of(
+        self, block: StoredBlock, bases: list[Basis], hold_ns: int
+    ) -> list[int | None] | None:
+        """A busy node has done nothing, and keeps the qubits until their hold ends."""
+        while True:
+            try:
+                return await self._client.measure(block, bases)
+            except NodeUnreachable:
+                return None
+            except NodeBusy:
+                if (held_ns := now_ns() - block.at_ns) >= hold_ns:
+                    return None
+                await asyncio.sleep(max(held_ns // 16, MS) / SECOND)
 
     def _kept(self, block: StoredBlock, common: dict[str, int]) -> list[Any]:
         responses = []
@@ -276,6 +310,21 @@ class _Voids:
 
     def __init__(self) -> None:
         self._untold: dict[int, range] = {}  # by the run's position
+        self._unnamed: dict[int, Lost] = {}  # likewise
+
+    def named(self, news: Runs, given: Sequence[Block], *, is_last: bool) -> Runs:
+        """A run that the nodes have no IDs for takes those of its pairs, once they are given."""
+        named = []
+        for run in (self._unnamed | {run.position: run for run in news}).values():
+            self._unnamed.pop(run.position, None)
+            if run.first_pair and run.last_pair:
+                named.append(run)
+            elif not is_last and given[-1].end < run.end:
+                self._unnamed[run.position] = run
+            elif ids := _ids_in(run, given):
+                first, last = run.first_pair or ids[0], run.last_pair or ids[-1]
+                named.append(Lost(run.position, run.count, first, last))
+        return tuple(named)
 
     def due(self, news: Runs, given: int | None = None) -> list[range]:
         """`given` is the number after the last pair so far, if more may follow."""
@@ -293,6 +342,12 @@ class _Voids:
             if cut == untold.stop and position != last:  # only the last can grow
                 del self._untold[position]
         return spans
+
+
+def _ids_in(run: Lost, blocks: Sequence[Block]) -> list[str]:
+    near = (block for block in blocks if block.position < run.end and run.position < block.end)
+    placed = (each for block in near for each in enumerate(block.ids, block.position))
+    return [pair for position, pair in placed if run.position <= position < run.end]
 
 
 def _error(create_id: int, origin: int, code: str) -> Any:

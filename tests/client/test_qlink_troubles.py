@@ -1,0 +1,102 @@
+"""What the qlink adapter answers when its node is busy or late, or pairs are void."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+import qlink_interface as qlink
+
+from entlink import Lost, NodeBusy, Z
+from entlink.client.blocks import MeasuredBlock, StoredBlock
+from entlink.client.order import Outcome
+from entlink.client.qlink import QlinkAdapter
+from entlink.model.time import MS
+from tests.client.test_qlink import COMMON, NODES, flatten
+from tests.support.scripted_node import OWN, PREFIX, lost_run, seqs
+
+FROM_STORED = qlink.ReqMeasureDirectly(**COMMON, random_basis_remote=qlink.RandomBasis.XZ)
+STORED = StoredBlock(OWN, 0, PREFIX, [10], [0], 0, False, True, [0.95], [0], 400.0)
+
+
+class StandIn:
+    """It plays a client and its one order, which is fulfilled. Each block comes with its voids."""
+
+    credential, name, peer = SimpleNamespace(node="a", app="alice"), OWN, "b"
+
+    def __init__(self, *deliveries, refusals=0, takes_ms=0):
+        self.deliveries, self.refusals, self.takes_ms = deliveries, refusals, takes_ms
+        self.now, self.void, self._never_detached = 0, (), set()
+
+    async def create(self, peer, receiver, terms, **_):
+        self.terms = terms
+        return self
+
+    async def measure(self, block, bases):
+        self.now += self.takes_ms * MS
+        self.refusals -= 1
+        if self.refusals >= 0:
+            raise NodeBusy("this application has too many actions waiting")
+        return [1] * len(block)
+
+    async def __aiter__(self):
+        for block, void in self.deliveries:
+            self.void = void
+            yield block
+
+    def take_void(self, forget=False):
+        taken, self.void = self.void, ()
+        return taken
+
+    async def outcome(self):
+        return Outcome("fulfilled", None, self.now)
+
+    async def await_voids(self, order):
+        return range(0)
+
+    def acknowledge(self):
+        pass
+
+    _abandon = acknowledge
+
+    def responses(self, request, monkeypatch):
+        monkeypatch.setattr("entlink.client.qlink.now_ns", lambda: self.now, raising=False)
+        return asyncio.run(flatten(QlinkAdapter(self, NODES).create(request)))
+
+
+def measured(position, count):
+    zeros = [0] * count
+    head = OWN, position, PREFIX, seqs(position, count), zeros, 0, False, True
+    return MeasuredBlock(*head, (Z,), zeros, zeros, 0.97)
+
+
+def test_a_busy_node_is_asked_again_and_the_wait_counts_against_the_goodness(monkeypatch):
+    client = StandIn((STORED, ()), refusals=3, takes_ms=5)
+    (response,) = client.responses(FROM_STORED, monkeypatch)
+    assert response.measurement_outcome == 1
+    assert response.goodness == next(iter(STORED)).fidelity_at(20 * MS) < 0.92
+    assert client.terms.use_within_ms
+
+
+@pytest.mark.parametrize("refusals", [0, 1000])
+def test_a_pair_that_is_not_measured_in_time_fails_its_request(monkeypatch, refusals):
+    client = StandIn((STORED, ()), refusals=refusals, takes_ms=70)
+    expiry, failure = client.responses(FROM_STORED, monkeypatch)
+    assert expiry.error_code is failure.error_code is qlink.ErrorCode.EXPIRE
+    assert expiry.use_sequence_number_range and not failure.use_sequence_number_range
+
+
+@pytest.mark.parametrize("void", [lost_run(1, 2), Lost(1, 2, "", "")], ids=["named", "unnamed"])
+@pytest.mark.parametrize("comes_with", range(3))
+def test_a_fulfilled_request_expires_its_void_pairs_and_ends_with_a_pair(
+    monkeypatch, void, comes_with
+):
+    client = StandIn(*((measured(2 * n, 2), (void,) * (n == comes_with)) for n in range(3)))
+    responses = client.responses(qlink.ReqMeasureDirectly(**COMMON, number=4), monkeypatch)
+    given, expired = [], []
+    for each in responses:
+        if isinstance(each, qlink.ResError):
+            expired += range(each.sequence_number_low, each.sequence_number_high)
+            assert set(expired) <= set(given)
+        else:
+            given.append(each.sequence_number)
+    assert expired == given[1:3] and isinstance(responses[-1], qlink.ResMeasureDirectly)
