@@ -164,6 +164,29 @@ def test_the_pairs_of_a_large_such_order_come_as_a_gap():
     assert offered.outcome.state == "failed" and [*offered.stream.lost] == [*order.void] != []
 
 
+@ENDS
+@pytest.mark.parametrize("ordered", [key(15, 2000), key(400, 2000), Terms("keep", 4, 0.9, 1000)])
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_a_requester_that_was_cut_off_is_told_of_the_pairs(
+    requester, receiver, ordered, is_answered
+):
+    cluster = forgetful(lifelines=False)
+    app = cluster.app(requester)
+    seen, order = app.watch(), app.order(receiver, ordered)
+    end = cluster.nodes[requester].node.links.get("a:b").end
+    cluster.run_until(lambda: order.chance if is_answered else order.name in end.book.open)
+    cluster.inject("disconnect", requester, for_s=3)
+    cluster.inject("pause_app", requester, for_s=FORGOTTEN_S)
+    assert bool(order.opened) == is_answered
+    cluster.run(FORGOTTEN_S + 5)
+    theirs = [pair for pair, *_ in delivered(cluster, receiver, order)]
+    blocks = [event.block for event in seen if type(event) is events.PairsReported]
+    assert sum(len(block) + block.skipped for block in blocks) == len(theirs) == ordered.pairs
+    if ordered.pairs <= untold.MAX_NAMED_PAIRS:
+        assert [pair for block in blocks for pair in block.ids] == theirs
+        audited(cluster)
+
+
 def test_a_receiver_that_ignored_an_order_is_not_offered_it_again():
     cluster = forgetful()
     reader, _ = unread_order(cluster, 100)

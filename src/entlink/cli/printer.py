@@ -112,7 +112,9 @@ class Printer:
     def _period(self, block: StoredBlock) -> None:
         if block.period is not None:
             text = f"{block.order}: period {block.period} {'missed' if block.lost else 'served'}"
-            self.say("period", text, order=block.order, period=block.period, served=not block.lost)
+            text += ", unless another client had it" * block.in_doubt
+            fields = {"period": block.period, "served": not block.lost, "in_doubt": block.in_doubt}
+            self.say("period", text, order=block.order, **fields)
 
     def _voids(self, order: BlockingOrder[Any]) -> None:
         """A run that has grown is printed again."""

@@ -10,7 +10,7 @@ from entlink.client.stages import FORFEITED, IN_THE_WAY, KEPT, RESUMING, Unsaved
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.runs import Runs
+from entlink.model.runs import Runs, count_between, union
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
@@ -49,6 +49,15 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         """Whether the order has pairs that would be voided if the nodes never heard so."""
         is_ours = self.opened and self.stage is not RESUMING and self.declined is None
         return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
+
+    @property
+    def awaits_acknowledgement(self) -> bool:
+        """Whether the application is known to have the full number, and has yet to save some."""
+        stream = self.stream
+        if stream.acknowledged == stream.reported or stream.settled:
+            return False
+        spoilt = count_between(union(stream.lost, self.void), 0, stream.reported)
+        return stream.reported - spoilt >= self.terms.pairs
 
     # Pairs and voids
 
@@ -165,6 +174,15 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
             self._unread.append(stream.gap(self.name, start, now))
             self._out.events.append(events.PairsReady(now, self))
 
+    def _report_late_gap(self, status: wire.Status, now: int) -> None:
+        """The order is over, and has had pairs that the node can no longer send."""
+        stream, start = self.stream, self.stream.reported
+        if (position := status.acknowledged[not self.is_requester]) > stream.seen:
+            self._skip_to(position, status, now)
+            self._unread.append(gap := stream.gap(self.name, start, now))
+            self._out.events.append(events.PairsReported(now, self, gap))
+            self._out.events.append(events.PairsReady(now, self))
+
     # What the client tells its node
 
     def _resumption(self, now: int) -> wire.Resume:
@@ -202,14 +220,16 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         self._out.send(self.verdict(now))
 
     def send_cancel(self, now: int) -> None:
-        self._out.send(wire.Cancel(self.name, peer=self.peer, ref=self._out.next_ref(), now=now))
+        ref = self._out.next_ref()
+        self._out.send(wire.Cancel(self.name, peer=self.peer, opened=self.opened, ref=ref, now=now))
 
     def _send_ack(self, known_through: int, now: int) -> None:
         stream = self.stream
         if stream.acknowledged > known_through:
             self.active_at = now
             lost = stream.lost and stream.saved_lost
-            ack = wire.Ack(self.name, stream.acknowledged, lost, stream.settled, now=now)
+            place = self.name, stream.acknowledged, lost, stream.settled
+            ack = wire.Ack(*place, opened=self.opened, now=now)
             if not self._keeps:
                 ack.void_saved = self.voids.saved
             unawaited = self._release_by > now and not lost

@@ -102,7 +102,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
 
     def recall(self, status: wire.Status, now: int) -> None:
         """The node declined the request, as an earlier client's order of that ID has ended so."""
-        self.resumed, self.chance = True, status.chance
+        self.resumed, self.chance, self.opened = True, status.chance, status.opened
         self.stream.skip_to(status.acknowledged[0], status.lost, status.settled, None)
         self.voids.add(status.void, status.void_in_doubt)
         match status.state:
@@ -337,6 +337,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         if self.outcome:
             if self.holding and not self.unrecorded and status.state in ("running", "unconfirmed"):
                 self._repeat_verdict(status.opened, now)
+            if status.holding and self.opened in (0, status.opened):
+                self._report_late_gap(status, now)
             self._add_voids(status.void, status.void_in_doubt, now)
         elif self._request or (self.resuming and not status.holding and _is_closed_to_us(status)):
             self._decline(status)

@@ -18,7 +18,7 @@ from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
 MAX_UNREAD_SETS = 1024
-"""Lost sets that wait for an application that is not reading. `on_event` still gets them all."""
+"""While more lost sets wait for the application, none is acknowledged, and so the link pauses."""
 
 
 class SetStream(PairStream, eq=False, gc=False):
@@ -29,7 +29,7 @@ class SetStream(PairStream, eq=False, gc=False):
     periods_past: int = 0
     """The periods before this have been served, or can no longer be."""
     periods_in_doubt: int = 0
-    """Another client has acknowledged those before this."""
+    """Another client may have had those before this."""
 
     def skip_periods(self, period: int) -> None:
         """The application has had those before `period`, from this client or an earlier one."""
@@ -54,6 +54,7 @@ class StandingOrder(LiveOrder, eq=False):
     _timed_period: int = 0
     _missed_at: int = NEVER  # when that period is, unless it has had a set
     _saved_missed_at: int | None = None  # from a cursor: it stands in until the node has a clock
+    _withheld_from: int = NEVER  # The acknowledgement of the later positions is yet to be sent.
 
     @property
     def cursor(self) -> Cursor:
@@ -95,6 +96,7 @@ class StandingOrder(LiveOrder, eq=False):
             self._send_ack(max(stream.acknowledged - 1, 0), now)
         self._catch_up(now)
         self._report_losses(now)
+        self._send_ack(self._withheld_from, now)
         self.voids.block_given(stream.reported)
         if self._unread or stream.periods_given == stream.periods_told:
             return super().take(now)
@@ -107,6 +109,11 @@ class StandingOrder(LiveOrder, eq=False):
             self._report_losses(now, barred=True)
             self._report_missed(self._periods, now)
         super().end(state, reason, now)
+        self._send_ack(self._withheld_from, now)
+
+    def detach(self, now: int) -> None:
+        super().detach(now)
+        self._send_ack(self._withheld_from, now)
 
     def _receive_period(self, news: wire.Period, now: int) -> None:
         """The line may have been held up, so a time that is already known stands."""
@@ -154,7 +161,6 @@ class StandingOrder(LiveOrder, eq=False):
     def _report_losses(self, now: int, *, barred: bool = False) -> None:
         """Then the periods before the next set in line, or with none, those whose time is up."""
         super()._report_losses(now, barred=barred)
-        del self._unread[:-MAX_UNREAD_SETS]
         stream, until = self.stream, 0
         if stream.waiting:
             until = _period_of(stream.waiting[0]) or 0
@@ -168,18 +174,22 @@ class StandingOrder(LiveOrder, eq=False):
         stream.periods_past = min(max(stream.periods_past, until), self._periods)
         if missed := range(stream.periods_told, stream.periods_past):
             stream.periods_told = missed.stop
+            if self._displaced:
+                stream.periods_in_doubt = missed.stop
             self._out.events.append(events.PeriodsMissed(now, self, missed))
             self._out.events.append(events.PairsReady(now, self))
 
     def _send_ack(self, known_through: int, now: int) -> None:
         """It is sent in every period, so it leaves out the runs that the node already has."""
-        stream = self.stream
-        if stream.acknowledged > known_through:
-            self.active_at = now
+        stream, known_through = self.stream, min(known_through, self._withheld_from)
+        if len(self._unread) > MAX_UNREAD_SETS and not (self.is_over or self.detached):
+            self._withheld_from = known_through
+        elif stream.acknowledged > known_through:
+            self.active_at, self._withheld_from = now, NEVER
             lost, period = reaching(stream.lost, known_through), stream.periods_given
             place = self.name, stream.acknowledged, lost, max(known_through, stream.settled)
             can_wait = self._release_by > now and not (lost and lost[-1].end > known_through)
-            ack = wire.Ack(*place, self.voids.saved, period, now=now)
+            ack = wire.Ack(*place, self.voids.saved, period, self.opened, now=now)
             self._out.send(ack, self._release_by if can_wait else 0)
 
     def _resumption(self, now: int) -> wire.Resume:

@@ -4,9 +4,10 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.waiting import ask, patiently
+from entlink.client.calls.waiting import answer_to, ask, patiently
 from entlink.client.reader import BaseOrder, Steps
 from entlink.model.orders import Quote, Terms
+from entlink.model.time import NEVER
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 
@@ -26,8 +27,16 @@ def quote(client: BaseClient, /, peer: str, terms: Terms) -> Steps[Quote]:
 
 def look_up(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[wire.Status]:
     """An order as this node knows it, by its name or by this application's own ID for it."""
-    name = _name_of(client, order)
-    return ask(client, wire.LookUp, wire.Status, order=name, peer=client.session.peer_of(name))
+    return status_of(client, *_identify(client, order))
+
+
+def status_of(
+    client: BaseClient, name: str, peer: str | None, opened: int, *, by: int = NEVER
+) -> Steps[wire.Status]:
+    ref = client.session.ask(wire.LookUp, now_ns(), order=name, peer=peer)
+    status = yield from answer_to(client, ref, wire.Status, by=by)
+    is_namesake = opened and (status.refusal or status.opened not in (0, opened))
+    return wire.Status(name, "unknown", ref) if is_namesake else status
 
 
 def open_orders(client: BaseClient, /, peer: str | None = None) -> Steps[list[wire.Status]]:
@@ -52,10 +61,10 @@ def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[NotFound
     Nothing happens if it has ended. An ID of this application that is unknown gives `NotFound`.
     Raises `NodeBusy` if the other node cannot record the cancel.
     """
-    session, name = client.session, _name_of(client, order)
-    if (held := session.open_order(name)) and held.holding:
+    session, (name, peer, opened) = client.session, _identify(client, order)
+    if (held := session.open_order(name)) and held.holding and opened in (0, held.opened):
         session.cancel(held, now_ns())
-    ok = yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=session.peer_of(name))
+    ok = yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=peer, opened=opened)
     return NotFound(name, ok.asked) if ok.unknown else None
 
 
@@ -93,5 +102,9 @@ def drain(
     )
 
 
-def _name_of(client: BaseClient, order: str | BaseOrder[Any]) -> str:
-    return order.name if isinstance(order, BaseOrder) else client.session.name_of(order)
+def _identify(client: BaseClient, order: str | BaseOrder[Any]) -> tuple[str, str | None, int]:
+    """The name, peer and `opened`. An object means one order, and a name whichever has it now."""
+    if isinstance(order, BaseOrder):
+        return order.name, order.peer, order._order.opened
+    name = client.session.name_of(order)
+    return name, client.session.peer_of(name), 0

@@ -5,13 +5,13 @@ from contextlib import suppress
 from typing import Any
 
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.waiting import ASK_AGAIN_S, after, answer_to, pause
+from entlink.client.calls.questions import status_of
+from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
 from entlink.client.errors import NodeBusy, NodeUnreachable
 from entlink.client.reader import BaseOrder, Steps
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.runs import uncovered
 from entlink.system.clock import now_ns
-from entlink.wire import client_messages as wire
 
 SYNCING_S, MAX_WAIT_S = 0.01, 0.5
 """`hand_in` first waits about as long as a sync takes, and then ever longer."""
@@ -25,9 +25,8 @@ def await_voids(client: BaseClient, /, order: BaseOrder[Any]) -> Steps[range]:
     confirmed, through, give_up_at = 0, order.cursor.through, after(client.timeout_s)
     while confirmed < through and now_ns() < give_up_at:
         with suppress(NodeBusy, NodeUnreachable):
-            about = {"order": order.name, "peer": order.peer}
-            ref = client.session.ask(wire.LookUp, now_ns(), **about)
-            status = yield from answer_to(client, ref, wire.Status, by=give_up_at)
+            which = order.name, order.peer, order._order.opened
+            status = yield from status_of(client, *which, by=give_up_at)
             theirs = status.acknowledged[order._order.is_requester]
             untold = (part.start for run in status.void for part in uncovered(run, order.void))
             own = order.cursor.lost  # Pairs that were not acknowledged in time are lost too.

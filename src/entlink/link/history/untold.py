@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from entlink.link.history.entries import Untold
 from entlink.model.limits import MAX_OPEN_PER_LINK
 from entlink.model.names import app_of, flow_of, origin_of
-from entlink.wire.records import RECEIVER, REQUESTER, Record
+from entlink.wire.records import RECEIVER, REQUESTER, Commit, Record
 
 MAX_UNTOLD = 1024
 """An application on a link gets this many for absent clients, and as many for connected ones.
@@ -23,7 +23,7 @@ Past this limit, the orders of the earliest such client are dropped first.
 MAX_FOR_ONE_CLIENT = MAX_UNTOLD + MAX_OPEN_PER_LINK
 """The client that is owed the most has this limit instead. It may have had every open order."""
 MAX_NAMED_PAIRS = 256
-"""Of an unread order with more pairs, only the first and the last keep their IDs."""
+"""If more of an order's pairs are unacknowledged, only the first and the last keep their IDs."""
 
 Client = tuple[str, str]
 """An application, and one of its clients."""
@@ -68,11 +68,10 @@ class UntoldOrders:
             return
         if record.opened in self.by_client.get(client, ()):
             self.drop(client, (record.opened,))
-        is_unread = is_receiver and record.committed and not record.cursors[RECEIVER].through
-        if is_unread:
+        through = record.cursors[RECEIVER if is_receiver else REQUESTER].through
+        if is_receiver and record.committed and not through:
             self.unread.add((client, record.opened))
-        is_whole = not record.commits or (is_unread and record.committed <= MAX_NAMED_PAIRS)
-        encoded = Raw(_encode(record if is_whole else _slim(record)))
+        encoded = Raw(_encode(_slim(record, through) if record.commits else record))
         entries, group = self.by_client.setdefault(client, {}), self._group(client)
         entries[record.opened] = EncodedUntold(encoded)
         self._sizes[group] = size = self._sizes.get(group, 0) + 1
@@ -96,6 +95,12 @@ class UntoldOrders:
         found = (each.get(opened) for client, each in self.by_client.items() if client[0] == app)
         records = (entry.decoded() for entry in found if entry)
         return next((record for record in records if record.ticket.name == name), None)
+
+    def find_placed(self, client: Client, name: str, submitted: int) -> Record | None:
+        """For a client that has had no answer to its order, and so lacks the opening stamp."""
+        entries, text = self.by_client.get(client, {}).values(), name.encode()
+        likely = (entry.decoded() for entry in entries if text in bytes(entry.record))
+        return next((r for r in likely if (r.ticket.name, r.submitted) == (name, submitted)), None)
 
     def drop(self, client: Client, openings: Iterable[int]) -> None:
         if (records := self.by_client.get(client)) is None:
@@ -131,8 +136,16 @@ def _has_losses(record: Record) -> bool:
     return bool(far.lost) or min(own.through, far.through) < record.committed
 
 
-def _slim(record: Record) -> Record:
-    """A copy with only those of the record's pairs whose IDs name the ends of a voided run."""
+def names_all_from(record: Record, position: int) -> bool:
+    """Whether the record has the ID and the label of every pair from this position on."""
+    named = (c.end - max(c.position, position) for c in record.commits if c.bells)
+    return sum(max(count, 0) for count in named) >= record.committed - position
+
+
+def _slim(record: Record, acknowledged: int) -> Record:
+    """A copy with only the pairs whose IDs name the ends of a voided run, or are yet to be told."""
+    is_few = record.committed - acknowledged <= MAX_NAMED_PAIRS
+    whole_from = acknowledged if is_few else record.committed
     ends = {each.through for each in record.cursors} | {
         end - 1 for end in record.notes.voided_through
     }
@@ -140,6 +153,13 @@ def _slim(record: Record) -> Record:
         replace(commit, position=at, seqs=[commit.seqs[at - commit.position]], bells=b"")
         for at in sorted(ends)
         for commit in record.commits
-        if commit.position <= at < commit.end
+        if commit.position <= at < min(commit.end, whole_from)
     )
-    return replace(record, commits=tuple(commits))
+    rest = (_tail(commit, whole_from) for commit in record.commits if commit.end > whole_from)
+    return replace(record, commits=(*commits, *rest))
+
+
+def _tail(commit: Commit, position: int) -> Commit:
+    skip = max(position - commit.position, 0)
+    seqs, bells = commit.seqs[skip:], commit.bells[skip:]
+    return replace(commit, position=commit.position + skip, seqs=seqs, bells=bells)

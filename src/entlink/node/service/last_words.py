@@ -5,7 +5,7 @@ Time alone does not end that: a client that is known to live is waited for until
 
 from entlink.link import stages
 from entlink.link.end import End
-from entlink.link.history.untold import MAX_NAMED_PAIRS, Client, UntoldOrders
+from entlink.link.history.untold import Client, UntoldOrders, names_all_from
 from entlink.link.order import LinkOrder
 from entlink.model.limits import WINDOW
 from entlink.node.clients import Clients
@@ -53,11 +53,20 @@ class OwedReports:
     def recall(self, connection: ClientConnection, request: client.Resume) -> bool:
         """Answer for an order that the archive has dropped. Returns whether there is one."""
         end, which = self._end, (connection.app, request.order, request.opened)
-        if (record := end.book.untold.find(*which) or end.book.untold_copies.find(*which)) is None:
+        tables, who = (end.book.untold, end.book.untold_copies), (connection.app, connection.client)
+        if request.submitted is None:
+            found = (untold.find(*which) for untold in tables)
+        else:
+            found = (untold.find_placed(who, request.order, request.submitted) for untold in tables)
+        record = next(filter(None, found), None)
+        if record is None or (order := end.book.order_of(record)).app != connection.app:
             return False
-        if (order := end.book.order_of(record)).app != connection.app:
-            return False
-        connection.send(self._outcome(connection, order, request.claim, has_gap=True))
+        start = max(request.through, request.send_from, order.cursor.through)
+        is_named = names_all_from(record, start)
+        connection.send(self._outcome(connection, order, request.claim, has_gap=not is_named))
+        if is_named:
+            for pairs in lost_pairs(end, order, connection.client, start, record.committed):
+                connection.send(pairs)
         return True
 
     def _outcome(
@@ -92,7 +101,7 @@ class OwedReports:
         offer = client.Incoming(order.name, end.config.peer, ticket.terms, order.bases)
         offer.opened = record.opened
         connection.send(offer)
-        named = record.committed if found or record.committed <= MAX_NAMED_PAIRS else 0
+        named = record.committed if found or names_all_from(record, 0) else 0
         for pairs in lost_pairs(end, found or order, connection.client, 0, named):
             connection.send(pairs)
         connection.send(self._outcome(connection, order, 0, has_gap=not named))
