@@ -8,13 +8,12 @@ import pytest
 from msgspec import structs
 
 from entlink.client import events
-from entlink.hardware.device import Discard, Kept
+from entlink.hardware.device import Discard, Kept, Rotate
 from entlink.lab.audit import records
 from entlink.lab.audit.report import Kind
 from entlink.lab.scenario import Link
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
-from entlink.lab.virtual.search import checks
 from entlink.lab.virtual.search.draw import PERFECT_DECAY_MS
 from entlink.link.end import End
 from entlink.link.hardware.grants import Grants
@@ -28,6 +27,7 @@ from entlink.model.orders import Terms
 from entlink.model.time import MS, SECOND
 from entlink.node.connection import ClientConnection
 from entlink.simulator import device
+from entlink.simulator.memory import Memory
 from entlink.simulator.nature import Nature
 from entlink.station.station import Station
 from entlink.storage.ledger import DiskLedger
@@ -404,8 +404,26 @@ def test_the_audit_catches(defect, run, kind, monkeypatch):
     assert kind in {violation.kind for violation in play(run).violations}
 
 
+def found_in_readings(link, habits, rounds=1):
+    cluster = Cluster([link], seed=1)
+    for node in "ab":
+        cluster.app(node).habits = habits
+    for _ in range(rounds):
+        sensing(cluster)
+    assert len(cluster.app("a").notebook.flipped_bits) >= 20
+    cluster.finish()
+    return {violation.kind for violation in cluster.audit().violations}
+
+
 @pytest.mark.parametrize("times", [0, 1, 2])
-def test_the_search_catches_a_label_that_is_not_corrected_exactly_once(times, monkeypatch):
+@pytest.mark.parametrize(
+    ("link", "habits", "rounds"),
+    [
+        (structs.replace(LINK, fidelity=1, decay_ms=PERFECT_DECAY_MS), Habits(measure=1), 1),
+        (LINK, Habits(measure=1), 2),
+    ],
+)
+def test_a_label_that_is_not_corrected_exactly_once(link, habits, rounds, times, monkeypatch):
     """Only outcomes can show it. Each half is acted on twice."""
 
     def half_for(original, operations, pair, operation, command):
@@ -417,9 +435,25 @@ def test_the_search_catches_a_label_that_is_not_corrected_exactly_once(times, mo
         return half
 
     wrap(monkeypatch, Operations, "_half_for", half_for)
-    cluster = Cluster([structs.replace(LINK, fidelity=1, decay_ms=PERFECT_DECAY_MS)], seed=1)
-    for node in "ab":
-        cluster.app(node).habits = Habits(measure=1)
-    sensing(cluster)
-    assert len(cluster.app("a").notebook.flipped_bits) == 20
-    assert any(checks.operations_done_once(cluster)) == (times != 1)
+    assert found_in_readings(link, habits, rounds) == ({Kind.WRONG_PARITY} if times != 1 else set())
+
+
+def test_stored_qubits_whose_outcomes_are_inverted_at_both_ends(monkeypatch):
+    """Their parities stay right."""
+
+    def act(original, memory, end, action, now):
+        result = original(memory, end, action, now)
+        return result if isinstance(action, Rotate) else result ^ 1
+
+    wrap(monkeypatch, Memory, "act", act)
+    assert found_in_readings(LINK, Habits(measure=1)) == {Kind.WRONG_MEASUREMENT}
+
+
+def test_a_half_that_loses_its_label_on_its_way_into_the_processor(monkeypatch):
+    def leave(original, memory, end, at, now):
+        memory.pairs[at].bell = 3
+        return original(memory, end, at, now)
+
+    assert found_in_readings(LINK, Habits(compute=1), 6) == set()
+    wrap(monkeypatch, Memory, "_leave", leave)
+    assert found_in_readings(LINK, Habits(compute=1), 6) == {Kind.WRONG_PARITY}

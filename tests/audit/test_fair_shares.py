@@ -161,20 +161,29 @@ def test_what_the_hardware_can_barely_serve_is_not_owed(link, terms):
 
 
 @pytest.mark.parametrize(
-    ("answer_ms", "deadline_ms", "is_found"), [(1, 150, True), (12, 150, False), (12, 300, True)]
+    ("sync_ms", "node", "deadline_ms", "is_found"),
+    [
+        (1, LINK.b, 150, True),
+        (12, LINK.b, 150, False),
+        (12, LINK.b, 300, True),
+        (12, "other", 150, True),
+    ],
 )
 def test_a_disk_that_is_always_slow_excuses_only_the_orders_that_it_rules_out(
-    answer_ms, deadline_ms, is_found
+    sync_ms, node, deadline_ms, is_found
 ):
+    """Slow answers alone excuse nothing."""
+    timed = [r.Timed(0, sync_ms * MS, nodes=(node,))]
     scenario = poisson({"modest": 1}, Terms("measure", 10, 0.9, deadline_ms))
-    assert bool(denied(scenario, admitting(modest=0.2), answer_ms=answer_ms)) == is_found
+    assert bool(denied(scenario, admitting(modest=0.2), settings=timed, answer_ms=12)) == is_found
 
 
 @pytest.mark.parametrize("answer_ms", [10, 40, 70])
 @pytest.mark.parametrize("terms", [SENSING, Terms("measure", 12, 0.9, 150)])
 def test_slow_answers_excuse_no_refusal_of_terms_that_a_flood_is_served(terms, answer_ms):
     scenario = poisson({"flood": 60, "modest": 1}, terms)
-    assert denied(scenario, admitting(modest=0, flood=0.25), answer_ms=answer_ms)
+    timed = [r.Timed(0, answer_ms * MS)]
+    assert denied(scenario, admitting(modest=0, flood=0.25), settings=timed, answer_ms=answer_ms)
 
 
 def test_answers_that_are_slower_than_a_disk_excuse_no_more_than_it_would():
@@ -232,15 +241,33 @@ def test_the_links_own_word_excuses_no_refusal(reason, is_found):
     assert bool(denied(cases.first_hoarder(), admitting(modest=0), reason)) == is_found
 
 
-def test_refusals_for_lack_of_cpu_are_unverified():
-    report = audited(cases.first_hoarder(), admitting(modest=0), cause="cpu")
-    assert (report.owed_orders, report.unverified["owed_orders_refused_for_cpu"]) == (0, 55)
+def loaded(share, *nodes, until_s=100):
+    return r.CpuLoad(0, until_s * SECOND, share, nodes)
+
+
+@pytest.mark.parametrize(
+    ("loads", "is_found", "unverified"),
+    [
+        pytest.param([], False, 55, id="not measured"),
+        pytest.param([loaded(0.1, LINK.a)], False, 55, id="one end not measured"),
+        pytest.param([loaded(0.6)], False, 55, id="busy"),
+        pytest.param([loaded(0.95)], False, 0, id="full"),
+        pytest.param([loaded(0.1), loaded(1, LINK.b)], False, 0, id="one end full"),
+        pytest.param([loaded(0.1)], True, 0, id="idle"),
+        pytest.param([loaded(0.1), loaded(1, "other")], True, 0, id="another node full"),
+        pytest.param([loaded(0.1), loaded(1, until_s=9)], True, 0, id="full long before"),
+    ],
+)
+def test_refusals_for_lack_of_cpu_need_cpus_that_were_full(loads, is_found, unverified):
+    report = audited(cases.first_hoarder(), admitting(modest=0), cause="cpu", settings=loads)
+    assert any(each.kind == "share_denied" for each in report.violations) == is_found
+    assert report.unverified.get("owed_orders_refused_for_cpu", 0) == unverified
 
 
 @pytest.mark.parametrize(("flood", "is_found"), [(0.3, True), (0, False)])
 def test_lack_of_cpu_is_no_reason_to_prefer_a_heavier_user(flood, is_found):
     scenario = poisson({"flood": 60, "modest": 1}, SENSING)
-    found = denied(scenario, admitting(modest=0, flood=flood), cause="cpu")
+    found = denied(scenario, admitting(modest=0, flood=flood), cause="cpu", settings=[loaded(1)])
     assert bool(found) == is_found
 
 

@@ -9,7 +9,7 @@ from msgspec import structs
 from entlink.lab.audit import records as r
 from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.links import MS, SECOND
-from tests.support.histories import KEY, LINK
+from tests.support.histories import KEY, LINK, SENSING
 
 BORN = SECOND + 40 * MS
 DELIVERED = SECOND + 50 * MS
@@ -80,6 +80,35 @@ def test_a_peers_restart_cuts_short_only_the_holds_whose_partners_it_resets(run,
     run.change(r.HalvesEnded, "a", t=DELIVERED + MS, by_application=False)
     run.fault("kill", "b", *down_s)
     assert run.found() == {"reset_within_hold"}
+
+
+@pytest.mark.parametrize(
+    ("arrived_ms", "excused"),
+    [
+        pytest.param((1050, 1050), True, id="the successor has just started"),
+        pytest.param((500, 1050), True, id="its peer has just learnt of it"),
+        pytest.param((3000, 4000), False, id="it has yet to start"),
+        pytest.param((500, 900), False, id="it admitted the order itself"),
+        pytest.param(None, False, id="its start is not on record"),
+    ],
+)
+def test_a_move_cuts_a_hold_short_only_as_the_successor_starts(run, arrived_ms, excused):
+    run.sensing_order()
+    run.change(r.HalvesEnded, "a", t=DELIVERED + MS, by_application=False)
+    run.fault("move", "b", 0.1, 5)
+    run.history += [r.Arrived(*(ms * MS for ms in arrived_ms), "b")] if arrived_ms else []
+    assert run.found() == (set() if excused else {"reset_within_hold"})
+
+
+@pytest.mark.parametrize(("cut_until_s", "found"), [(5, set()), (3, {"reset_within_hold"})])
+def test_a_cut_can_hold_up_the_news_of_a_restart(run, cut_until_s, found):
+    name = run.submit(SECOND, structs.replace(SENSING, deadline_ms=9000))
+    run.store(6 * SECOND, name, 2)
+    run.end(6 * SECOND + MS, name)
+    run.change(r.HalvesEnded, "a", t=6 * SECOND + MS, by_application=False)
+    run.fault("kill", "b", 2, 2.1)
+    run.fault("cut", "a:b", 2, cut_until_s)
+    assert run.found() == found
 
 
 def test_a_missing_end_of_a_half_is_trusted_only_if_the_truth_is_whole(run):

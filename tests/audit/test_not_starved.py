@@ -122,18 +122,29 @@ def test_only_one_drought_a_link_is_allowed_for(run):
 
 
 @pytest.mark.parametrize(
-    ("chance", "bursts", "apart_ms", "found"),
+    ("front_pairs", "front_ms", "chance", "bursts", "apart_ms", "found"),
     [
-        pytest.param(0.8, 1, 0, set(), id="one slow order fails those behind it"),
-        pytest.param(0.8, 3, 0, {"chances_overstated"}, id="three times"),
-        pytest.param(0.8, 1, 200, {"chances_overstated"}, id="one after another"),
-        pytest.param(0.9, 1, 0, {"chances_overstated"}, id="too rare to take on trust"),
+        pytest.param(20, 190, 0.8, 1, 0, set(), id="one slow order fails those behind it"),
+        pytest.param(0, 0, 0.8, 1, 0, {"chances_overstated"}, id="nothing was in front"),
+        pytest.param(20, 60, 0.8, 1, 0, {"chances_overstated"}, id="the front was quick"),
+        pytest.param(2, 190, 0.8, 1, 0, {"chances_overstated"}, id="the front needed little"),
+        pytest.param(36, 190, 0.8, 1, 0, {"chances_overstated"}, id="they would never have fit"),
+        pytest.param(20, 190, 0.8, 3, 0, {"chances_overstated"}, id="three times"),
+        pytest.param(20, 190, 0.8, 1, 200, {"chances_overstated"}, id="one after another"),
+        pytest.param(20, 190, 0.9, 1, 0, {"chances_overstated"}, id="too rare to take on trust"),
     ],
 )
-def test_doubtful_orders_that_fail_together_are_one_event(run, chance, bursts, apart_ms, found):
+def test_doubtful_orders_that_fail_together_are_one_event(
+    run, front_pairs, front_ms, chance, bursts, apart_ms, found
+):
     for burst, place in product(range(bursts), range(12)):
         at = SECOND + (500 * burst + apart_ms * place) * MS
-        name = run.submit(at, structs.replace(SENSING, confidence=0.5), chance)
+        terms = structs.replace(KEY, pairs=1, deadline_ms=200, confidence=0.5)
+        if front_pairs and not place:
+            front = run.submit(at, structs.replace(terms, pairs=front_pairs))
+            run.measure(at + front_ms * MS, front, front_pairs)
+            run.end(at + front_ms * MS, front)
+        name = run.submit(at, terms, chance)
         run.end(at + 195 * MS, name, "failed", "deadline")
     assert run.found() - {"share_denied"} == found
 
@@ -245,6 +256,30 @@ def test_one_that_is_fulfilled_may_first_wait_for_an_earlier_set(run, set_s, bat
         run.measure(3700 * MS + batch * SECOND, name, 1000)
     run.end(6900 * MS, name, *(() if batches == 3 else ("failed", "deadline")))
     assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("deadline_ms", "took_s", "found"),
+    [(1800, 1.5, set()), (1800, 0.5, {"starved"}), (4000, 1.5, {"starved"})],
+)
+def test_or_for_a_short_measured_order(run, deadline_ms, took_s, found):
+    earlier = run.submit(SECOND, structs.replace(KEY, deadline_ms=deadline_ms))
+    run.measure(at := int((1 + took_s) * SECOND), earlier, 40)
+    run.end(at + MS, earlier)
+    name = run.submit(SECOND, structs.replace(KEY, pairs=3000, deadline_ms=6000))
+    for batch in range(3):
+        run.measure(3700 * MS + batch * SECOND, name, 1000)
+    run.end(6900 * MS, name)
+    assert run.found() == found
+
+
+@pytest.mark.parametrize(("pairs", "is_found"), [(40, False), (39, True)])
+def test_an_unconfirmed_order_stands_still_only_if_it_lacks_pairs(run, pairs, is_found):
+    run.measure(2 * SECOND, name := run.submit(SECOND, KEY), pairs)
+    about = 3 * SECOND, "a", "x", name
+    run.history += r.Killed(2 * SECOND + MS, "a", "x"), r.Resumed(*about, pairs)
+    run.history.append(r.LookedUp(*about, 3 * SECOND, "unconfirmed"))
+    assert ("standstill" in run.found()) == is_found
 
 
 def test_but_not_until_it_fails(run):

@@ -52,9 +52,9 @@ def test_a_brief_stall_excuses_no_more_than_its_own_length(run):
 @pytest.mark.parametrize(
     ("frozen_ms", "behind", "found"),
     [
-        (50, 100, "timings_undecided?"),
-        (50, 70, "late_outcome"),
-        (19, 100, "late_outcome"),
+        (50, 300, "timings_undecided?"),
+        (50, 290, "late_outcome"),
+        (19, 400, "late_outcome"),
         (0, 9999, "late_outcome"),
     ],
 )
@@ -65,6 +65,18 @@ def test_a_queue_of_outcomes_counts_only_for_as_long_as_the_freeze(run, frozen_m
     run.history.append(r.Frozen(DEADLINE, "*", "*", DEADLINE + frozen_ms * MS))
     assert run.found() == {found}
     assert run.audit().late_while_frozen == 0
+
+
+@pytest.mark.parametrize(
+    ("chore_us", "behind", "found"),
+    [(100, 150, "timings_undecided?"), (90, 150, "late_outcome"), (9999, 70, "late_outcome")],
+)
+def test_a_cpu_that_is_measured_to_be_slow_gets_longer_for_its_queue(run, chore_us, behind, found):
+    run.failed_order()
+    run.change(r.Outcome, "a", t=DEADLINE + 70 * MS, behind=behind)
+    run.history.append(r.Frozen(DEADLINE, "*", "*", DEADLINE + 50 * MS))
+    run.history.append(r.Timed(0, 0, chore_ns=1000 * chore_us))
+    assert run.found() == {found}
 
 
 def test_a_stall_that_may_be_the_process_s_own_leaves_the_timing_undecided(run):
@@ -229,6 +241,29 @@ def test_only_an_heir_may_say_it_a_margin_early(run, node, early_ms, found):
     run.history.append(r.Resumed(SECOND + 100 * MS, "a", "x", name, 8))
     run.history.append(r.LookedUp(at, node, "x", name, at, "unconfirmed"))
     assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("pairs", "cancelled_s", "restarted", "is_hasty"),
+    [
+        (40, None, "ab", False),
+        (39, 2, "ab", False),
+        (39, None, "ab", True),
+        (39, 9, "ab", True),
+        (40, None, "a", True),
+    ],
+)
+def test_restarts_hasten_it_only_for_an_order_that_was_full_or_stopped(
+    run, pairs, cancelled_s, restarted, is_hasty
+):
+    run.measure(2 * SECOND, name := run.submit(SECOND, KEY), pairs)
+    for node in restarted:
+        run.fault("kill", node, 3, 4)
+    about = 5 * SECOND, "a", "x", name
+    run.history += r.Killed(3 * SECOND, "a", "x"), r.Resumed(*about, pairs)
+    run.history.append(r.LookedUp(*about, 5 * SECOND, "unconfirmed"))
+    run.history += [r.Cancelled(cancelled_s * SECOND, "b", "x", name)] if cancelled_s else []
+    assert ("needless_unconfirmed" in run.found()) == is_hasty
 
 
 def test_fulfilled_with_too_few_pairs(run):
@@ -431,17 +466,25 @@ def test_measured_pairs_that_a_new_client_is_told_are_lost_need_both_disks_lost(
 
 
 @pytest.mark.parametrize(
-    ("freezes_s", "disconnected", "seems_lost"),
-    [([2], True, False), ([4], True, True), ([4], False, False), ([2, 2], True, False)],
+    ("freezes_s", "between_ms", "disconnected", "seems_lost"),
+    [
+        ([2], 0, True, False),
+        ([4], 0, True, True),
+        ([4], 0, False, False),
+        ([2, 2], 100, True, False),
+        ([2, 2], 30, True, True),
+        ([2, 2], 30, False, False),
+        ([1, 1, 1, 1], 60, True, False),
+    ],
 )
 def test_a_requester_that_is_frozen_and_cut_off_seems_lost(
-    run, freezes_s, disconnected, seems_lost
+    run, freezes_s, between_ms, disconnected, seems_lost
 ):
     name = run.sensing_order()
     at = SECOND + 52 * MS
     for frozen_s in freezes_s:
         run.history.append(r.Frozen(at, "a", "x", at + frozen_s * SECOND))
-        at += frozen_s * SECOND + 100 * MS
+        at += frozen_s * SECOND + between_ms * MS
     if disconnected:
         run.fault("disconnect", "a/x", 1.1, 1.1)
     run.history.append(r.LookedUp(6 * SECOND, "b", "x", name, 6 * SECOND, "unconfirmed"))
@@ -455,6 +498,20 @@ def test_a_requester_that_is_frozen_across_a_restart_is_only_silent(run, frozen_
     run.fault("kill", "a", 1.1, 1.2)
     run.history.append(r.LookedUp(62 * SECOND, "b", "x", name, 62 * SECOND, "unconfirmed"))
     assert run.found() == found
+
+
+@pytest.mark.parametrize(
+    ("retention_s", "is_cancelled", "is_found"),
+    [(6, True, False), (8, True, True), (None, True, True), (1, False, True)],
+)
+def test_a_cancelled_order_may_be_forgotten_after_the_retention_time(
+    run, retention_s, is_cancelled, is_found
+):
+    name = run.submit(SECOND, KEY)
+    run.history += [r.Cancelled(2 * SECOND, "a", "x", name)] * is_cancelled
+    run.history += r.Configured(0, retention_s), r.Killed(2 * SECOND, "a", "x")
+    run.history.append(r.LookedUp(9 * SECOND, "b", "x", name, 9 * SECOND, "unknown"))
+    assert ("order_forgotten" in run.found()) == is_found
 
 
 def test_an_order_may_be_forgotten_once_anyone_has_heard_that_it_ended(run):

@@ -1,12 +1,15 @@
 """Outside faults, as inferred from the hosts' probes of each other."""
 
-from entlink.lab.audit.records import VERSION, ClockSample, Fault, Header, Killed
+from entlink.lab.audit.records import VERSION, Arrived, ClockSample, Down, Fault, Header, Killed
 from entlink.lab.bench.multihost.gaps import Probes
 from entlink.lab.bench.multihost.kit import ReplayPlan
 from entlink.lab.bench.multihost.moves import Move
+from entlink.lab.bench.multihost.share import ShareFolder, record_restart
+from entlink.lab.bench.recording import parts_in, read_part
 from entlink.lab.bench.settings import Settings
 from entlink.lab.scenario import Link, Order, Scenario
 from entlink.model.time import MS
+from entlink.runtime.setup import plan_network
 
 LINKS = [Link(a, b, 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for a, b in ("ab", "ac", "bc")]
 PLAN = ReplayPlan(
@@ -68,3 +71,30 @@ def test_a_host_that_is_cut_off_does_not_speak_for_the_nodes_that_it_lost():
     move = Move("a", "x", "z", "z/life/boot", 3000 * MS)
     probes = cuts([0, 400], 9000, move)
     assert [each for each in probes if ":" in each[2]] == [(400, 9000, "b:c")]
+
+
+def probes_after(*moves):
+    samples = [ClockSample(at * MS, at * MS, "y/lost/boot", at * MS) for at in (0, 9000)]
+    return Probes(PLAN, Scenario(LINKS), [Header(VERSION, CLOCK), *samples], moves)
+
+
+def test_a_successor_starts_no_sooner_than_its_host_hears_of_the_move():
+    probes = probes_after(Move("b", "y", "x", CLOCK, 3000 * MS, 2900 * MS))
+    assert Arrived(2900 * MS, 3000 * MS, "b") in probes.takeovers()
+
+
+def test_a_lost_host_takes_only_the_parts_that_it_had_in_the_end():
+    moved = ("b", "y", "x"), ("b:c", "y", "x"), ("c", "x", "y"), ("a:c", "x", "y")
+    probes = probes_after(*(Move(*each, CLOCK, 3000 * MS) for each in moved))
+    assert [r.target for r in probes.lost_history({"life"}) if isinstance(r, Fault)] == ["c"]
+    downs = (r for r in probes.lost_truth({"life"}) if isinstance(r, Down))
+    assert {r.link: r.until > r.t for r in downs} == {"a:c": True, "b:c": False}
+
+
+def test_a_host_s_restart_counts_only_for_the_nodes_that_it_now_has(tmp_path):
+    network = plan_network({(k.a, k.b): k.calibration for k in LINKS}, hosts=["x", "y"])
+    for node, host in zip("abc", "yxx", strict=True):
+        network.nodes[node].host = host
+    record_restart(share := ShareFolder(tmp_path), "x", network, CLOCK, 0)
+    _, *faults = read_part(*parts_in(share.clocks))
+    assert [fault.target for fault in faults] == ["b", "c"]

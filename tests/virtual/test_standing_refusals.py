@@ -2,6 +2,7 @@
 
 import pytest
 
+from entlink.lab.audit.records import CpuLoad
 from entlink.lab.virtual.cluster import Cluster
 from entlink.link.load import CALM
 from entlink.model.time import SECOND
@@ -46,7 +47,8 @@ def test_a_flood_hardly_reaches_the_node_which_still_counts_every_refusal(cluste
     assert len(seen) <= 5
     (series,) = cluster.nodes["a"].node.links.get("a:b").tally.setbacks.values()
     assert series.count == 1 + len(orders)
-    audited(cluster, unverified=["owed_orders_refused_for_cpu"])
+    cluster.history.append(CpuLoad(0, cluster.loop.now, 1, ("b",)))  # as `tell` has pretended
+    audited(cluster)
 
 
 def test_orders_for_another_peer_go_through(cluster):

@@ -33,6 +33,7 @@ from entlink.lab.audit.promises.pairs import (
 )
 from entlink.lab.audit.promises.periods import PeriodChecker
 from entlink.lab.audit.promises.progress import ProgressChecker
+from entlink.lab.audit.promises.readings import check_readings
 from entlink.lab.audit.promises.starts import check_start
 from entlink.lab.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.lab.audit.report import AuditReport, ViolationLog
@@ -106,6 +107,7 @@ def audit(
     heralds, sharing = 0, [(clocks.estimate(at), setting) for at, setting in seen.sharing]
     for name, link in nature.links.items():
         check_chances(link, admitted[name], disruptions, findings)
+        check_readings(link, placed[name], disruptions, findings)
         check_drains(name, link, placed[name], disruptions, findings)
         first_at = min((clocks.earliest(story.submitted) for story in placed[name]), default=0)
         rights = Entitlements(name, sharing, first_at)

@@ -78,6 +78,8 @@ class Timed(_Record):
     wait_ns: Nanoseconds = 0
     """How long a process that woke had to wait for a CPU, on average."""
     nodes: tuple[str, ...] = ()
+    chore_ns: Nanoseconds = 0
+    """The CPU time of a fixed piece of Python, about twice what it takes to tell an outcome."""
 
 
 class CpuLoad(_Record):

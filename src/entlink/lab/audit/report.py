@@ -24,6 +24,7 @@ class Kind(StrEnum):
     WRONG_MODE = "wrong_mode"
     WRONG_LABEL = "wrong_label"
     WRONG_MEASUREMENT = "wrong_measurement"
+    WRONG_PARITY = "wrong_parity"
     WRONG_APPLICATION = "wrong_application"
     WRONG_TERMS = "wrong_terms"
     WRONG_PERIOD = "wrong_period"

@@ -23,7 +23,10 @@ REJOIN_WITHIN_NS = 30 * SECOND
 
 class HostInjector:
     def __init__(
-        self, hosts: LocalHosts, faults: Iterable[Fault], record: Callable[[records.Fault], None]
+        self,
+        hosts: LocalHosts,
+        faults: Iterable[Fault],
+        record: Callable[[records.HistoryRecord], None],
     ) -> None:
         self.outages: list[HostOutage] = []
         self._hosts, self._record = hosts, record
@@ -65,6 +68,9 @@ class HostInjector:
         self._watch_while(watch, lambda: now_ns() < limit and watch.is_away)
         for record in audit_records(fault, watch.before, host, (since, now_ns()), watch.moved_at):
             self._record(record)
+        for node, since in watch.unmoved_at.items():
+            if node in watch.moved_at and node in watch.before.nodes:
+                self._record(records.Arrived(since, watch.moved_at[node], node))
         self._watch_while(watch, lambda: now_ns() < limit and watch.awaits_service)
         self.outages.append(watch.outage)
 
@@ -95,6 +101,8 @@ class _Watch:
         self.before = self._network = _latest(board)
         self.outage = HostOutage(fault.at_s, fault.action, host, len(self.before.parts_on(host)))
         self.moved_at: dict[str, int] = {}
+        self.unmoved_at = dict.fromkeys(self.before.parts_on(host), since)
+        """When etcd last showed each part on this host. No successor started before that."""
         self.is_away = True
         self._hosts, self._board, self._host, self._since = hosts, board, host, since
         restarts = fault.action in ("kill_host", "lose_host")
@@ -105,6 +113,7 @@ class _Watch:
         return bool(self.moved_at) and not self.outage.serving_after_s
 
     def look(self) -> None:
+        asked_at = now_ns()
         notices, outage, before = self._board.notices(), self.outage, self.before
         if notices.head != self._network.revision:
             self._network = _latest(self._board)
@@ -113,7 +122,9 @@ class _Watch:
         is_spreading = not current.keys() >= notices.leased - {self._host}
         for part in before.parts_on(self._host):
             is_news = part not in self.moved_at or (is_spreading and not outage.serving_after_s)
-            if is_news and network.incarnation(part) != before.incarnation(part):
+            if network.incarnation(part) == before.incarnation(part):
+                self.unmoved_at[part] = asked_at
+            elif is_news:
                 self.moved_at[part] = now_ns()
                 outage.moved_after_s, outage.serving_after_s = self._elapsed_s(), None
         outage.moved = len(self.moved_at)

@@ -11,6 +11,7 @@ from pathlib import Path
 from entlink.lab.bench.ending import SETTLE_S
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.footprint import SAMPLE_EVERY_S, measure_footprint
+from entlink.lab.bench.gauge import Gauge
 from entlink.lab.bench.host_injector import HostInjector
 from entlink.lab.bench.hosts import LocalHosts, Site
 from entlink.lab.bench.injector import Injector
@@ -61,14 +62,16 @@ def open_stage(
     with (
         supervisor,
         Recorder(next_part(parts), clock) as recorder,
+        Recorder(next_part(parts), clock) as readings,
     ):
         steps = process_steps(scenario.faults, nodes, stations)
         injectors: list[Injector | HostInjector] = [Injector(supervisor, steps, recorder.write)]
         if isinstance(supervisor, LocalHosts):
             injectors.append(HostInjector(supervisor, scenario.faults, recorder.write))
         seats = deal(scenario, nodes if used_nodes is None else used_nodes, settings.generators)
+        gauge = Gauge(supervisor, stations, scenario.faults, readings.write, has_all_nodes=not host)
         with Pool(scenario, seats, layout, parts, clock) as pool:
-            yield ReplayStage(scenario, host, supervisor, pool, injectors)
+            yield ReplayStage(scenario, host, supervisor, pool, injectors, gauge)
 
 
 class ReplayStage:
@@ -79,10 +82,11 @@ class ReplayStage:
         supervisor: Site,
         pool: Pool,
         injectors: list[Injector | HostInjector],
+        gauge: Gauge,
     ) -> None:
         self.supervisor = supervisor
         self._scenario, self._host = scenario, host
-        self._pool, self._injectors = pool, injectors
+        self._pool, self._injectors, self._gauge = pool, injectors, gauge
         self._next_progress_s = 0.0
 
     @property
@@ -115,7 +119,8 @@ class ReplayStage:
         last_order_s = self._scenario.last_order_s
         self._pool.begin(start_ns)
         self.supervisor.set_faults(self._scenario.faults, start_ns)
-        with ThreadPoolExecutor(len(self._injectors)) as threads:
+        with ThreadPoolExecutor(len(self._injectors) + 1) as threads:
+            gauging = threads.submit(self._gauge.run, start_ns)
             faults = [threads.submit(injector.run, start_ns) for injector in self._injectors]
 
             def watch_until(until_s: float, *, or_idle: bool = False) -> None:
@@ -132,9 +137,10 @@ class ReplayStage:
                             watch_until(until_s)
                 watch_until(last_order_s + drain_s, or_idle=alone)
             finally:
+                self._gauge.call_off()
                 for injector in self._injectors:
                     injector.call_off()
-            for each in faults:
+            for each in (*faults, gauging):
                 each.result()
         self._finish(usage, start_ns)
         return usage

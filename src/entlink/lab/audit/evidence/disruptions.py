@@ -10,6 +10,7 @@ from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
 from entlink.lab.audit.evidence.faults import LOSES_DISK, STOPS_NODE
 from entlink.lab.audit.evidence.history import Application, History
 from entlink.lab.audit.evidence.links import MS, SECOND, link_between
+from entlink.lab.audit.evidence.machines import Machines
 from entlink.lab.audit.evidence.noticing import after_seeing
 from entlink.lab.audit.evidence.spells import Interval, Spells
 from entlink.lab.audit.evidence.stories import EndStory, Story
@@ -38,6 +39,8 @@ class Disruptions:
         self.clocks = clocks
         self.started = clocks.estimate(history.started)
         self.ended = clocks.earliest(history.ended)
+        self.machines = Machines(history, clocks)
+        self.settings = history.settings
         self._history = history
         self._truth = truth
         self._faults: defaultdict[str, list[tuple[Fault, Interval]]] = defaultdict(list)
@@ -301,10 +304,19 @@ class Disruptions:
         lost_at = self._history.given_up.get((story.name, end.node, key))
         return lost_at is not None and self._disks_lost(story, lost_at)
 
-    def history_lost(self, story: Story) -> bool:
-        return self._disks_lost(story, story.submitted)
+    def history_lost(self, story: Story, by: int | None = None) -> bool:
+        """Whether both disks were lost after its submission, and by that stamp."""
+        by = FOREVER if by is None else self.clocks.latest(by)
+        return self._disks_lost(story, story.submitted, by)
 
-    def _disks_lost(self, story: Story, stamp: int) -> bool:
+    def news_lost(self, story: Story, since: int) -> bool:
+        """Whether both disks were lost before news from that stamp had had the calm to arrive."""
+        start = self.clocks.latest(since)
+        idle = (spell for spells in self.idleness(story) for spell in spells.within(start, FOREVER))
+        blocked = Spells((*self._on_link(story.link, faults.holds_up_news), *idle))
+        return self._disks_lost(story, story.submitted, after_seeing(start, SETTLE_NS, blocked))
+
+    def _disks_lost(self, story: Story, stamp: int, by: int = FOREVER) -> bool:
         """Whether, since that stamp, one end lost its disk before the other had caught up."""
         since = self.clocks.earliest(stamp)
         blocked = self._on_link(story.link, faults.holds_up_news)
@@ -315,7 +327,8 @@ class Disruptions:
                 losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
         for first, second in map(sorted, losses):
             calm = blocked.gaps(first[1], second[0])
-            if second[1] >= since and all(end - start < RECOVERY_NS for start, end in calm):
+            is_then = second[1] >= since and second[0] <= by
+            if is_then and all(end - start < RECOVERY_NS for start, end in calm):
                 return True
         return False
 
@@ -405,12 +418,19 @@ class Disruptions:
         """Whether, between two stamps, a fault may have cost the ends the halves that they held.
 
         A node's restart resets those of the orders that it had, and its peer then drops their
-        partners. Until it is back, neither does.
+        partners. Until it is back or its successor has started, neither does.
         """
         start, end = self.clocks.earliest(since), self.clocks.latest(until)
         link, submitted = story.link, self.clocks.earliest(story.submitted)
-        stops = (spell for node in link.split(":") for spell in self._spells_of(node, STOPS_NODE))
-        is_reset = any(max(submitted, start - RECOVERY_NS) <= back <= end for _, back in stops)
+        returns: list[Interval] = []
+        for node in link.split(":"):
+            returns += ((back, back) for _, back in self._spells_of(node, faults.RESTARTS_NODE))
+            returns += map(self._widened, self._history.arrivals.get(node, ()))
+        hidden = self._on_link(link, faults.hides_restart)
+        is_reset = any(
+            back <= end and submitted <= known and start <= after_seeing(known, RECOVERY_NS, hidden)
+            for back, known in returns
+        )
         return is_reset or self._on_link(link, faults.upsets_devices).touch(start, end)
 
     def requester_cut_off(self, story: Story) -> bool:

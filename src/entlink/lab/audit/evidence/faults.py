@@ -7,6 +7,7 @@ TOLERATED_LOSS = 0.01
 _MOVES_NODE = frozenset({"move", "move_back"})
 LOSES_DISK = _MOVES_NODE | {"wipe", "rollback", "corrupt"}
 STOPS_NODE = LOSES_DISK | {"kill", "power_cut"}
+RESTARTS_NODE = STOPS_NODE - _MOVES_NODE
 _LOSES_DEVICES = frozenset({"wipe_station", "power_cut_station", "move_station"})
 STOPS_STATION = _LOSES_DEVICES | {"kill_station"}
 _STOPS_AN_APPLICATION = frozenset({"kill_app", "pause_app", "disconnect"})
@@ -70,11 +71,13 @@ def silences_station(fault: Fault) -> bool:
 
 
 def upsets_devices(fault: Fault) -> bool:
-    """Whether the simulated memories may lose what they hold at any time during it.
+    """Whether the simulated memories may lose what they hold at any time during it."""
+    return fault.action in _LOSES_DEVICES
 
-    A node's successor resets them when it starts, which can be long before its move is over.
-    """
-    return fault.action in _LOSES_DEVICES | _MOVES_NODE
+
+def hides_restart(fault: Fault) -> bool:
+    """Whether it can keep a new run of a node from its neighbours. `Arrived` speaks for a move."""
+    return holds_up_news(fault) and fault.action not in _MOVES_NODE | _STOPS_AN_APPLICATION
 
 
 def drains_link(fault: Fault) -> bool:

@@ -8,7 +8,7 @@ from entlink.lab.audit import records
 from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.links import MS, link_between
 from entlink.lab.audit.evidence.spells import Interval
-from entlink.lab.audit.evidence.stories import EndStory, Lookup, PeriodReport, Story, Told
+from entlink.lab.audit.evidence.stories import EndStory, Lookup, PeriodReport, Reading, Story, Told
 from entlink.lab.audit.evidence.truth import SEQ_BITS
 from entlink.lab.audit.report import Kind, RecordError, ViolationLog
 
@@ -37,6 +37,12 @@ class History:
         self.given_up: dict[tuple[str, str, int], int] = {}
         """By order, node and pair: when a client reported a loss that its successor lacks."""
         self.sharing: list[tuple[int, records.Sharing]] = []
+        self.arrivals: dict[str, list[Interval]] = {}
+        """By node."""
+        self.timings: list[records.Timed] = []
+        self.loads: list[tuple[int, records.CpuLoad]] = []
+        """Each with the origin of its clock."""
+        self.settings = records.Configured(0)
         self.started: int | None = None
         self.ended: int | None = None
         self.reference = 0
@@ -54,6 +60,10 @@ class History:
             records.RunEnded: self._run_ended,
             records.Fault: self._fault,
             records.Sharing: lambda each: self.sharing.append((self._origin + each.t, each)),
+            records.Arrived: self._arrived,
+            records.Timed: self.timings.append,
+            records.CpuLoad: lambda each: self.loads.append((self._origin, each)),
+            records.Configured: self._configured,
             records.ClockSample: self._clock_sample,
             records.Killed: self._killed,
             records.Frozen: self._frozen,
@@ -67,6 +77,7 @@ class History:
             records.Lost: self._batch,
             records.Missed: self._missed,
             records.Void: self._void,
+            records.Read: self._read,
             records.Resumed: self._resumed,
             records.Cancelled: self._cancelled,
             records.Outcome: self._outcome,
@@ -89,6 +100,13 @@ class History:
     def _fault(self, record: records.Fault) -> None:
         self.faults.append((self._origin, record))
         self.actions.add(record.action)
+
+    def _arrived(self, record: records.Arrived) -> None:
+        spell = self._origin + record.t, self._origin + record.until
+        self.arrivals.setdefault(record.node, []).append(spell)
+
+    def _configured(self, record: records.Configured) -> None:
+        self.settings = record
 
     def _clock_sample(self, record: records.ClockSample) -> None:
         self._clocks.add_sample(self._origin, record)
@@ -177,6 +195,15 @@ class History:
         _, end = self._end(record)
         if (run := (record.first_pair, record.last_pair, record.in_doubt)) not in end.voids:
             end.voids += (run,)
+
+    def _read(self, record: records.Read) -> None:
+        story, end = self._end(record)
+        end.readings = end.readings or {}
+        if record.pair in end.readings:
+            detail = f"{record.pair} gave {end.node} two outcomes"
+            self._findings.violation(Kind.WRONG_MEASUREMENT, detail, story.name)
+        at = self._origin + record.t
+        end.readings[record.pair] = Reading(at, record.basis, record.bit, record.gates)
 
     def _resumed(self, record: records.Resumed) -> None:
         _, end = self._end(record)

@@ -14,8 +14,6 @@ SOFTWARE_S = 0.010
 FIBRE_S_PER_KM = 4 * 5e-6
 """An answer and a hand-over are each allowed `SOFTWARE_S` and two round trips."""
 SAVES_OF_A_MEASURED_ORDER = 4
-SLOWEST_DISK_ANSWER_S = 0.020
-"""The records do not show why answers are slow, so disks get the blame for at most this."""
 MAX_RISK = 0.05
 
 _PARTS_OF_THE_TOP_SETTING = 0.9, 0.7, 0.5, 0.25
@@ -71,13 +69,13 @@ def need(link: LinkPhysics, terms: Asked, qubits: int) -> Need:
     return Need(min(work_s, never.work_s), sure_s + fill.time_for(risk))
 
 
-def slow_disks_s(terms: Asked, quick_answer_s: float) -> float:
+def slow_disks_s(terms: Asked, sync_s: float) -> float:
     """What disks that are always slow add to `sure_s`. Every acknowledgement waits for a sync.
 
-    A save may have to wait for the sync before its own, so it is allowed two quick answers.
+    A save may have to wait for the sync before its own, so it is allowed two syncs.
     """
     saves = 1 if terms.mode == "keep" else SAVES_OF_A_MEASURED_ORDER
-    return saves * max(2 * min(quick_answer_s, SLOWEST_DISK_ANSWER_S) - SOFTWARE_S, 0)
+    return saves * max(2 * sync_s - SOFTWARE_S, 0)
 
 
 class _Gamma(NamedTuple):

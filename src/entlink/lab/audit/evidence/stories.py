@@ -26,6 +26,15 @@ class Lookup(Struct, gc=False):
     answer: Told
 
 
+class Reading(Struct, gc=False):
+    """An application measured its half of a stored pair."""
+
+    at: int
+    basis: str
+    bit: int
+    gates: int
+
+
 class PeriodReport(Struct, gc=False):
     """A period's set, some missed periods, or with none at all, where a new client carries on."""
 
@@ -91,6 +100,8 @@ class EndStory(Struct, gc=False):
     """For each delivered half that the service ended: its key, its delivery and that end."""
     discards: list[tuple[int, int, int]] | None = None
     """The same for each delivered pair of which it ended either half."""
+    readings: dict[str, Reading] | None = None
+    """By pair ID."""
 
     periods: list[PeriodReport] | None = None
 

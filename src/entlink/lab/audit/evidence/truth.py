@@ -11,6 +11,7 @@ from entlink.lab.audit.records import (
     Attempted,
     Born,
     Down,
+    HalfMeasured,
     HalvesEnded,
     Header,
     MeasuredBatch,
@@ -94,6 +95,8 @@ class LinkTruth:
         self.in_memory: dict[int, tuple[EpochPairs, int]] = {}
         self.resets: dict[tuple[int, str], int] = {}
         """By pair's key and node, the stamp at which the service ended that half."""
+        self.bits: dict[tuple[int, str], set[int]] = {}
+        """By stamp of birth and node, a stored half's outcome. A killed simulator may redo one."""
         self.luck = Luck()
 
     def pair_id(self, key: int) -> str:
@@ -127,6 +130,10 @@ class Truth:
                 link, until = self._add_measured(record), record.until
             elif isinstance(record, Attempted):
                 self._link(record.link).luck.add(self._origin, record.t, record.so_far)
+                continue
+            elif isinstance(record, HalfMeasured):
+                half = self._origin + record.born, record.node
+                self._link(record.link).bits.setdefault(half, set()).add(record.bit)
                 continue
             elif isinstance(record, Header):
                 self._origin = self._clocks.origin(record)

@@ -56,7 +56,7 @@ def _check_reported(
     passed = bool(there.reported) and first < pair_id(*there.last_reported)
     if (
         disruptions.killed((there.node, there.app), story.submitted)
-        or disruptions.history_lost(story)
+        or disruptions.news_lost(story, here.last_handed_at)
         or (not passed and disruptions.unsettled(story, _handed_at(here, len(missing))))
     ):
         findings.doubt(Doubt.PAIR_REPORT, len(missing))
@@ -101,11 +101,11 @@ def _check_voids(
     if not untold:
         return
     assert there.last_lost_at is not None
+    events = there.last_lost_at, _handed_at(here, _count_from(here, min(untold)))
     if (
         disruptions.either_killed(story)
-        or disruptions.history_lost(story)
-        or disruptions.unsettled(story, there.last_lost_at)
-        or disruptions.unsettled(story, _handed_at(here, _count_from(here, min(untold))))
+        or any(disruptions.news_lost(story, at) for at in events)
+        or any(disruptions.unsettled(story, at) for at in events)
     ):
         findings.doubt(Doubt.VOID, len(untold))
     else:

@@ -1,23 +1,23 @@
 """Promise 5: the chances stated at admission are true."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
 from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.disruptions import BRIEF_SHARE, Disruptions, applications
-from entlink.lab.audit.evidence.links import MS
-from entlink.lab.audit.evidence.luck import Luck
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.evidence.needs import need
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.evidence.truth import LinkTruth
 from entlink.lab.audit.report import Kind, ViolationLog
 
 SIGNIFICANCE = 1e-6
 DROUGHT = 0.05
-"""Luck with photons that is commoner than this explains nothing."""
-COMMON_RISK = 0.1
-"""The luck that fails an order of a higher risk is so common that the records need not show it."""
+"""Luck with photons that is commoner than this explains only a wait behind one slow order."""
+COMMON_RISK, SLOW_SHARE = 0.1, 0.25
+"""An order of a higher risk may wait behind one that needs at least this part of its time."""
 
 
 class _Trial(NamedTuple):
@@ -55,19 +55,19 @@ def check_chances(
                 unstalled.append(trial)
     # A stall can excuse a missed hand-over, so stalled orders would dilute the others' misses.
     for tested in trials, unstalled:
-        if detail := _overstatement(tested, link.luck, clocks):
+        if detail := _overstatement(tested, link, clocks):
             findings.violation(Kind.CHANCES_OVERSTATED, detail, link=link.name)
             return
 
 
-def _overstatement(trials: Sequence[_Trial], luck: Luck, clocks: Clocks) -> str:
+def _overstatement(trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks) -> str:
     """Empty if the failures agree with the stated risks."""
     risks = [trial.risk for trial in trials]
     failures, expected = sum(trial.failed for trial in trials), sum(risks)
     # The median is within one of the mean, so a smaller count is likelier than not.
     if not failures or failures < expected or (p := tail(risks, failures)) >= SIGNIFICANCE:
         return ""
-    if shared := _worst_drought(trials, luck, clocks):
+    if shared := _worst_drought(trials, link, clocks):
         # They are one event, and no independent ones, so they count as the failures foretold.
         counted = failures - len(shared) + math.ceil(sum(trial.risk for trial in shared))
         if (p := tail(risks, counted)) >= SIGNIFICANCE:
@@ -78,18 +78,52 @@ def _overstatement(trials: Sequence[_Trial], luck: Luck, clocks: Clocks) -> str:
     )
 
 
-def _worst_drought(trials: Sequence[_Trial], luck: Luck, clocks: Clocks) -> list[_Trial]:
+def _worst_drought(trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks) -> list[_Trial]:
     """The most orders that waited together, and failed for luck that their risks allow for."""
-    unlucky = []
+    unlucky, held_up = [], []
     for trial in trials:
         verdict = trial.story.verdict
         if verdict and verdict.reason == "deadline":
             start, end = clocks.earliest(trial.story.submitted), clocks.latest(verdict.at)
-            commonest = 1 if trial.risk > COMMON_RISK else min(trial.risk, DROUGHT)
-            if SIGNIFICANCE <= luck.rarity(start, end, clocks) <= commonest:
+            rarity = link.luck.rarity(start, end, clocks)
+            if SIGNIFICANCE <= rarity <= min(trial.risk, DROUGHT):
                 unlucky.append((start, end, trial))
-    groups = ([t for start, end, t in unlucky if start <= at <= end] for at, _, _ in unlucky)
-    return max(groups, key=len, default=[])
+            if rarity >= SIGNIFICANCE and trial.risk > COMMON_RISK:
+                held_up.append((start, end, trial))
+    queues = (each for each in _together(held_up) if _has_slow_front(each, trials, link, clocks))
+    return max((*_together(unlucky), *queues), key=len, default=[])
+
+
+def _together(lives: Sequence[tuple[int, int, _Trial]]) -> Iterator[list[_Trial]]:
+    return ([t for start, end, t in lives if start <= at <= end] for at, _, _ in lives)
+
+
+def _has_slow_front(
+    queue: Sequence[_Trial], trials: Sequence[_Trial], link: LinkTruth, clocks: Clocks
+) -> bool:
+    """Whether they waited behind one order that was slow, though at its usual speed all would fit.
+
+    It must need more than all of them, and so much of their time that common luck can take it all.
+    """
+
+    def work_ns(story: Story) -> float:
+        assert story.terms is not None
+        return need(link.physics, story.terms, link.physics.qubits).work_s * SECOND
+
+    first = min((each.story for each in queue), key=lambda story: clocks.latest(story.submitted))
+    start = clocks.latest(first.submitted)
+    life_ns = clocks.earliest(first.open_until) - start
+    for _, _, front in trials:
+        took_ns = clocks.latest(front.open_until) - start
+        if clocks.earliest(front.submitted) <= start and took_ns > life_ns / 2:
+            rest_ns = sum(work_ns(each.story) for each in queue if each.story is not front)
+            if (
+                max(rest_ns, SLOW_SHARE * life_ns)
+                < work_ns(front)
+                < min(took_ns, life_ns - rest_ns)
+            ):
+                return True
+    return False
 
 
 def tail(probabilities: Sequence[float], at_least: int) -> float:

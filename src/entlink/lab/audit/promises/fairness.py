@@ -39,7 +39,7 @@ NOT_ABOUT_SHARING = frozenset(
 )
 """Refusals by the applications' own doing, or for a limit that holds for everyone."""
 SHORT_OF_CPU = "cpu"
-"""The records cannot show whether it is true, but they show who was let in instead."""
+"""It is an excuse only if an end's CPUs were measured to be full, within `CPU_SPAN_S`."""
 CPU_SPAN_S, CPU_FACTOR = 3.0, 2
 """It is no excuse if another got so many times the orders that this one asked for, that near."""
 FLOOD_SPAN_S, FLOOD_FACTOR = 3.0, 2
@@ -95,12 +95,12 @@ def check_fairness(
     claims = [_claim(story, physics, rights, disruptions) for story in stories]
     claims.sort(key=lambda claim: claim.at)
     groups: defaultdict[tuple[str, int | None], list[_Claim]] = defaultdict(list)
-    for claim in _owed(physics, rights.reserve, claims):
+    for claim in _owed(physics, rights.reserve, claims, disruptions.machines.save_s(link)):
         story = claim.story
         reason = story.refusal.reason if story.refusal else None
-        if story.refusal and story.refusal.cause == SHORT_OF_CPU and not _is_passed(claim, claims):
+        if (is_shed := _is_rightly_shed(claim, claims, disruptions)) is None:
             findings.doubt(Doubt.BUSY_NODE)
-        elif reason not in NOT_ABOUT_SHARING and disruptions.is_calm(story):
+        elif not is_shed and reason not in NOT_ABOUT_SHARING and disruptions.is_calm(story):
             findings.owed_orders += 1
             findings.owed_unserved += claim.unserved
             for who in (story.requester.app, "modest applications"):
@@ -142,6 +142,17 @@ def _is_entitled(claim: _Claim, claims: Sequence[_Claim], weight: float) -> bool
     return claim.is_entitled
 
 
+def _is_rightly_shed(
+    claim: _Claim, claims: Sequence[_Claim], disruptions: Disruptions
+) -> bool | None:
+    """Whether it was refused for a true lack of CPU. None if the records cannot tell."""
+    story = claim.story
+    if not (story.refusal and story.refusal.cause == SHORT_OF_CPU) or _is_passed(claim, claims):
+        return False
+    at = disruptions.clocks.estimate(story.submitted)
+    return disruptions.machines.lacked_cpu(story.link, at, round(CPU_SPAN_S * SECOND))
+
+
 def _is_passed(claim: _Claim, claims: Sequence[_Claim]) -> bool:
     """Whether the machine served a heavier user of the link meanwhile."""
     asked, got = 0.0, defaultdict[Application, float](float)
@@ -166,14 +177,14 @@ class _Backlog:
         return self.work_s <= max(speed * claim.deadline_s - claim.need.work_s, claim.need.work_s)
 
 
-def _owed(link: LinkPhysics, reserve: float, claims: Sequence[_Claim]) -> Iterator[_Claim]:
+def _owed(
+    link: LinkPhysics, reserve: float, claims: Sequence[_Claim], sync_s: float
+) -> Iterator[_Claim]:
     asked = {claim.who: _Backlog() for claim in claims}
     weight = sum({claim.who: claim.weights[1] for claim in claims}.values())
     floods_later = _floods_later(claims, weight)
     admitted = _Backlog()
     active: list[_Claim] = []
-    answers_s = sorted(claim.answered - claim.at for claim in claims if claim.admitted)
-    quick_s = answers_s[len(answers_s) // 4] if answers_s else 0.0
     often_served = _often_served(claims)
     for index, claim in enumerate(claims):
         assert claim.story.terms is not None
@@ -194,7 +205,7 @@ def _owed(link: LinkPhysics, reserve: float, claims: Sequence[_Claim]) -> Iterat
             claim.is_first = not ahead
             ahead += [e for e in queue if not e.modest and _is_entitled(e, claims, weight)]
             ahead += _racing(claims, index)
-            disks_s = slow_disks_s(claim.story.terms, quick_s)
+            disks_s = slow_disks_s(claim.story.terms, sync_s)
             if disks_s and (ahead or often_served[claim.story.terms] <= {claim.who[1]}):
                 claim.need = Need(claim.need.work_s, claim.need.sure_s + disks_s)
             if _fits_behind(claim, ahead, queue, reserve):

@@ -9,10 +9,12 @@ from entlink.lab.audit.report import Doubt, Kind, ViolationLog
 
 THAW_NS = 5 * MS
 """The most running time that a thawed process gets to tell an overdue outcome."""
-QUEUED_NS = MS // 5
-"""Each outcome or refusal that had to go first leaves so much more time in doubt."""
+QUEUED_NS, MOST_QUEUED_NS = MS // 20, MS // 5
+"""Each outcome or refusal that had to go first leaves so much in doubt, or more on a slow CPU."""
 SEEMS_LOST_NS = 2_800 * MS
 """A disconnected client seems lost when frozen for 3 s, less the time to redial."""
+REDIAL_NS = 99 * MS
+"""A client that runs for no longer between its freezes may not have dialled yet."""
 SEEMS_LOST_UNSEEN_NS = 59 * SECOND
 """So does one that a restarted node has yet to hear from. One that is connected never does."""
 HOLDER_GRACE_NS = 3 * SECOND
@@ -97,7 +99,8 @@ def _looked_up_ending(story: Story) -> bool:
 
 def _was_frozen(story: Story, late_ns: int, disruptions: Disruptions, *, or_doubtful: bool) -> bool:
     """Whether a freeze accounts for this much time after the deadline."""
-    thaw_ns = THAW_NS + (story.verdict.behind * QUEUED_NS if story.verdict and or_doubtful else 0)
+    queued_ns = min(max(disruptions.machines.chore_ns, QUEUED_NS), MOST_QUEUED_NS)
+    thaw_ns = THAW_NS + (story.verdict.behind * queued_ns if story.verdict and or_doubtful else 0)
     start, until = story.deadline - thaw_ns, story.deadline + late_ns
     freezes = disruptions.freezes(story.requester, start, until, or_doubtful=or_doubtful)
     running_ns = late_ns - freezes.length_within(story.deadline, until)
@@ -122,7 +125,7 @@ def _check_single(
             findings.violation(Kind.NO_REASON, "failed without a reason", story.name)
         elif told.state == "unconfirmed" and not (
             _holder_seemed_lost(story, told.at, disruptions)
-            or disruptions.history_lost(story)
+            or disruptions.history_lost(story, told.at)
             or _was_told_before(story, told, disruptions)
         ):
             detail = "reported unconfirmed, though the requesting client was not lost"
@@ -149,8 +152,25 @@ def _is_hasty(story: Story, told: Told, disruptions: Disruptions) -> bool:
     is_own = any(a.answer is told and a.node == story.requester.node for a in story.lookups)
     margin_ns = WIDEST_MARGIN_NS if is_resumed and is_own else 0
     is_early = disruptions.clocks.elapsed(story.deadline, told.at)[1] < -margin_ns
+    if not is_early or told.reason in ("history_lost", "forgotten"):
+        return False
     has_heir = is_resumed and disruptions.disks_may_be_old(story)
-    return is_early and not (has_heir or told.reason in ("history_lost", "forgotten"))
+    return not (has_heir and _was_sealed_or_stopped(story, told.at, disruptions))
+
+
+def _was_sealed_or_stopped(story: Story, by: int, disruptions: Disruptions) -> bool:
+    """Whether, by that stamp, the order may have had an outcome that the disks now lack."""
+    assert story.terms is not None
+    if periods := story.terms.periods:
+        reports = (each for end in story.ends for each in end.periods or ())
+        endings = [each.at for each in reports if each.end >= periods]
+    else:
+        is_full = all(len(end.handed()) + end.unrecorded >= story.terms.pairs for end in story.ends)
+        endings = [story.requester.last_handed_at or story.submitted] if is_full else []
+    endings += filter(None, [story.cancelled_at])
+    endings += (told.at for end in story.ends for told in end.outcomes if told.state == "failed")
+    has_ended = any(disruptions.clocks.elapsed(at, by)[1] >= 0 for at in endings)
+    return has_ended or disruptions.history_lost(story, by)
 
 
 def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> bool:
@@ -161,7 +181,8 @@ def _holder_seemed_lost(story: Story, until: int, disruptions: Disruptions) -> b
     freezes = disruptions.freezes(story.requester, story.submitted, until)
     longest_ns = max((end - start for start, end in freezes), default=0)
     if disruptions.requester_cut_off(story):
-        return longest_ns >= SEEMS_LOST_NS
+        frozen_ns = (freezes.length_within(at, at + SEEMS_LOST_NS + REDIAL_NS) for at, _ in freezes)
+        return max(frozen_ns, default=0) >= SEEMS_LOST_NS
     return disruptions.requesters_node_restarted(story) and longest_ns >= SEEMS_LOST_UNSEEN_NS
 
 
@@ -229,7 +250,7 @@ def _was_offered_again(story: Story, disruptions: Disruptions) -> bool:
     assert story.terms is not None
     handed = story.requester.handed() & (story.receiver.handed() if story.receiver else set())
     lost_at = max((end.last_lost_at or story.submitted) for end in story.ends)
-    forgot = disruptions.history_lost(story) or (
+    forgot = disruptions.history_lost(story, lost_at) or (
         story.terms.mode == "keep"
         and disruptions.both_restarted(story)
         and _holder_seemed_lost(story, lost_at, disruptions)
@@ -254,17 +275,21 @@ def _check_remembered(
     if story.acknowledged_at is None:
         return
     elapsed = disruptions.clocks.elapsed
-    is_lost = any(told.reason == "history_lost" for told in reports)
-    forgotten = is_lost and not disruptions.came_from_old_disk(story)
+    forgotten = [told.at for told in reports if told.reason == "history_lost"]
+    if forgotten and disruptions.came_from_old_disk(story):
+        forgotten = []
     endings = [told.at for told in reports if told.state in ("fulfilled", "failed")]
+    if story.cancelled_at is not None and (retention_s := disruptions.settings.retention_s):
+        endings.append(story.cancelled_at + round(retention_s * SECOND))
     for lookup in story.lookups:
-        forgotten |= (
+        if (
             lookup.answer.state == "unknown"
             and (lookup.node, lookup.app) in applications(story)
             and elapsed(story.acknowledged_at, lookup.asked)[0] > 0
             and all(elapsed(lookup.answer.at, at)[0] >= 0 for at in (story.open_until, *endings))
-        )
-    if forgotten and not disruptions.history_lost(story):
+        ):
+            forgotten.append(lookup.answer.at)
+    if not all(disruptions.history_lost(story, at) for at in forgotten):
         detail = "acknowledged, then unknown or `history_lost`, though one end kept its disk"
         findings.violation(Kind.ORDER_FORGOTTEN, detail, story.name)
 
@@ -292,7 +317,11 @@ def _check_receiver_told(story: Story, disruptions: Disruptions, findings: Viola
     if holder_lost and _may_await_silent_holder(story, disruptions):
         due, grace_ns = due + SILENT_HOLDER_NS, SILENT_HOLDER_NS
     still_awaited = holder_lost and disruptions.blocked_in_last(RESTART_NS + grace_ns, story)
-    if still_awaited or disruptions.unsettled(story, due) or disruptions.history_lost(story):
+    if (
+        still_awaited
+        or disruptions.unsettled(story, due)
+        or disruptions.news_lost(story, due + holder_lost * HOLDER_GRACE_NS)
+    ):
         findings.doubt(Doubt.RECEIVER_OUTCOME)
     else:
         findings.violation(Kind.RECEIVER_NOT_TOLD, "the receiver learnt no outcome", story.name)

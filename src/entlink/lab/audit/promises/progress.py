@@ -29,6 +29,8 @@ MOST_BEHIND_NS, MOST_BEHIND, LUCK_SIGMAS = 9 * SECOND, 0.4, 6
 """but for so long or this part of its time, which includes the open batch, and for its luck."""
 USUAL_WAIT_NS = SECOND
 """`MOST_BEHIND_NS` includes a wait of this length for the order in front."""
+SHORT_NS = 2 * SECOND
+"""A measured order with no later deadline may go ahead of a booking."""
 AMPLE = 4
 """An order was given up needlessly if the link had this many times the time that it needed."""
 
@@ -43,6 +45,14 @@ def stored_order_spells(admitted: Sequence[Story], clocks: Clocks, *, held: bool
         for story in admitted
         if story.terms is not None and story.terms.mode == "keep"
     )
+
+
+def _keeps_its_turn(story: Story) -> bool:
+    """Whether it is a set, or a short measured order that got its pairs."""
+    assert story.terms is not None
+    if story.terms.mode == "measure":
+        return story.terms.deadline_ms * MS <= SHORT_NS and story.fulfilled
+    return story.terms.together and not story.is_standing
 
 
 class ProgressChecker:
@@ -94,13 +104,12 @@ class ProgressChecker:
 
     @cached_property
     def _gathering(self) -> tuple[list[int], list[int]]:
-        """When each set was ordered, in rising order, and the latest end of the sets up to it."""
+        """Of the orders that keep their turn: each one's start, and the latest end up to it."""
         clocks = self._clocks
         spells = sorted(
             (clocks.earliest(story.submitted), clocks.latest(story.open_until))
             for story in self._admitted
-            if story.terms and story.terms.together and story.terms.mode == "keep"
-            if not story.is_standing
+            if _keeps_its_turn(story)
         )
         return [start for start, _ in spells], list(accumulate((end for _, end in spells), max))
 
@@ -127,9 +136,13 @@ class ProgressChecker:
                     yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
 
     def _has_stopped(self, story: Story, answer: Told) -> bool:
-        """Two lost disks stop an order, even if nobody can tell its outcome."""
+        """Its last pair or two lost disks stop an order, even if nobody can tell its outcome."""
+        assert story.terms is not None
         if answer.state == "unconfirmed" and answer.reason == "history_lost":
-            return self._disruptions.history_lost(story)
+            return self._disruptions.history_lost(story, answer.at)
+        if answer.state == "unconfirmed" and story.shared >= story.terms.pairs:
+            handed = filter(None, (end.last_handed_at for end in story.ends))
+            return all(self._clocks.elapsed(at, answer.at)[1] >= 0 for at in handed)
         return answer.state in ("failed", "fulfilled")
 
     def _shortfall(self, story: Story) -> str:
@@ -144,7 +157,7 @@ class ProgressChecker:
         unsteady = disruptions.unsteady(story, start - BRIEF_STALL_NS, last + BRIEF_STALL_NS)
         spells = (*unsteady, *disruptions.absences(story))
         last = min([last, *(a for a, b in spells if b >= start and b - a >= BRIEF_STALL_NS)])
-        waited_ns = self._wait_behind_set(start) if story.fulfilled else 0
+        waited_ns = self._wait_behind_one(start) if story.fulfilled else 0
         allowed_ns, got = min(MOST_BEHIND_NS, MOST_BEHIND * deadline_ns + waited_ns), 0
         batches = [(clocks.earliest(at), size) for at, size in story.requester.progress or ()]
         for at, size in (*batches, (last, 0)):
@@ -155,8 +168,8 @@ class ProgressChecker:
             got += size
         return ""
 
-    def _wait_behind_set(self, start: int) -> int:
-        """For how long one earlier set went on gathering, beyond the usual wait for a turn."""
+    def _wait_behind_one(self, start: int) -> int:
+        """For how long one such order in front went on, beyond the usual wait for a turn."""
         starts, latest_ends = self._gathering
         earlier = bisect_right(starts, start)
         return max(latest_ends[earlier - 1] - start - USUAL_WAIT_NS, 0) if earlier else 0
@@ -223,9 +236,9 @@ class ProgressChecker:
         start, deadline = clocks.latest(verdict.at), clocks.earliest(story.deadline)
         if deadline - start <= BATCH_GAP_NS:
             return False
-        if self._disruptions.either_killed(story) or self._disruptions.history_lost(story):
+        if self._disruptions.either_killed(story) or self._disruptions.withdrawn(story):
             return False
-        if self._disruptions.withdrawn(story):
+        if self._disruptions.history_lost(story, verdict.at):
             return False
         trouble = self._disruptions.trouble(story, start, deadline)
         taken = Spells((*self._busy_storing.within(start, deadline), *trouble))

@@ -90,15 +90,20 @@ class Probes:
             action = "move" if move.target in self._plan.node_hosts else "move_station"
             yield Header(VERSION, move.clock)
             yield records.Fault(since, move.learnt_ns, action, move.target)
+            if action == "move":
+                yield records.Arrived(move.unknown_ns or since, move.learnt_ns, move.target)
 
     def lost_history(self, finished_lives: Collection[str]) -> Iterator[HistoryRecord]:
-        """A host that never finished lost its applications, their last records and its disks."""
+        """A host that never finished lost its applications, their last records and its disks.
+
+        A node that has moved away from it is excused only by the record of that move.
+        """
         for clock, first, last in self._lost_clocks(finished_lives):
             yield Header(VERSION, clock)
             recorded_until = self.own[clock][-1].until if clock in self.own else first
             kills = [*range(recorded_until, last, KILL_EVERY_NS), last]
-            for node, host in self._plan.node_hosts.items():
-                if host == _host_of(clock):
+            for node, first_host in self._plan.node_hosts.items():
+                if self._hosts_of(node, first_host)[-1] == _host_of(clock):
                     yield records.Fault(last, last + KILL_EVERY_NS, "wipe", node)
             yield from self._kills(clock, kills)
 
@@ -118,9 +123,18 @@ class Probes:
         """The truth of its simulators went down with it, so their pairs stay unverified."""
         for clock, first, last in self._lost_clocks(finished_lives):
             yield Header(VERSION, clock)
-            for link, host in self._plan.station_hosts.items():
-                if host == _host_of(clock):
-                    yield records.Down(first, last, link, truth_lost=True)
+            for link, first_host in self._plan.station_hosts.items():
+                if _host_of(clock) in (hosts := self._hosts_of(link, first_host)):
+                    until = last if hosts[-1] == _host_of(clock) else first
+                    yield records.Down(first, until, link, truth_lost=True)
+
+    def _hosts_of(self, target: str, first: str) -> list[str]:
+        """Where it has been, in order, by the word of the host that saw the most of its moves."""
+        seen: defaultdict[str, list[str]] = defaultdict(list)
+        for move in self._moves:
+            if move.target == target:
+                seen[_life_of(move.clock) + _host_of(move.clock)].append(move.destination)
+        return [first, *max(seen.values(), key=len, default=[])]
 
     def _placements(self, silence: Silence) -> Iterator[tuple[int, int, dict[str, str]]]:
         """Where the nodes were during each stretch of a silence, as far as its host could tell.

@@ -18,6 +18,8 @@ class Move(Struct, frozen=True):
     clock: str
     """That of the host that learnt of the move."""
     learnt_ns: int
+    unknown_ns: int = 0
+    """When that host last had no news of it."""
 
 
 def node_hosts(network: Network) -> dict[str, str]:
@@ -33,15 +35,16 @@ class MoveWatch:
 
     def __init__(self, layout: Layout, clock: str, hosts: Mapping[str, str]) -> None:
         self._layout, self._clock, self._hosts = layout, clock, hosts
-        self._seen = [layout.network_file]
+        self._seen, self._looked_at = [layout.network_file], 0
 
     def news(self) -> list[Move]:
+        looked_at, self._looked_at = self._looked_at, now_ns()
         if (latest := self._layout.versions()[-1:]) in ([], self._seen):
             return []
         now, network, before = now_ns(), versions.newest(self._layout).network, self._hosts
         self._seen, self._hosts = latest, node_hosts(network) | station_hosts(network)
         return [
-            Move(target, before[target], host, self._clock, now)
+            Move(target, before[target], host, self._clock, now, looked_at)
             for target, host in self._hosts.items()
             if host != before[target]
         ]

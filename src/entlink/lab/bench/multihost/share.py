@@ -15,14 +15,15 @@ from entlink.lab.audit import records
 from entlink.lab.bench.errors import BenchError
 from entlink.lab.bench.multihost.beacon import Beacon
 from entlink.lab.bench.multihost.kit import Kit, Manifest, ReplayPlan
-from entlink.lab.bench.multihost.moves import Move, MoveWatch
+from entlink.lab.bench.multihost.moves import Move, MoveWatch, node_hosts, station_hosts
 from entlink.lab.bench.recording import Recorder, next_part, pack, tail_of
 from entlink.lab.bench.stage import POLL_S, ReplayStage, Say, open_stage
 from entlink.lab.bench.usage import Usage
 from entlink.lab.scenario import read_scenario
 from entlink.model.time import SECOND
-from entlink.runtime.config import addresses, files
+from entlink.runtime.config import addresses, files, versions
 from entlink.runtime.config.addresses import Endpoint
+from entlink.runtime.config.network import Network
 from entlink.runtime.errors import NotReady
 from entlink.runtime.io.udp import bind
 from entlink.runtime.linux import now_ns
@@ -90,8 +91,7 @@ def run_share(kit: Kit, share: ShareFolder, wait_s: float, say: Say) -> None:
         read_scenario(kit.scenario),
         state.clock_name(MachineClocks.this_machine().boot_id),
     )
-    if state.starts_ns:
-        _record_restart(share, state, clock)
+    restarted_at = now_ns() if state.starts_ns else None
     share_of = state.host, plan.nodes_used_from(state.host)
     with (
         _beaconing(manifest, share, clock, state.starts_ns.get(clock)) as beacon,
@@ -99,12 +99,18 @@ def run_share(kit: Kit, share: ShareFolder, wait_s: float, say: Say) -> None:
     ):
         say(f"{state.host} is up; waiting for time zero")
         start_ns, ready_s = _await_start(stage, beacon, began_s + wait_s, say)
+        if restarted_at:
+            record_restart(
+                share, state.host, versions.newest(kit.layout).network, clock, restarted_at
+            )
         state.starts_ns[clock] = start_ns
         _save(share, state)
         say(f"the scenario's clock reads {(now_ns() - start_ns) / SECOND:.1f} s")
         with _noting_moves(kit, share, state, clock):
             usage = stage.play(start_ns, plan.settings.drain_s, say, alone=False)
     usage.startup_s = ready_s and ready_s - began_s
+    if restarted_at:
+        _record_torn_truth(share, state, clock)
     _pack_records(kit, share, state)
     state.usage = usage
     _save(share, state)
@@ -126,17 +132,29 @@ def _open_state(share: ShareFolder, manifest: Manifest) -> ShareState:
     return state
 
 
-def _record_restart(share: ShareFolder, state: ShareState, clock: str) -> None:
+def record_restart(share: ShareFolder, here: str, network: Network, clock: str, at: int) -> None:
     """The audit must know that this host's nodes have forgotten what they had seen, and that its
-    simulators' files may lack their last writes. A power cut can take all that would show it."""
-    now, plan = now_ns(), state.plan
+    simulators' files may lack their last writes. A power cut can take all that would show it.
+
+    The `network` is the latest, so that nothing is excused for a part that has moved away.
+    """
     with Recorder(next_part(share.clocks), clock) as recorder:
-        for node, host in plan.node_hosts.items():
-            if host == state.host:
-                recorder.write(records.Fault(now, now, "kill", node))
+        for node, host in node_hosts(network).items():
+            if host == here:
+                recorder.write(records.Fault(at, at, "kill", node))
     with Recorder(next_part(share.truth), clock) as recorder:
-        for link, host in plan.station_hosts.items():
-            if host == state.host:
+        for link, host in station_hosts(network).items():
+            if host == here:
+                recorder.write(records.Down(at, at, link, truth_lost=True))
+
+
+def _record_torn_truth(share: ShareFolder, state: ShareState, clock: str) -> None:
+    """A station that has left may have lost truth here. After the run, this excuses no outage."""
+    now, firsts = now_ns(), state.plan.station_hosts
+    stays = {*firsts.items(), *((move.target, move.destination) for move in state.moves)}
+    with Recorder(next_part(share.truth), clock) as recorder:
+        for link in firsts:
+            if (link, state.host) in stays:
                 recorder.write(records.Down(now, now, link, truth_lost=True))
 
 

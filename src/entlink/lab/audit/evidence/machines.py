@@ -1,0 +1,56 @@
+"""What the nodes' disks and CPUs were like, as measured from outside the service."""
+
+from collections import defaultdict
+from statistics import median, median_high
+
+from entlink.lab.audit.evidence.clocks import Clocks
+from entlink.lab.audit.evidence.history import History
+from entlink.lab.audit.evidence.links import MS, SECOND
+from entlink.lab.audit.evidence.spells import Interval, Spells
+
+BUSY, FULL = 0.4, 0.9
+"""CPUs whose load is under the first have time to spare, and those over the second have none."""
+WAITS_PER_SAVE, MOST_WAITING_NS = 4, 20 * MS
+"""A save and its news wake so many threads. CPUs that delay it for longer are simply full."""
+_ALL = "*"
+
+
+class Machines:
+    """Times are on the reference clock."""
+
+    def __init__(self, history: History, clocks: Clocks) -> None:
+        self.chore_ns = median_high([timed.chore_ns for timed in history.timings] or [0])
+        self._saves_ns: defaultdict[str, list[int]] = defaultdict(list)
+        for timed in history.timings:
+            save_ns = timed.sync_ns + min(WAITS_PER_SAVE * timed.wait_ns, MOST_WAITING_NS)
+            for node in timed.nodes or (_ALL,):
+                self._saves_ns[node].append(save_ns)
+        spells: defaultdict[tuple[str, float], list[Interval]] = defaultdict(list)
+        for origin, load in history.loads:
+            spell = clocks.earliest(origin + load.t), clocks.latest(origin + load.until)
+            for level in (level for level in (0, BUSY, FULL) if load.share >= level):
+                for node in load.nodes or (_ALL,):
+                    spells[node, level].append(spell)
+        self._at_least = {key: Spells(each) for key, each in spells.items()}
+
+    def save_s(self, link: str) -> float:
+        """The usual time of a sync at the slower end, or 0 if none was timed."""
+        ends = (self._saves_ns[node] + self._saves_ns[_ALL] for node in link.split(":"))
+        return max(median(saves_ns or [0]) for saves_ns in ends) / SECOND
+
+    def lacked_cpu(self, link: str, at: int, span_ns: int) -> bool | None:
+        """Whether an end's CPUs were full within that span of `at`. None if that is unclear."""
+
+        def reached(level: float, span_ns: int) -> list[bool]:
+            return [
+                any(
+                    spells.touch(at - span_ns, at + span_ns)
+                    for scope in (node, _ALL)
+                    if (spells := self._at_least.get((scope, level)))
+                )
+                for node in link.split(":")
+            ]
+
+        if any(reached(FULL, span_ns)):
+            return True
+        return None if any(reached(BUSY, span_ns)) or not all(reached(0, 0)) else False

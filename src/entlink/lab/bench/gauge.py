@@ -1,0 +1,148 @@
+"""Measures a machine's disk and CPUs during a replay, without asking the service."""
+
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from tempfile import TemporaryFile
+from typing import NamedTuple
+
+from entlink.lab.audit import records
+from entlink.lab.audit.evidence.spells import Spells
+from entlink.lab.audit.records import HistoryRecord
+from entlink.lab.bench.hosts import Site
+from entlink.model.time import SECOND, US
+from entlink.runtime import linux
+from entlink.runtime.config.network import is_hardware
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.faults import Fault
+from entlink.runtime.linux import now_ns
+
+EVERY_S = 1.0
+BLOCK = bytes(4096)
+CHORES, CHORE_STEPS = 6, 333
+LONG_WAIT_NS = 300 * US
+"""A process that waits less for each of its turns may only be waking an idle CPU."""
+
+
+class Times(NamedTuple):
+    """What the kernel has counted for one process."""
+
+    part: str
+    ran_ns: int
+    waited_ns: int
+    turns: int
+    is_stopped: bool = False
+
+
+class Sample(NamedTuple):
+    at: int
+    idle_ns: int
+    """Of the CPUs that the replay may use."""
+    processes: dict[int, Times]
+
+
+class Gauge:
+    """`run` takes a thread of its own. `stations` names the part that is each link's station."""
+
+    def __init__(
+        self,
+        supervisor: Site,
+        stations: Mapping[str, str],
+        faults: Sequence[Fault],
+        record: Callable[[HistoryRecord], None],
+        *,
+        has_all_nodes: bool,
+    ) -> None:
+        self._supervisor, self._stations, self._record = supervisor, stations, record
+        self._has_all_nodes = has_all_nodes
+        self._pauses = [fault for fault in faults if fault.action.startswith("pause")]
+        self._cpus, self._quota = os.sched_getaffinity(0), linux.cpu_quota()
+        self._called_off = threading.Event()
+
+    def run(self, start_ns: int) -> None:
+        scheduled = Spells(
+            (start_ns + round(each.at_s * SECOND), start_ns + round(each.until_s * SECOND))
+            for each in self._pauses
+        )
+        before, is_over = self._sample({}), False
+        with TemporaryFile(dir=self._supervisor.layout.directory) as file:
+            while not is_over:
+                is_over = self._called_off.wait(EVERY_S)
+                after = self._sample(before.processes)
+                for record in self.between(before, after, _time_sync(file.fileno()), _time_chore()):
+                    is_pause = isinstance(record, records.Fault)
+                    if not (is_pause and scheduled.touch(before.at, after.at)):
+                        self._record(record)
+                before = after
+
+    def call_off(self) -> None:
+        self._called_off.set()
+
+    def between(
+        self, before: Sample, after: Sample, sync_ns: int, chore_ns: int
+    ) -> Iterator[HistoryRecord]:
+        """A busy station counts for all nodes, as it may hold up any of their links."""
+        spell, span_ns = (before.at, after.at), after.at - before.at
+        loads: dict[str, float] = {}
+        all_waits_ns = all_turns = 0
+        for pid, now in after.processes.items():
+            then = before.processes.get(pid, Times(now.part, 0, 0, 0))
+            waited_ns, turns = now.waited_ns - then.waited_ns, now.turns - then.turns
+            wanted_ns = now.ran_ns - then.ran_ns + waited_ns
+            crowding = waited_ns / wanted_ns if waited_ns > LONG_WAIT_NS * turns > 0 else 0
+            loads[now.part] = max(loads.get(now.part, 0), wanted_ns / span_ns, crowding)
+            all_waits_ns, all_turns = all_waits_ns + waited_ns, all_turns + turns
+            if now.is_stopped:
+                yield from self._pauses_of(now.part, *spell)
+        nodes = () if self._has_all_nodes else tuple(p for p in loads if not is_hardware(p))
+        if not (nodes or self._has_all_nodes):
+            return
+        cores = len(self._cpus) - (after.idle_ns - before.idle_ns) / span_ns
+        of_stations = (load for part, load in loads.items() if is_hardware(part))
+        share = max(cores / min(len(self._cpus), self._quota), 0.0, *of_stations)
+        yield records.Timed(after.at, sync_ns, all_waits_ns // max(all_turns, 1), nodes, chore_ns)
+        yield records.CpuLoad(*spell, round(share, 2), nodes)
+        for node, load in loads.items():
+            if load > share:
+                yield records.CpuLoad(*spell, round(load, 2), (node,))
+
+    def _pauses_of(self, part: str, since: int, until: int) -> Iterator[records.Fault]:
+        if not is_hardware(part):
+            yield records.Fault(since, until, "pause", part)
+        for link, station in self._stations.items():
+            if station == part:
+                yield records.Fault(since, until, "pause_station", link)
+
+    def _sample(self, earlier: Mapping[int, Times]) -> Sample:
+        idle_ns = linux.idle_ns_by_cpu()
+        sample = Sample(now_ns(), sum(idle_ns.get(cpu, 0) for cpu in self._cpus), {})
+        try:
+            parts = self._supervisor.pids()
+        except NetworkError:  # A host is being killed.
+            return sample
+        for part, first in parts.items():
+            for pid in linux.family_of(first):
+                try:
+                    counts = Path(f"/proc/{pid}/schedstat").read_bytes().split()
+                except OSError:  # The process has ended.
+                    continue
+                ran_ns, waited_ns, turns = map(int, counts[:3])
+                has_run = pid not in earlier or earlier[pid].turns != turns
+                is_stopped = not has_run and linux.stands_still(pid)
+                sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, is_stopped)
+        return sample
+
+
+def _time_chore() -> int:
+    began = time.thread_time_ns()
+    sorted({str(number): number for number in range(CHORES * CHORE_STEPS)})
+    return (time.thread_time_ns() - began) // CHORES
+
+
+def _time_sync(fd: int) -> int:
+    began = now_ns()
+    os.pwrite(fd, BLOCK, 0)
+    os.fdatasync(fd)
+    return now_ns() - began

@@ -1,0 +1,62 @@
+"""The gauge of a machine's disk and CPUs, on made-up counts and on a real process."""
+
+import os
+import signal
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+
+from entlink.lab.audit.records import CpuLoad, Fault, Timed
+from entlink.lab.bench import gauge
+from entlink.lab.bench.gauge import Gauge, Sample, Times
+from entlink.model.time import MS, SECOND
+from entlink.runtime import faults, linux
+
+
+@pytest.mark.parametrize(
+    ("quota", "ran_ms", "waited_ms", "turns", "loads"),
+    [
+        pytest.param(8, 1, 1, 20, {(): 0.25}, id="an idle node"),
+        pytest.param(2, 1, 1, 20, {(): 1}, id="a quota that is used up"),
+        pytest.param(8, 900, 50, 2000, {(): 0.25, ("a",): 0.95}, id="a busy node"),
+        pytest.param(8, 10, 90, 20, {(): 0.25, ("a",): 0.9}, id="a node on a crowded CPU"),
+    ],
+)
+def test_the_load(monkeypatch, quota, ran_ms, waited_ms, turns, loads):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
+    monkeypatch.setattr(linux, "cpu_quota", lambda: quota)
+    after = Sample(SECOND, 6 * SECOND, {1: Times("a", ran_ms * MS, waited_ms * MS, turns)})
+    timed, *rest = Gauge(None, {}, [], print, has_all_nodes=True).between(
+        Sample(0, 0, {}), after, MS, 0
+    )
+    assert timed == Timed(SECOND, MS, waited_ms * MS // turns)
+    assert {each.nodes: each.share for each in rest} == loads
+
+
+@pytest.mark.parametrize(
+    ("is_stopped", "is_scheduled", "paused"), [(1, 0, {"a"}), (1, 1, set()), (0, 0, set())]
+)
+def test_a_node_that_is_stopped_from_outside_is_on_record(
+    tmp_path, monkeypatch, is_stopped, is_scheduled, paused
+):
+    def record(each):
+        seen.append(each)
+        if sum(isinstance(each, Timed) for each in seen) == 3:
+            watch.call_off()
+
+    monkeypatch.setattr(gauge, "EVERY_S", 0.01)
+    seen, schedule = [], [faults.Fault(0, "pause", "a", 3600)] * is_scheduled
+    with subprocess.Popen(["sleep", "3600"]) as node:
+        try:
+            if is_stopped:
+                node.send_signal(signal.SIGSTOP)
+                os.waitpid(node.pid, os.WUNTRACED)
+            layout = SimpleNamespace(directory=tmp_path)
+            site = SimpleNamespace(layout=layout, pids=lambda: {"a": node.pid})
+            watch = Gauge(site, {}, schedule, record, has_all_nodes=False)
+            watch.run(linux.now_ns())
+        finally:
+            node.kill()
+    assert {each.target for each in seen if isinstance(each, Fault)} == paused
+    assert {each.nodes for each in seen if isinstance(each, CpuLoad | Timed)} == {("a",)}
