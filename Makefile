@@ -21,9 +21,9 @@ demo: $(NATIVE) $(VENV)/.installed
 test: check
 	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -n $(JOBS) --dist worksteal
 
-# The bugs that have no fix yet, on real processes. Each script gets three cores.
+# The bugs that have no fix yet, and that take long to show. Each script gets three cores.
 open-bugs: $(NATIVE) $(VENV)/.installed-dev
-	$(BIN)/pytest -q -rsX -n $$(($$(nproc) / 3)) --dist worksteal checks/open_bugs/test_open_bugs.py
+	$(BIN)/pytest -q -rsX -n $$(($$(nproc) / 3)) --dist worksteal checks/open_bugs
 
 check: $(NATIVE) $(VENV)/.installed-dev
 	$(BIN)/ruff check .

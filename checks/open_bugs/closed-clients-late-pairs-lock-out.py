@@ -15,7 +15,7 @@ import sys
 import time
 
 import entlink
-from common import CONTROL, in_thread, main, need, read_all, try_order, verdict
+from common import CONTROL, in_thread, main, need_speed, read_all, try_order, verdict
 
 TERMS = dict(min_fidelity=0.8, deadline_ms=45, confidence=0.02)
 ENOUGH, PATIENCE_S = (1024, 600) if "--full" in sys.argv else (280, 240 if CONTROL else 90)
@@ -42,7 +42,8 @@ def scenario(net):
             if not CONTROL:
                 client.close()
         left = len(watcher.open_orders())
-    need(left > 200, f"only {left} orders had late pairs")
+    is_enough = left >= ENOUGH or (left > 200 and failed >= 4 * ENOUGH)
+    need_speed(is_enough, f"only {failed} orders failed, and {left} have late pairs")
     time.sleep(3)
     left, result = len(watcher.open_orders()), try_order(watcher, "b")
     got = f"{failed} orders failed, {left} are left open, and a new one is {result}"

@@ -12,7 +12,7 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from common import CONTROL, in_thread, main, need, read_all, verdict
+from common import CONTROL, in_thread, main, need_speed, read_all, verdict
 
 import entlink
 
@@ -46,7 +46,7 @@ def scenario(net):
                         alice.release(block)
                     fulfilled += order.outcome().fulfilled
             readings.append([private_kb(net.pid(node)) for node in "ab"])
-    need(fulfilled > (5 if CONTROL else 200), f"only {fulfilled} orders were fulfilled")
+    need_speed(fulfilled > (5 if CONTROL else 200), f"only {fulfilled} orders were fulfilled")
     rises = [after - before for before, after in zip(*readings, strict=True)]
     return verdict(
         max(rises) >= LEVEL_KB,

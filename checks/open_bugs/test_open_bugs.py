@@ -4,13 +4,14 @@ import os
 import signal
 import subprocess
 import sys
+import warnings
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 SCRIPTS = sorted(Path(__file__).parent.glob("*-*.py"))
-RIGHT, BUG = 0, 1
+RIGHT, BUG, TOO_SLOW = 0, 1, 3
 LIMIT_S = 400
 
 
@@ -42,13 +43,16 @@ def run(script, output):
 
 
 @pytest.mark.timeout(0)
-@pytest.mark.xfail(reason="an open bug", strict=False)
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
 def test_the_bug_is_gone(script, tmp_path):
+    """A slow machine can miss a bug's trigger, so a bug that does not show is only a warning."""
     log = tmp_path / "output"
     with log.open("w") as output:
         code = run(script, output)
     said = log.read_text(errors="replace")[-500:].strip()
-    if code not in (RIGHT, BUG):
-        pytest.skip(f"{script.stem} {'timed out' if code is None else 'has no set-up'}: {said}")
-    assert code == RIGHT, said
+    if code == BUG and said.endswith("BUG"):  # Python also exits with 1 if an import fails.
+        pytest.xfail(said)
+    assert code in (RIGHT, TOO_SLOW, None), f"{script.stem} cannot set up: {said}"
+    why = "may be mended" if code == RIGHT else "needs a faster machine"
+    warnings.warn(f"{script.stem} did not show, and {why}: {said}", stacklevel=1)
+    pytest.skip(f"{script.stem} {why}")

@@ -11,4 +11,10 @@ from pathlib import Path
 
 with tempfile.TemporaryDirectory() as folder:
     words = "-m", "checks.independent", "drills", "rollbacks", "--seed=94301", f"--out={folder}/out"
-    sys.exit(subprocess.call([sys.executable, *words], cwd=Path(__file__).parents[2]))
+    root = Path(__file__).parents[2]
+    drill = subprocess.run([sys.executable, *words], cwd=root, stdout=subprocess.PIPE, text=True)
+print(drill.stdout)
+if "BROKEN 8.7" in drill.stdout:
+    print("BUG")
+    sys.exit(1)
+sys.exit(2 if drill.returncode else 0)

@@ -14,7 +14,6 @@ FLOORS = [  # a scenario, its load, which of its links are played, for how many 
     ("overload", 1, slice(6), 30, {"goodput": 0.948, "kept": 0.98}),
     ("overload", 2, slice(3), 20, {"goodput": 0.98, "kept": 0.975}),
     ("rough", 1, slice(4), 25, {"goodput": 0.946, "kept": 0.98}),
-    ("uneven", 1, slice(12), 25, {"goodput": 0.922, "kept": 0.983}),
     ("fleeting", 1, slice(5), 12, {"sense": 0.865, "kept": 0.98}),
     ("crowded", 1, slice(3), 25, {"goodput": 0.795, "kept": 0.985, "modest": 0.92, "key": 1}),
     ("tunable", 1, slice(5, 12), 25, {"sense": 0.63, "weak": 0.85, "kept": 0.985}),
@@ -26,6 +25,19 @@ def test_a_busy_link_stays_near_its_capacity(name, load, links, seconds, floors)
     scenario = build(name, 1, seconds, load)
     found = figures(tally(scenario, HAND_OVER_MS, link) for link in scenario.links[links])
     assert {figure: found[figure] for figure in floors if found[figure] < floors[figure]} == {}
+
+
+def uneven_tallies(links, seed=1):
+    scenario = build("uneven", seed, 25, 1)
+    return [tally(scenario, HAND_OVER_MS, link) for link in scenario.links[:links]]
+
+
+def test_twelve_uneven_links_do_so_and_the_first_six_by_themselves():
+    """The six should keep 0.983 too, which is an expected failure in checks/open_bugs."""
+    tallies = uneven_tallies(12)
+    for count, goodput, kept in (12, 0.922, 0.983), (6, 0.917, 0.976):
+        found = figures(tallies[:count])
+        assert found["goodput"] >= goodput and found["kept"] >= kept, (count, found)
 
 
 def test_sets_of_pairs_that_last_for_five_hand_overs_are_nearly_all_served():
