@@ -129,7 +129,7 @@ def test_a_cancel_ends_the_wait_for_a_dead_station(cluster, requester, receiver,
 
 
 @pytest.mark.xfail(
-    reason="its receiver's outcome cannot wait for the station", raises=AssertionError
+    reason="its receiver's outcome cannot wait for the station", raises=AssertionError, strict=True
 )
 def test_a_station_that_is_silent_past_the_deadline_puts_no_pair_in_doubt(cluster):
     armed_in_the_dark(cluster, "a", "b", for_s=0.5)

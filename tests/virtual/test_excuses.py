@@ -7,11 +7,15 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import SENSING, key, link, recorded, run_to_end
-from tests.virtual.test_full_machine import LINKS, beside_a_flood, share_fulfilled
+from tests.virtual.test_full_machine import (
+    LINKS,
+    modest_and_flood,
+    share_fulfilled,
+)
 
 
 def still_open(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
 def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
@@ -25,9 +29,22 @@ def test_no_pair_is_in_doubt_while_a_silent_station_still_knows():
     assert not any(lost.in_doubt for lost in recorded(cluster, records.Lost))
 
 
-@still_open("about 72% are fulfilled, where 86% are with no flood")
-def test_a_thinned_flood_leaves_room_for_sets_that_barely_fit_the_machine():
-    assert share_fulfilled(beside_a_flood(LINKS[0], 50)) > 0.88
+@pytest.fixture(scope="module")
+def share_beside_a_thinned_flood():
+    """The flood is thinned in half of the lives. Luck moves one run's share by 0.05."""
+    runs = [modest_and_flood(LINKS[0], 50, seed=seed) for seed in range(2)]
+    return share_fulfilled([order for modest, _ in runs for order in modest])
+
+
+@still_open("about 76% are fulfilled, where 86% are with no flood")
+def test_a_thinned_flood_leaves_room_for_sets_that_barely_fit_the_machine(
+    share_beside_a_thinned_flood,
+):
+    assert share_beside_a_thinned_flood > 0.88
+
+
+def test_it_leaves_them_no_less_room_than_is_known(share_beside_a_thinned_flood):
+    assert share_beside_a_thinned_flood > 0.62
 
 
 @still_open("each flow books three quarters of what the others have left")

@@ -59,7 +59,13 @@ def test_its_chance_is_not_too_high_if_the_seal_waits_for_the_sync_of_the_outcom
         ("disk_slow", "ab", 30, 1.3),
         ("disk_slow", "a", 30, 1.5),
         ("delay", ["a:b"], 10, 1.2),
-        pytest.param("disk_slow", "a", 30, 1.3, marks=pytest.mark.xfail(reason=TOO_LOW)),
+        pytest.param(
+            "disk_slow",
+            "a",
+            30,
+            1.3,
+            marks=pytest.mark.xfail(reason=TOO_LOW, raises=AssertionError, strict=True),
+        ),
     ],
 )
 def test_with_time_for_one_more_step_it_has_a_good_chance(action, targets, ms, factor):
@@ -97,23 +103,28 @@ def test_it_has_no_chance_if_its_messages_alone_outlast_its_deadline(ms):
     assert fulfilled == 0 and stated < 0.05
 
 
-@pytest.mark.xfail(reason="a plan allows about a fifth more time than the order needs")
+@pytest.mark.xfail(
+    reason="a plan allows about a fifth more time than the order needs",
+    raises=AssertionError,
+    strict=True,
+)
 @pytest.mark.parametrize(
     ("action", "targets", "ms"), [("disk_slow", "ab", 30), ("delay", ["a:b"], 10)]
 )
 def test_a_short_measured_order_with_a_tenth_of_its_time_to_spare_gets_in(action, targets, ms):
-    cluster = Cluster([FAST])
-    for target in targets:
-        cluster.inject(action, target, for_s=100, value=ms)
-    for _ in range(20):
-        run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
-    took_ms = (order.outcome.at_ns - order.submitted_ns) / 1e6
-    if action == "delay":
-        order = cluster.app("b").order("a", key(10, 1.1 * took_ms))
-        assert run_to_end(cluster, order) == ["fulfilled"]
-    else:  # Some meet a sync that only times the disk.
-        fulfilled, stated = play(cluster, 1.1 * took_ms, 40)
-        assert stated > fulfilled - 0.1 > 0.5
+    for seed in range(4):
+        cluster = Cluster([FAST], seed=seed)
+        for target in targets:
+            cluster.inject(action, target, for_s=100, value=ms)
+        for _ in range(20):
+            run_to_end(cluster, order := cluster.app("b").order("a", key(10, 1000)))
+        took_ms = (order.outcome.at_ns - order.submitted_ns) / 1e6
+        if action == "delay":
+            order = cluster.app("b").order("a", key(10, 1.1 * took_ms))
+            assert run_to_end(cluster, order) == ["fulfilled"]
+        else:  # Some meet a sync that only times the disk.
+            fulfilled, stated = play(cluster, 1.1 * took_ms, 40)
+            assert stated > fulfilled - 0.1 > 0.5
 
 
 def test_a_slow_spell_begins_with_two_slow_syncs_and_not_with_a_wait_for_one():

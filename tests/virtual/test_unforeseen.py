@@ -8,15 +8,26 @@ from entlink.model.orders import Terms
 from tests.support.virtual import link, run_to_end
 from tests.virtual.test_lines import LINK, keep
 
-pytestmark = pytest.mark.xfail(raises=AssertionError, strict=False)
+pytestmark = pytest.mark.xfail(raises=AssertionError, strict=True)
 
 
 def test_an_application_s_first_late_read_fails_nobody_else():
-    cluster = Cluster([LINK], ["late", "prompt"])
-    cluster.app("b", "late").habits = Habits(brink=1)
-    cluster.app("a", "late").order("b", keep(16, 300, together=True))
-    cluster.run(0.09)
-    order = cluster.app("a", "prompt").order("b", keep(8, 240, together=True))
+    for seed in range(24):  # Half of the lives fail.
+        cluster = Cluster([LINK], ["late", "prompt"], seed=seed)
+        cluster.app("b", "late").habits = Habits(brink=1)
+        cluster.app("a", "late").order("b", keep(16, 300, together=True))
+        cluster.run(0.09)
+        order = cluster.app("a", "prompt").order("b", keep(8, 240, together=True))
+        run_to_end(cluster, order)
+        assert order.declined or order.outcome.fulfilled
+
+
+def test_a_slow_spell_in_one_direction_of_an_idle_link_fails_no_later_order():
+    cluster = Cluster([link(qubits=4, success_prob=5e-4, decay_ms=300)])
+    cluster.run(14)
+    cluster.inject("delay", "b>a", for_s=10, value=54)
+    cluster.run(1.5)
+    order = cluster.app("b").order("a", Terms("keep", 1, 0.9, 160, hold_ms=1))
     run_to_end(cluster, order)
     assert order.declined or order.outcome.fulfilled
 
@@ -29,25 +40,21 @@ def test_a_slow_spell_fails_no_order_that_is_open_as_it_begins():
     assert order.declined or order.outcome.fulfilled
 
 
+def assert_orders_outlast(action, target):
+    cluster = Cluster([link(success_prob=2e-3)])
+    for _ in range(100):
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        cluster.run(0.02)
+        cluster.inject(action, target, for_s=0.01)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
+
+
 def test_a_withdrawn_token_fails_no_stored_order():
     """`rotate retire` closes the connections that were opened with an old token."""
-    cluster = Cluster([link(success_prob=2e-3)])
-    for _ in range(10):
-        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
-        cluster.run(0.02)
-        cluster.inject("disconnect", "b/app", for_s=0.01)
-        assert run_to_end(cluster, order) == ["fulfilled"]
-        cluster.run(0.5)
+    assert_orders_outlast("disconnect", "b/app")
 
 
-@pytest.mark.xfail(
-    reason="heralds are cut off with the session", raises=AssertionError, strict=True
-)
 def test_the_withdrawal_of_a_secret_in_use_fails_no_stored_order():
-    cluster = Cluster([link(success_prob=2e-3)])
-    for _ in range(10):
-        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
-        cluster.run(0.02)
-        cluster.inject("rekey", "b", for_s=0.01)
-        assert run_to_end(cluster, order) == ["fulfilled"]
-        cluster.run(0.5)
+    """Heralds are cut off with the session."""
+    assert_orders_outlast("rekey", "b")
