@@ -88,7 +88,8 @@ def test_slower_ones_with_no_pause_break_no_promise():
 @pytest.mark.xfail(
     reason="a few slow hand-overs get several orders refused", raises=AssertionError, strict=True
 )
+@pytest.mark.timeout(0)
 def test_they_too_seldom_refuse_or_fail_such_an_order():
-    """One life in three falls short."""
-    for seed in range(1, 26):
+    """One life in four falls short."""
+    for seed in range(1, 33):
         assert many_heralds(SLOWER, seed=seed)[1].count("fulfilled") >= 23

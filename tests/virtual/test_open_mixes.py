@@ -23,15 +23,9 @@ SEEDS = {
     ],
 )
 def test_a_mix_with_unruly_applications_keeps_its_promises(seed):
-    """Each fails in half of its lives or more. The mix 261900 does so in 1 of 16."""
+    """Each fails in half of its lives or more. Rarer ones are in checks/open_bugs."""
     for life in range(16):
         assert violations_of(seed, unruly=True, life=life) == []
-
-
-@pytest.mark.xfail(reason="3 of 16 lives fail, so a pass shows no fix", raises=AssertionError)
-def test_a_slow_reader_s_tight_orders_get_their_share_beside_holds_on_four_qubits():
-    """The mix 9100177 fails likewise in 1 of 16 lives."""
-    assert violations_of(50876, unruly=True) == []
 
 
 @pytest.mark.parametrize("seed", [261427, 261924])

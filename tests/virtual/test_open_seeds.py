@@ -7,21 +7,13 @@ from entlink.lab.virtual.search.sweep import case_of, run_seed
 from entlink.lab.virtual.search.trial import run_case
 
 SEEDS = {
-    ("turmoil", 400001723, True): "a late reader's set outlasts its standing order's rest",
-    ("standing", 400040374, False): "an heir that was told `unknown` hastens `unconfirmed`",
-    ("turmoil", 400038458, False): "a link refuses orders while it changes its stated fidelity",
     ("programs", 400058901, True): "the audit forgets a restart whose news a cut holds up",
     ("overdue", 400045261, True): "the audit awaits pairs of an order that has them all",
     ("mixed", 400037913, False): "the audit allows a short booking too little time to wait",
-    ("starts", 500008534, False): "a corrected phase takes effect only with the next grant",
-    ("hosts", 500039739, True): "a link needs vouching for after both ends have moved twice",
     ("drains", 500000425, False): "the audit forbids `failed_or_refused` after a removal",
     ("programs", 500034741, False): "the audit misses that a paused holder has no connection",
     ("drains", 500001400, False): "the audit takes a drained link's orders for undisturbed",
     ("mixed", 500018479, False): "the search takes a busy link's late admission for an outage",
-    ("drains", 600045007, False): "a holder's verdict is not heard after both ends move back",
-    ("standing", 600070014, False): "orders beside standing orders fail more often than stated",
-    ("hosts", 600039414, True): "the first order after three faults of a host misses its hand-over",
 }
 
 
@@ -90,3 +82,17 @@ def test_orders_that_fail_behind_one_slow_order_break_no_promise():
     """That happens in about one life in ten."""
     case = case_of(11022507, "mixed", split=False)
     assert [life for life in range(40) if run_case(replace(case, seed=life)).failures] == []
+
+
+@pytest.mark.parametrize(
+    ("draw", "seed", "split", "lives"),
+    [
+        *[("standing", 9161083, False, 8), ("mixed", 882105, False, 8)],
+        *[("mixed", 7400520, False, 8), ("drains", 600045007, False, 16)],
+        *[("hosts", 500039739, True, 8), ("turmoil", 400001723, True, 0)],
+    ],
+)
+def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, seed, split, lives):
+    case = case_of(seed, draw, split)
+    for life in seed, *range(lives):
+        assert run_case(replace(case, seed=life)).failures == [], life
