@@ -220,6 +220,9 @@ class Session:
     def open_order(self, name: str) -> ClientOrder | None:
         return self._orders.open.get(name)
 
+    def known_order(self, name: str) -> ClientOrder | None:
+        return self._orders.known.get(name)
+
     def unanswered_orders(self) -> list[ClientOrder]:
         """The orders that are being placed or resumed."""
         return [each for each in self._orders.open.values() if each.is_unanswered or each.resuming]

@@ -84,7 +84,7 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
     if not isinstance(group, Group):
         raise InvalidRequest(f"expected a group, not a {type(group).__name__}")
     name = group.blocks[0].order
-    if leg := client.session.open_order(name):
+    if leg := client.session.known_order(name):
         while leg.outcome is None:
             client.session.ensure_open()
             yield leg, NEVER
