@@ -22,6 +22,8 @@ and [a cancel that did nothing](bugs/cancelled-leg-goes-on-and-is-fulfilled.md).
 
 - The first rule let no set outlast its epoch. It was simple, but a change of secrets starts an epoch and resets nothing. Two of 1,000 seeds showed overstated chances. Each end now goes by its own hold, and asks its device once the first T is too soon.
 - When one receiver was late, the other legs failed as `handover_missed`, which blamed sound links in 19 of 500 seeds. They are `unmatched`.
+- A node looked at an order again only on an acknowledgement. If a receiver's word overtook the hub's herald, the hub never heard `complete` (`groups` 20577).
+- A set was chosen after its station's machine had rebooted, and its age came from a clock that had jumped (`groups` 22324). Such a set is now lost.
 
 A group goes on to its next round if a chosen one fails, so a receiver can get two sets of one group. Stopping there would be easier to explain, but rounds would no longer have independent chances.
 On four saturated cores with hosts being lost, 68 of 303 groups had such a round, and 46 of those then succeeded.

@@ -14,7 +14,8 @@ from entlink.lab.virtual.player import Habits, QuirkyPlayer
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.trial import run_case
-from entlink.lab.virtual.timing import Timing
+from entlink.lab.virtual.timing import Span, Timing
+from entlink.model.time import MS, US
 from entlink.node.service import choices, readers
 from entlink.node.service.waits import DiskWaits
 from entlink.wire import client_messages as wire
@@ -59,7 +60,7 @@ def test_a_set_can_wait_for_seconds_and_through_new_sessions(reads_legs, timing)
 @pytest.mark.parametrize("reads_legs", [0, 1])
 @pytest.mark.parametrize(
     "fault",
-    [("kill", "a"), ("kill", "h"), ("move_station", "a:h")],
+    [("kill", "a"), ("kill", "h"), ("power_cut_station", "a:h"), ("move_station", "a:h")],
     ids=" ".join,
 )
 def test_a_set_that_was_reset_while_it_waited_is_never_returned(fault, reads_legs):
@@ -95,6 +96,15 @@ def test_receivers_get_no_decayed_set_however_late_they_call(habits):
     results = run_groups(cluster, peers, group_terms(8, 600), 8, pause_s=0.05)
     audited(cluster)
     assert list(groups_are_true(cluster)) == [] and successes(results) > 10
+
+
+def test_a_round_counts_although_a_receivers_word_overtook_the_hubs_herald():
+    cluster, peers = star(2, seed=3, timing=Timing(datagram=Span(50 * US, 2 * MS)))
+    for peer in peers:
+        cluster.app(peer).habits = Habits(reads_legs=1)
+    results = run_groups(cluster, peers, group_terms(1, 300), 12, pause_s=0.05)
+    reasons = [outcome.reason for outcome in recorded(cluster, records.Outcome, "h")]
+    assert successes(results) > 100 and reasons.count("handover_missed") <= 2
 
 
 def test_only_the_holder_can_choose_a_round():

@@ -208,6 +208,17 @@ def test_idle_links_admit_the_offers_to_random_groups(seed):
         assert isinstance(run_group(cluster, peers, offer.terms), Group | GroupFailed)
 
 
+@pytest.mark.xfail(reason="a quote names no receiver", raises=AssertionError, strict=True)
+def test_an_offer_allows_for_the_receivers_places():
+    cluster, peers = star(3, seed=8)
+    sensor = cluster.app(peers[0])
+    sensor.post(lambda: sensor.session.accept(["h/app"], sensor.now(), timed=True, max_open=3))
+    cluster.run(0.1)
+    offer = run_group(cluster, peers, group_terms(8, 200, 0.95)).quote.counter_offers[0]
+    cluster.run(1)
+    assert not isinstance(run_group(cluster, peers, offer.terms), Refused)
+
+
 def test_rounds_whose_sets_are_all_kept_leave_the_reserve_free():
     cluster, (peer,) = star(1, seed=8)
     for node in "h", peer:

@@ -54,6 +54,8 @@ class Hold:
     """The one client that may hand the pairs over. Until there is one, nobody can use them."""
     taken_at: int = NEVER
     """When the application said that it has the pairs."""
+    clock: int = 0
+    """Of a leg: the name of the link's clock, without which its set's age is unknown."""
     chosen_limit: int = 0
     """A leg's holder has chosen its round, so either end may hand the set over until then."""
     chosen_at: int = NEVER

@@ -87,7 +87,7 @@ class Choices:
         end, choice, hold = self._end, self._open[order], self._end.qubits.sent_set(order)
         if self._may_hand_over(order) and now < end.clock.local_before(choice.limit):
             is_due = end.grants.generation and not choice.has_own_word
-            if is_due and self._has_set(order, hold, choice, now):
+            if is_due and self._has_set(order, hold, choice):
                 self._give_word(order, hold, choice, now)
             is_agreed = choice.has_own_word and choice.has_peers_word
             if not (is_agreed and self._send_again(order, hold, choice, now)):
@@ -106,13 +106,13 @@ class Choices:
         is_stopped = record.notes.cancelled or order.cancelled or end.is_removed
         return end.clock.known and not (is_over or is_stopped)
 
-    def _has_set(self, order: LinkOrder, hold: Hold | None, choice: _Choice, now: int) -> bool:
+    def _has_set(self, order: LinkOrder, hold: Hold | None, choice: _Choice) -> bool:
         """Until the first T, the herald vouches for the halves. After that only the device can."""
         if hold is None:  # The application has used the set up, unless its herald is late.
             return _is_taken(order) and bool(order.sent)
         if is_called_off(self._end, order):
             return False
-        if (now < hold.limit and choice.limit <= hold.herald.limit) or choice.has_devices_word:
+        if choice.limit <= hold.herald.limit or choice.has_devices_word:
             return True
         if choice.asked_about != (halves := [*hold.halves.values()])[0]:
             choice.asked_about = halves[0]

@@ -162,14 +162,17 @@ class Readers(metaclass=Slotted):
             self._watchers[order.name] = watchers
 
     def hand_over(self, order: LinkOrder, hold: Hold, now: int) -> None:
-        if order.record.ticket.terms.round is not None and handover.overdraws(self._end, hold):
-            hold.limit = now
+        record = order.record
+        if record.ticket.terms.round is not None:
+            hold.clock = self._end.clock.name
+            if handover.overdraws(self._end, hold):
+                hold.limit = now
+            if record.ended or record.verdict:  # That news has waited for a late herald.
+                self._end.alarms[self.report, order] = now
         if reader := self._readers.get(order.name):
             reader.unsent.append(hold)
             if reader.announced:
                 self._send_stored(order, reader, now)
-            if order.record.verdict:  # The outcome has waited for a late herald.
-                self._end.alarms[self.report, order] = now
 
     def taken(self, order: LinkOrder, through: int, lost: Runs, at: int) -> None:
         """The application had, or had lost, the stored pairs before `through` by that time.
@@ -471,7 +474,9 @@ def is_called_off(end: End, order: LinkOrder) -> bool:
     if record.ticket.terms.round is None:
         return False
     hold = end.qubits.sent_set(order)
-    return not hold or hold.is_orphaned or hold.is_outdated or record.notes.cancelled
+    if hold is None or record.notes.cancelled:
+        return True
+    return hold.is_orphaned or hold.is_outdated or hold.clock != end.clock.name
 
 
 def _why_given_up(order: LinkOrder) -> Reason | None:
