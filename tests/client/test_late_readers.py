@@ -61,9 +61,14 @@ def reading_on(script, monkeypatch, pairs):
     return reader, reader.next_block()
 
 
-def test_a_loop_ends_if_only_its_own_acknowledgement_is_missing(monkeypatch):
+UNCOUNTED = pytest.mark.xfail(strict=True, reason="a client does not count its settled losses")
+
+
+@pytest.mark.parametrize("settled", [0, pytest.param(1, marks=UNCOUNTED)])
+def test_a_loop_ends_if_only_its_own_acknowledgement_is_missing(monkeypatch, settled):
     script = Script()
-    _, steps = reading_on(script, monkeypatch, MEASURE.pairs)
+    _, steps = reading_on(script, monkeypatch, MEASURE.pairs + settled)
+    script.say(wire.Void(INCOMING, (lost_run(0, 1),) * settled, settled))
     assert next(steps)[1] == script.now + LAST_SAVE_NS
     script.wait(LAST_SAVE_NS)
     with pytest.raises(StopIteration) as ending:
