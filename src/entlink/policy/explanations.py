@@ -183,7 +183,7 @@ def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Ca
     """The link's present state is the `cause`, unless the nodes or a wait have cost as much."""
     deadline_ns, delays = job.terms.deadline_ns, job.delays
     if job.late_ns > _MUCH * deadline_ns:
-        return Cause.DELAY if delays.peer_ns > deadline_ns // 8 else Cause.CPU
+        return Cause.DELAY if delays.peer_ns > deadline_ns // 8 else _cpu_or_delay(delays)
     waited_ns = now - job.submitted - job.terms.verdict_margin_ns - job.late_ns
     software_ns = sum(delays.sync) + delays.queueing_ns + 2 * (delays.hand_over_ns + delays.peer_ns)
     if waited_ns > max(clear_ns, MS):
@@ -196,6 +196,10 @@ def _slowest_step(delays: Delays) -> Cause:
     """On a full machine a sync waits for a CPU, like every other step, and does so three times."""
     if delays.sync.slow_ns > max(delays.queueing_ns, 2 * delays.hand_over_ns):
         return Cause.DISK
+    return _cpu_or_delay(delays)
+
+
+def _cpu_or_delay(delays: Delays) -> Cause:
     return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
 
 
