@@ -84,6 +84,22 @@ def test_stored_orders_finish_and_measured_ones_wait_while_other_links_serve(nod
     audited(cluster)
 
 
+@either_end
+def test_measured_orders_with_near_deadlines_finish_too(node):
+    cluster = Cluster([link()])
+    orders = [
+        cluster.app("a").order("b", key(n, deadline_ms=ms)) for n, ms in [(8, 200), (400, 5000)]
+    ]
+    cluster.run_until(lambda: all(order.chance for order in orders))
+    drain(cluster, node)
+    since = cluster.loop.now
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * 2
+    cluster.run(1)
+    assert attempts_in(cluster, 5) == 0
+    undo(cluster, node, since)
+    audited(cluster)
+
+
 def test_a_held_qubit_outlasts_the_drain_and_its_reverse():
     cluster = Cluster([link(decay_ms=1e6)])
     cluster.app("b").habits = cluster.app("a").habits = Habits(hoard=1)

@@ -10,7 +10,7 @@ from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
-from entlink.link.lead.epochs import Epochs
+from entlink.link.lead.epochs import Epochs, waits_in_drain
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
@@ -42,7 +42,7 @@ class Lead(metaclass=Slotted):
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._reservations = self._admissions.reservations
         self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
-        self._is_paused = False
+        self._is_drained = self._is_moving = False
         self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
@@ -243,7 +243,10 @@ class Lead(metaclass=Slotted):
             reservations.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.far.is_announced
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
-                self._streams.update(order, job, now, attended=attended and not self._is_paused)
+                waits = self._is_moving or (
+                    self._is_drained and waits_in_drain(record.ticket.terms)
+                )
+                self._streams.update(order, job, now, attended=attended and not waits)
                 reservations.streams(job, now)
             return
         if order.standing:
@@ -375,15 +378,14 @@ class Lead(metaclass=Slotted):
         self._follow_pauses(now)
 
     def _follow_pauses(self, now: int) -> None:
-        """Measured orders wait while the link is drained, and while an end is about to move.
+        """Long measured orders wait while the link is drained, and all do while an end moves.
 
         That end must be left with no outcomes that only its disk has.
         """
         end = self._end
-        if self._is_paused != (
-            end.drain.refuses or end.host.pauses or self._epochs.follower.pauses
-        ):
-            self._is_paused = not self._is_paused
+        pauses = end.drain.refuses, end.host.pauses or self._epochs.follower.pauses
+        if pauses != (self._is_drained, self._is_moving):
+            self._is_drained, self._is_moving = pauses
             for order in list(self._end.book.open.values()):
                 self.advance(order, now)
 

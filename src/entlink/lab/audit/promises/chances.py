@@ -9,8 +9,10 @@ from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.disruptions import BRIEF_SHARE, Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.evidence.needs import need
+from entlink.lab.audit.evidence.spells import Spells
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.evidence.truth import LinkTruth
+from entlink.lab.audit.promises.drains import may_wait
 from entlink.lab.audit.report import Kind, ViolationLog
 
 SIGNIFICANCE = 1e-6
@@ -149,6 +151,9 @@ def _was_interrupted(story: Story, start: int, end: int, disruptions: Disruption
     """Whether the link's parts, or the order's applications, did not run while it was open."""
     assert story.terms is not None
     if disruptions.outages(story.link).touch(start, end):
+        return True
+    drained_ns = Spells(disruptions.drains(story.link)).length_within(start, end)
+    if may_wait(story) and drained_ns > BRIEF_SHARE * story.terms.deadline_ms * MS:
         return True
     if any(
         disruptions.killed(who, story.submitted, story.open_until) for who in applications(story)

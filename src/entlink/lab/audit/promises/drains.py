@@ -1,11 +1,20 @@
-"""A drained link admits no order, and makes no pair once its stored orders are over."""
+"""A drained link admits no order, and makes no pair once the orders that cannot wait are over."""
 
 from collections.abc import Sequence
 
 from entlink.lab.audit.evidence.disruptions import RECOVERY_NS, Disruptions
+from entlink.lab.audit.evidence.links import MS
 from entlink.lab.audit.evidence.stories import Story
 from entlink.lab.audit.evidence.truth import LinkTruth
+from entlink.lab.audit.promises.progress import BOOKING_NS
 from entlink.lab.audit.report import Kind, ViolationLog
+
+
+def may_wait(story: Story) -> bool:
+    """Whether a drain may hold the order up. It must let any other finish."""
+    assert story.terms is not None
+    is_long = story.terms.deadline_ms * MS > BOOKING_NS
+    return story.is_standing or (story.terms.mode == "measure" and is_long)
 
 
 def check_drains(
@@ -19,9 +28,8 @@ def check_drains(
     for start, end in disruptions.drains(name):
         known_by = rests_by = start + RECOVERY_NS
         for story in placed:
-            assert story.terms is not None
             if clocks.earliest(story.submitted) < known_by:
-                if story.terms.mode == "keep" and not story.is_standing:
+                if not may_wait(story):
                     # The nodes may go on serving an order that its client has given up.
                     over = story.open_until if story.fulfilled else story.deadline
                     rests_by = max(rests_by, clocks.latest(over) + RECOVERY_NS)
