@@ -26,6 +26,8 @@ class _Order:
     is_refused: bool = False
     is_refusal_recorded: bool = False
     """False if the lead may have admitted the order, and failed it for another reason."""
+    is_cut_short: bool = False
+    """Its link was removed while it awaited its answer, so a refusal may be on no disk."""
     is_given_up: bool = False
     """It failed for a reason that a refusal can have too."""
     holder_says: str = ""
@@ -37,7 +39,7 @@ class _Order:
     def outcomes(self, *, is_holder_lost: bool, has_node_restarted: bool) -> set[str]:
         """The ways in which the order may be counted. "" stands for not at all."""
         if self.is_refused:
-            is_unsure = is_holder_lost or not self.is_refusal_recorded
+            is_unsure = is_holder_lost or self.is_cut_short or not self.is_refusal_recorded
             return {"", "failed_or_refused", "unconfirmed"} if is_unsure else {""}
         known = self._outcomes_if_not_refused(is_holder_lost)
         is_unsure = has_node_restarted or self.is_given_up or not self.is_admitted
@@ -108,7 +110,10 @@ def _read(history: Iterable[records.HistoryRecord]) -> tuple[dict[str, _Order], 
             case records.Fault() if record.action in STOPS_NODE:
                 restarted.add(record.target)
             case records.Fault() if removes_link(record):  # That reopens the link, like a restart.
-                restarted.update(record.target.split(">"))
+                restarted.update(ends := {*record.target.split(">")})
+                for order in orders.values():
+                    if order.placed and {order.placed.node, order.placed.peer} == ends:
+                        order.is_cut_short |= not order.is_refused
             case records.Killed():
                 lost_clients.add(f"{record.node}/{record.app}")
             case records.Submitted():

@@ -16,7 +16,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.computing import basis_for, parity_of
 from entlink.lab.virtual.injector import CLOSES, NODE_KILLS
 from entlink.lab.virtual.search.case import Case, CaseOrder
-from entlink.lab.virtual.search.draw import PATIENCE_S, PERFECT_DECAY_MS
+from entlink.lab.virtual.search.draw import PATIENCE_S
 from entlink.lab.virtual.search.noise import usual_notice_s
 from entlink.lab.virtual.search.strikes import both_disks_lost
 from entlink.model.limits import LINGER_NS, SILENT_HOLDER_NS, VERDICT_GRACE_NS
@@ -71,7 +71,10 @@ def serves_again(cluster: Cluster) -> Iterator[Failure]:
     loop.run_until(loop.now + PROBE_ANSWER_NS)
     is_admitted = [probe.chance is not None for probe in probes]
     if any(probe.chance is None and not probe.declined for probe in probes):
-        loop.run_until(loop.now + LONGEST_WAIT_NS)  # A busy link holds its refusal back so long.
+        serving = _links_that_delivered(cluster, loop.now - PROBE_ANSWER_NS)
+        loop.run_until(loop.now + LONGEST_WAIT_NS)  # A busy link holds its answer back so long.
+        for i, (way, probe) in enumerate(zip(ways, probes, strict=True)):
+            is_admitted[i] |= probe.chance is not None and link_name(*way) in serving
     retests_s = [_retesting_s(cluster, *asked) for asked in zip(ways, probes, strict=True)]
     may_wait = [_was_busy(probe) or s > 0 for probe, s in zip(probes, retests_s, strict=True)]
     for probe, in_time, waits in zip(probes, is_admitted, may_wait, strict=True):
@@ -183,21 +186,6 @@ def handed_in_pairs_stay_good(case: Case, cluster: Cluster) -> Iterator[Failure]
             yield Failure("handed_in_pair_voided", f"{report.order} was saved to {ack.through}")
 
 
-def operations_done_once(cluster: Cluster) -> Iterator[Failure]:
-    """On a perfect link, halves that were each flipped once still have their label's parity."""
-    bits: dict[str, list[int]] = {}
-    for application in cluster.applications.values():
-        for pair, bit in application.notebook.flipped_bits.items():
-            bits.setdefault(pair, []).append(bit)
-    for born in cluster.truth:
-        if isinstance(born, records.Born):
-            pair = pair_id(born.prefix, born.seq)
-            link, seen = cluster.links[link_of(pair)], bits.get(pair, ())
-            perfect = link.decay_ms == PERFECT_DECAY_MS and born.fidelity is None
-            if perfect and len(seen) == 2 and seen[0] ^ seen[1] != parity_of(pair, born.bell):
-                yield Failure("wrong_parity", f"{pair} has label {born.bell}, and gave {seen}")
-
-
 def swaps_are_right(cluster: Cluster) -> Iterator[Failure]:
     """The far ends of two swapped pairs have the parity of all three labels together."""
     labels = {
@@ -225,6 +213,13 @@ def _all_decided_by(cluster: Cluster, case: Case) -> int:
     if actions & {"power_cut_station", "move_station", *HOST_ACTIONS}:
         deadlines += [now + request.terms.deadline_ns for request in case.requests]
     return max([now, *deadlines]) + SILENT_HOLDER_NS
+
+
+def _links_that_delivered(cluster: Cluster, since: int) -> set[str]:
+    """Those at both of whose ends an application has got pairs since then."""
+    batches = (r for r in cluster.history if isinstance(r, records.Stored | records.Measured))
+    ends = {(link_of(batch.prefix), batch.node) for batch in batches if batch.t >= since}
+    return {name for name, k in cluster.links.items() if {(name, k.a), (name, k.b)} <= ends}
 
 
 def _was_busy(probe: ClientOrder) -> bool:

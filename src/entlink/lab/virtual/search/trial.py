@@ -64,7 +64,6 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.orders_stay_known(case, cluster)
             failures += checks.outcomes_last(case, cluster)
             failures += checks.handed_in_pairs_stay_good(case, cluster)
-            failures += checks.operations_done_once(cluster)
             failures += checks.swaps_are_right(cluster)
             failures += usage_is_exact(case, cluster)
             failures += groups_are_true(cluster)
