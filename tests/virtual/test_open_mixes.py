@@ -33,16 +33,13 @@ def test_a_mix_that_once_failed_keeps_its_promises(seed):
     assert violations_of(seed, unruly=True) == []
 
 
-NO_ANSWER = pytest.mark.xfail(reason="no answer shows that disks are slow", raises=AssertionError)
-
-
-@pytest.mark.parametrize("seed", [pytest.param(9028, marks=NO_ANSWER), 9175])
+@pytest.mark.parametrize("seed", [9028, 9175])
 def test_the_audit_owes_no_order_that_a_slow_disk_or_a_fair_share_rules_out(seed):
     scenario, timing, *_ = mixes.draw(seed)
     assert mixes.play(scenario, "entlink", timing).violations == []
 
 
-def test_a_few_admissions_show_the_audit_that_slow_disks_rule_the_rest_out():
+def test_slow_disks_rule_out_tight_orders_beside_a_few_that_are_admitted():
     scenario, timing, *_ = mixes.draw(9028)
     for row in range(0, len(scenario.orders), 100):
         scenario.orders[row] = replace(scenario.orders[row], deadline_ms=1000)

@@ -6,25 +6,16 @@ from msgspec.structs import replace
 from entlink.lab.virtual.search.sweep import case_of, run_seed
 from entlink.lab.virtual.search.trial import run_case
 
-SEEDS = {
-    ("programs", 400058901, True): "the audit forgets a restart whose news a cut holds up",
-    ("overdue", 400045261, True): "the audit awaits pairs of an order that has them all",
-    ("mixed", 400037913, False): "the audit allows a short booking too little time to wait",
-    ("drains", 500000425, False): "the audit forbids `failed_or_refused` after a removal",
-    ("programs", 500034741, False): "the audit misses that a paused holder has no connection",
-    ("drains", 500001400, False): "the audit takes a drained link's orders for undisturbed",
-    ("mixed", 500018479, False): "the search takes a busy link's late admission for an outage",
-}
-
 
 @pytest.mark.parametrize(
     ("draw", "seed", "split"),
     [
-        pytest.param(*case, marks=pytest.mark.xfail(reason=why, raises=AssertionError))
-        for case, why in SEEDS.items()
+        *[("programs", 400058901, True), ("overdue", 400045261, True), ("mixed", 400037913, False)],
+        *[("drains", 500000425, False), ("programs", 500034741, False)],
+        *[("drains", 500001400, False), ("drains", 500002432, False), ("mixed", 500018479, False)],
     ],
 )
-def test_a_seed_breaks_no_promise(draw, seed, split):
+def test_a_seed_that_once_raised_an_alarm_breaks_no_promise(draw, seed, split):
     assert run_seed(seed, draw, split=split).failures == []
 
 
