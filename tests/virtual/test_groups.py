@@ -219,6 +219,18 @@ def test_an_offer_allows_for_the_receivers_places():
     assert not isinstance(run_group(cluster, peers, offer.terms), Refused)
 
 
+@pytest.mark.parametrize("gap_s", [0, 0.1])
+def test_long_holds_do_not_together_take_the_qubits_of_a_set_that_sleeps(gap_s):
+    cluster = Cluster([link(qubits=4, emitters=1, success_prob=2e-3)], seed=1)
+    terms = replace(group_terms(2, 800, 0.95, start_ms=600), min_fidelity=0.5)
+    timed = cluster.app("a").order("b", terms)
+    for pairs in 2, 1:
+        cluster.run(0.001 + gap_s)
+        hoard = replace(terms, pairs=pairs, start_ms=10, deadline_ms=2500, hold_ms=2500)
+        cluster.app("a").order("b", hoard)
+    assert run_to_end(cluster, timed) == ["fulfilled"]
+
+
 def test_rounds_whose_sets_are_all_kept_leave_the_reserve_free():
     cluster, (peer,) = star(1, seed=8)
     for node in "h", peer:

@@ -187,7 +187,11 @@ class Queue:
             is_harmless = entry.job.is_suspended and plan.kept_ns <= BRIEF_HOLD_NS
             if entry.ungranted and plan.outlasts_a_pause_of(entry.plan) and not is_harmless:
                 return True
-            if self.timed and entry in self.timed and starts.is_spoilt_by(entry, plan, own_start):
+            if (
+                self.timed
+                and entry in self.timed
+                and starts.is_spoilt_by(self, entry, plan, own_start)
+            ):
                 return True
         return False
 

@@ -123,13 +123,21 @@ def risk_in_a_gap(queue: "Queue", position: int, own: Cumulants, limit: int, now
     return late
 
 
-def is_spoilt_by(entry: Entry, plan: Plan, starts: int | None) -> bool:
-    """Whether the qubits that a job behind takes while this set sleeps would cost the set much."""
+def is_spoilt_by(queue: "Queue", entry: Entry, plan: Plan, starts: int | None) -> bool:
+    """Whether the qubits that a job behind takes while this set sleeps would cost the set much.
+
+    Long holds that are harmless one by one can together leave the set too few qubits.
+    """
     if plan.recipe is None or (starts is not None and starts >= _start(entry.job)):
         return False
     held, limit = plan.fullest(plan.pairs, plan.alone), entry.expires - _start(entry.job)
-    beside = entry.plan.work(entry.plan.pairs, held)
-    harm = _late(entry.plan, beside, limit) - _late(entry.plan, entry.plan.alone, limit)
+
+    def late(holds: Holds) -> float:
+        return _late(entry.plan, entry.plan.work(entry.plan.pairs, sorted(holds)), limit)
+
+    harm = late(held) - late([])
+    if others := _long_holds(queue, entry):
+        harm = max(harm, late(others + held) - late(others))
     chance = 1.0  # This is the chance that the job still holds its qubits at the set's start.
     if plan.is_set and starts is None:
         chance = min(plan.kept_ns / plan.alone.time[0] / 2, 1)
@@ -210,6 +218,17 @@ def _holds(queue: "Queue", in_front: Sequence[Entry], group: str, at: float, now
         for kept_ns, count in each.work.leaves:
             if (free_at := min(min(ends, _over_at(each)) + kept_ns, freed_by)) > at:
                 holds.append((free_at - at, count))
+    return holds
+
+
+def _long_holds(queue: "Queue", entry: Entry) -> Holds:
+    """Those that a timed set may meet at its start, other than of its own group."""
+    start, group = _start(entry.job), entry.job.group or None
+    behind = queue.entries[queue.entries.index(entry) + 1 :]
+    holds = _slipping([each for each in behind if each.plan.kept_ns > BRIEF_HOLD_NS], start)
+    for held in queue.held.by_half.values():
+        if held.free_at > start and held.kept_ns > BRIEF_HOLD_NS and held.group != group:
+            holds.append((held.free_at - start, held.count))
     return holds
 
 
