@@ -58,3 +58,11 @@ def test_a_void_that_a_cut_held_up_may_go_with_the_disks(run):
     run.fault("cut", "a:b", 10, 20)
     run.fault("wipe", "*", 20, 21)
     assert run.found() & {"void_not_told", "voids_outstanding?"} == {"voids_outstanding?"}
+
+
+@pytest.mark.parametrize(("lost_at_s", "is_found"), [(4, False), (20, True)])
+def test_only_an_earlier_loss_lets_a_fulfilled_order_start_anew(run, lost_at_s, is_found):
+    name = run.key_order()
+    run.history += r.Killed(5 * SECOND, "b", "x"), r.Resumed(6 * SECOND, "b", "x", name, 0)
+    run.fault("rollback", "*", lost_at_s, lost_at_s + 0.1)
+    assert ("false_fulfilment" in run.found()) == is_found

@@ -97,7 +97,7 @@ class Gauge:
             if now.is_stopped:
                 yield from self._pauses_of(now.part, *spell)
         nodes = () if self._has_all_nodes else tuple(p for p in loads if not is_hardware(p))
-        if not (nodes or self._has_all_nodes):
+        if not (nodes or (self._has_all_nodes and loads)):
             return
         cores = len(self._cpus) - (after.idle_ns - before.idle_ns) / span_ns
         of_stations = (load for part, load in loads.items() if is_hardware(part))

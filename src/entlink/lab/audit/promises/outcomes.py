@@ -250,7 +250,8 @@ def _was_offered_again(story: Story, disruptions: Disruptions) -> bool:
     assert story.terms is not None
     handed = story.requester.handed() & (story.receiver.handed() if story.receiver else set())
     lost_at = max((end.last_lost_at or story.submitted) for end in story.ends)
-    forgot = disruptions.history_lost(story, lost_at) or (
+    offers = lost_at, *filter(None, (end.resumed_at for end in story.ends))
+    forgot = any(disruptions.history_lost(story, at) for at in offers) or (
         story.terms.mode == "keep"
         and disruptions.both_restarted(story)
         and _holder_seemed_lost(story, lost_at, disruptions)
