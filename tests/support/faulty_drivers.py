@@ -184,7 +184,7 @@ unplugged = device(__init__=lambda *_: {}["port"])
 class _RegisterOfBits(Register):
     """Its parcel is a bit, which is all that a half brings along."""
 
-    def take(self, place, sealed, pair_id, now):
+    def take(self, place, sealed, pair_id, app, now):
         self.states.add(place, sealed[0])
         return True
 
