@@ -18,10 +18,14 @@ A host can run a part if it has every named secret. A part accepts only named on
 version. In place of a secret that it lacks, it uses one that nobody has. 0.4.0 left the link or application out instead, which
 the node could not tell from a removal.
 
-A version that 0.4.0 has made names nothing, until the next edit. The host's fingerprint then decides for all its parts.
+A version names nothing [while hosts run 0.4.0](bugs/edit-before-upgrade-blocks-it.md). `entlink upgrade` then adds the marks.
 
-**The cost.** A part is not taken over between an edit of its secrets and the export to its standby. It would be enough for the
-standby to have all that the lost host had. That was not built, since it rests on the lost host's last report, which may be old.
+**What a standby needs.** At first it needed every named secret, so [an unexported addition kept a lost node
+down](bugs/unexported-addition-keeps-lost-node-down.md). Now a host reports each part that lacks only additions, with the version of
+the first. A standby is fit if the part's present host has reported nothing from that version on either. We had ruled that out
+because the report may be old. But an old report only puts the new link or application out of reach until the export, and cancels nothing.
+
+**The cost.** A part is not taken over while its standby lacks a secret that its host has, or one that replaces another.
 
 ## Two limits that stay
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.cli import main
 from entlink.model.orders import Cause, Reason
+from entlink.monitor.absences import planned_absences
 from entlink.monitor.hosts import HostView, TakeoverView
 from entlink.monitor.metrics import exposition
 from entlink.monitor.overview import assess
@@ -139,6 +140,14 @@ def test_a_stopped_node_that_fails_to_start_again_fires(tmp_path):
     facts = {"b": NoAnswer("gone", is_expected=True), "state": "down", "peer_is_stopped": True}
     assert snapshot(**facts, peer_leaves=False).overview.health == "degraded"
     assert_fired(tmp_path, [scrape(**facts, peer_leaves=False)] * 10, ["NodeDown"])
+
+
+def test_a_nodes_last_word_counts_only_while_etcd_cannot_show_whether_it_is_stopped():
+    facts = {"b": GONE, "state": "down", "peer_is_stopped": True, "peer_leaves": False}
+    for view, is_planned in (hosts(), False), (TakeoverView(1, [], "etcd is down"), True):
+        readings = snapshot(**facts).readings
+        assert ("b" in planned_absences(PAIR, readings, view)) == is_planned
+    assert snapshot(**facts, takeover=hosts()).overview.health == "degraded"
 
 
 def test_a_network_whose_nodes_are_all_stopped_is_down_but_fires_none(tmp_path):

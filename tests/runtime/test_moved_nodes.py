@@ -3,6 +3,7 @@
 import pytest
 
 from entlink.monitor.probe import watched_nodes
+from entlink.monitor.sweep import sweep
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import create_network
@@ -58,3 +59,11 @@ def test_a_reload_drops_the_hold_of_a_node_that_was_removed_elsewhere(tmp_path):
         export_host(first, HERE, there.directory)
         assert command(there, "reload") == 0
     assert [there.hold(node, "stopped").exists() for node in "ac"] == [True, False]
+
+
+def test_the_first_folder_expects_a_node_only_while_it_runs_from_there(first):
+    with Supervisor(first, HERE) as here:
+        here.wait_ready()
+    move(first, "b", host=THERE)
+    export_host(first, THERE, first.directory.parent / "second")
+    assert [each.is_expected for each in sweep(first, ["a", "b"], 1).values()] == [True, False]

@@ -18,7 +18,6 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.errors import NetworkError
-from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from tests.runtime.test_setup import APPS, accepts, assert_consistent, channels, configs
 from tests.support.cluster import CHAIN, FAST, PATIENCE_S, eventually
@@ -226,30 +225,6 @@ def test_what_root_writes_belongs_to_the_folders_owner(layout):
 def test_every_unit_reloads_by_the_command_that_fails_if_a_part_has_not(unit):
     text = (Path(__file__).parents[2] / "deploy" / f"{unit}@.service").read_text()
     assert "\nExecReload=/opt/entlink/bin/entlink reload\n" in text
-
-
-TAKING_EFFECT = {
-    "nothing": lambda layout: None,
-    "a reload": changes.follow_addresses,
-    "an export": lambda layout: export_host(layout, "127.0.0.1", layout.directory / "out"),
-    "the node's start": lambda layout: read_node_settings(layout, "b"),
-}
-
-
-@pytest.mark.parametrize("between", TAKING_EFFECT)
-def test_an_application_that_is_added_again_is_new_once_its_removal_has_taken_effect(
-    layout, between
-):
-    def generation():
-        return configs(layout)[0]["b"].applications["carol"].generation
-
-    changes.add_application(layout, "carol")
-    first = generation()
-    changes.add_application(layout, "carol", weight=2)
-    changes.remove_application(layout, "carol")
-    TAKING_EFFECT[between](layout)
-    changes.add_application(layout, "carol")
-    assert generation() == first + (between != "nothing")
 
 
 def test_a_links_new_station_shares_no_secret_with_the_former_one(layout):

@@ -110,6 +110,17 @@ def test_a_new_node_does_not_inherit_the_stop_of_a_removed_one(site, tmp_path):
     await_link(site.first, "b", "c")
 
 
+def test_a_new_node_inherits_no_stop_on_a_host_that_was_off(site, tmp_path):
+    assert command(site.layout(C), "stop", "c") == 0
+    site.running.pop(C).close()
+    assert command(site.first, "remove", "c") == 0
+    assert command(site.first, "link", "add", links_file(tmp_path, "bc"), "--host", C) == 0
+    assert command(site.first, "app", "add", "bob", "c") == 0
+    site.export(A, B, C, SPARE)
+    site.start(C)
+    await_link(site.first, "b", "c")
+
+
 def test_standbys_stay_while_a_link_waits_for_its_nodes_to_return(make_site, capsys):
     site = make_site(TRIANGLE)
     site.lose(A, B)

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from entlink import Client
-from entlink.runtime.config import versions
+from entlink.runtime.config import changes, versions
 from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.keyring import derived_for_removal, load_keyring, node_config
@@ -13,7 +13,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.takeover import room, rules
-from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C
 from tests.takeover.test_etcd import is_admitted, links_file
@@ -32,8 +32,24 @@ def rotate(site, phases, *hosts):
         eventually(have_their_secrets)
 
 
+@pytest.mark.parametrize("is_lost_first", [False, True])
+def test_what_no_host_has_yet_keeps_no_part_from_its_standby(site, tmp_path, is_lost_first):
+    await_link(site.first, "a", "b")
+    if is_lost_first:
+        site.kill(A)
+    changes.add_application(site.first, "carol")
+    changes.add_links(site.first, {("a", "c"): FAST})
+    if not is_lost_first:
+        site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+        site.kill(A)
+    site.await_take_over(A)
+    await_link(site.first, "a", "b")
+
+
 def test_a_standby_takes_a_node_only_once_it_has_a_new_applications_token(site, capsys):
     assert command(site.first, "app", "add", "carol", "b") == 0
+    site.export(B)
+    eventually(lambda: site.board.notices().reports[B].secrets == site.latest.hosts[B].secrets)
     eventually(lambda: "not take over, as it lacks the secrets" in site.said(capsys, "status"))
     site.kill(B)
 

@@ -64,7 +64,6 @@ def test_a_new_link_waits_only_if_an_earlier_process_may_have_served_it(
 
     await_link(site.first, "b", "c")
     assert command(site.first, "link", "add", links_file(tmp_path, f"{node}c"), "--host", A) == 0
-    site.export(SPARE)
     site.kill(C)
     eventually(lambda: site.lapse(C) or site.latest.nodes["c"].host == SPARE)
     if is_killed:

@@ -8,14 +8,19 @@ entlink app remove key
 """
 
 import argparse
+from functools import partial
 
 from entlink.cli import numbers
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.monitor.columns import columns
+from entlink.monitor.probe import DEFAULT_TIMEOUT_S
+from entlink.monitor.sweep import sweep
 from entlink.runtime.config import changes
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
+from entlink.wire.client_messages import Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -37,10 +42,19 @@ def run(args: argparse.Namespace) -> int:
     if args.action == "list":
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
-        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight))
+        ask = partial(_still_have, layout, args.name)
+        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight, ask))
     else:
         announce(layout, changes.remove_application(layout, args.name, args.nodes))
     return 0
+
+
+def _still_have(layout: Layout, app: str, nodes: list[str]) -> dict[str, bool]:
+    return {
+        node: app in reading.applications
+        for node, reading in sweep(layout, nodes, DEFAULT_TIMEOUT_S).items()
+        if isinstance(reading, Report) and reading.applications
+    }
 
 
 def _listing(network: Network) -> list[str]:

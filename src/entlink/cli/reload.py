@@ -15,7 +15,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.monitor.hosts import running_hosts, views
 from entlink.runtime import linux
-from entlink.runtime.config import changes, publishing, upkeep
+from entlink.runtime.config import changes, generations, publishing, upkeep
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -57,6 +57,7 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     network, problems = load_network(layout), []
     running, moved = locks.running(layout), []
     try:
+        generations.make_removals_final(layout)
         moved = changes.follow_addresses(layout)
     except (NetworkError, OSError) as error:
         if not running:
@@ -147,7 +148,7 @@ def announce(layout: Layout, changed: list[str]) -> None:
     if (network := load_network(layout)).takeover:
         _await_hosts(layout, network)
     else:
-        print("Copy the files to each machine, and run `entlink reload` there.")
+        print("Export the files to each other machine, and run `entlink reload` there.")
 
 
 def _await_hosts(layout: Layout, network: Network) -> None:

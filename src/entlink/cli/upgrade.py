@@ -15,6 +15,7 @@ from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.takeover import network_with_takeover
+from entlink.runtime.config import files, publishing
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Upgrade
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.errors import listed
@@ -69,6 +70,8 @@ def run(args: argparse.Namespace) -> int:
         with suppress(EtcdDown):
             board.announce(afterwards, _STARTING_S)
     print(f"All have restarted with it, within {time.monotonic() - began_s:.1f} s.")
+    with files.locked(layout.directory):
+        publishing.name_secrets(layout)
     return 0
 
 

@@ -14,9 +14,11 @@ def planned_absences(
 ) -> dict[str, str]:
     """The reason of each node that is away for planned work, if it is away at all."""
     last_words: defaultdict[str, set[bool]] = defaultdict(set)
+    etcd_shows_stops = takeover is not None and not takeover.trouble
     for reading in readings.values():
         for link in reading.links if isinstance(reading, Report) else ():
-            if link.peer_is_stopped and not _is_expected(readings.get(link.peer)):
+            knows_better = etcd_shows_stops or _is_expected(readings.get(link.peer))
+            if link.peer_is_stopped and not knows_better:
                 last_words[link.peer].add(True)
             elif link.peer_leaves is not None:
                 last_words[link.peer].add(link.peer_leaves)

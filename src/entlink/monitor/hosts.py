@@ -96,7 +96,8 @@ def views(network: Network, notices: Notices) -> list[HostView]:
         needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out
         wards = [name for name, part in parts.items() if part.standby == host]
         follows = state == "up" and report and not report.trouble  # It may lag for a moment.
-        unfit = rules.unfitness(report if follows else current.get(host), wards) if wards else None
+        judged = report if follows else current.get(host)
+        unfit = rules.unfitness(network, notices, judged, wards) if wards else None
         notes = [
             *(["it needs new secrets: export to it"] if needs_secrets else []),
             *([f"it could not take over, as it {unfit}"] if unfit and state == "up" else []),
@@ -122,8 +123,11 @@ def unfit_destinations(
     """Why these hosts could not run their parts. Each gets a moment to report the latest edit."""
     board, deadline_s = Board(layout, network), time.monotonic() + _REPORT_WITHIN_S
     while True:
-        reports = rules.current_reports(network, board.notices())
-        found = ((host, rules.unfitness(reports.get(host), [part])) for part, host in hosts.items())
+        reports = rules.current_reports(network, notices := board.notices())
+        found = (
+            (host, rules.unfitness(network, notices, reports.get(host), [part]))
+            for part, host in hosts.items()
+        )
         reasons = {host: why for host, why in found if why}
         if not reasons or time.monotonic() > deadline_s:
             return reasons

@@ -46,7 +46,7 @@ class NodeProbe:
         """That of the process which has last answered."""
         self._credential = layout.credential(node, OPERATOR)
         self._stopped = layout.hold(node, "stopped")
-        self._lock, self._successor = layout.lock(node), layout.successor(node)
+        self._last_host = layout.last_host(node)
         self._timeout_s = timeout_s
         self._client: AsyncClient | None = None
         self._turn = asyncio.Lock()
@@ -107,8 +107,13 @@ class NodeProbe:
         return NoAnswer(
             str(error),
             is_incompatible=isinstance(error, ProtocolError),
-            is_expected=os.path.exists(self._lock) and not os.path.exists(self._successor),
+            is_expected=self._runs_from_this_folder(),
         )
+
+    def _runs_from_this_folder(self) -> bool:
+        with suppress(OSError, CredentialError):
+            return self._last_host.read_bytes() == Credential.load(self._credential).host.encode()
+        return False
 
 
 def credential_trouble(layout: Layout, network: Network, node: str) -> str | None:

@@ -137,7 +137,7 @@ def create_network(
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
         files.remove(
-            [layout.rotation_file, layout.given_id, *layout.versions()]
+            [layout.rotation_file, layout.given_id, layout.generations, *layout.versions()]
         )  # a former network's
         incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})

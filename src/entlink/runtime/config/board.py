@@ -68,6 +68,10 @@ class HostReport(Struct, omit_defaults=True):
     """The fingerprint of the secrets that it has."""
     lacks: list[str] = []
     """The parts, its own or its wards, for which it lacks a secret that its version names."""
+    awaits: dict[str, int] = {}
+    """Those that lack only what has been added since their export, each with its first version."""
+    reads_marks: bool = False
+    """A host that runs 0.4.0 can read no version with marks or generations, and no second seal."""
     disk_trouble: str = ""
     """Why its disk could take no further part."""
     holds: dict[str, tuple[Hold, ...]] = {}

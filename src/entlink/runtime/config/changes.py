@@ -97,7 +97,7 @@ def match_links(
         del network.nodes[node]
     common = set.intersection(*({*node.applications} for node in before.nodes.values()))
     for app in sorted(common - {OPERATOR}):
-        _add_application(layout, network, app, network.nodes.keys() - before.nodes.keys(), None)
+        _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None, {})
     check_network(network)
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
@@ -190,11 +190,21 @@ def remove_node(layout: Layout, node: str) -> list[str]:
 
 
 def add_application(
-    layout: Layout, app: str, nodes: Iterable[str] = (), weight: float | None = None
+    layout: Layout,
+    app: str,
+    nodes: Iterable[str] = (),
+    weight: float | None = None,
+    still_have_it: Callable[[list[str]], Mapping[str, bool]] = lambda _: {},
 ) -> list[str]:
-    """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
+    """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too.
+
+    `still_have_it` asks the nodes from which it has been removed, and leaves out the silent ones.
+    """
     with _editing(layout) as (network, left):
-        _add_application(layout, network, app, nodes or network.nodes, weight)
+        kept = generations.kept(
+            layout, app, still_have_it(generations.nodes_with_note(layout, app))
+        )
+        _add_application(network, app, nodes or network.nodes, weight, kept)
         return _save(layout, network, left)
 
 
@@ -282,13 +292,13 @@ def follow_moves(layout: Layout) -> None:
     """Renumber the exported parts whose hosts were edited by hand, before any process starts."""
     if exists(layout.whereabouts):
         with files.locked(layout.directory):
-            incarnations.renumber(layout, load_network(layout), {})
+            incarnations.renumber(layout, network := load_network(layout), {})
+            generations.never_go_back(layout, network)
 
 
 def follow_addresses(layout: Layout) -> list[str]:
     """After an edit by hand. Returns the nodes whose credentials were rewritten."""
     with files.locked(layout.directory):
-        generations.make_removals_final(layout)
         rewritten = upkeep.follow_addresses(layout, network := load_network(layout))
         if publishing.is_draft(layout, network):
             publishing.publish(layout)
@@ -415,7 +425,7 @@ def _add_processors(network: Network) -> None:
 
 
 def _add_application(
-    layout: Layout, network: Network, app: str, nodes: Iterable[str], weight: float | None
+    network: Network, app: str, nodes: Iterable[str], weight: float | None, kept: Mapping[str, int]
 ) -> None:
     weights = {
         name: node.applications[app].weight
@@ -426,8 +436,7 @@ def _add_application(
     new = network.last_generation + 1
     for node in nodes:
         chosen = weights.get(node, usual) if weight is None else weight
-        kept = generations.kept_generation(layout, node, app)
-        setup.add_application(network, node, app, chosen, new if kept is None else kept)
+        setup.add_application(network, node, app, chosen, kept.get(node, new))
         given = network.nodes[node].applications[app].generation
         network.last_generation = max(network.last_generation, given)
 
@@ -443,12 +452,14 @@ def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
         incarnations.renumber(layout, network, {})  # which records parts that come or go
+        generations.never_go_back(layout, network)
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
 
 
 def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str]:
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
+    generations.renew_revoked(network, before, old)
     vault = issue_secrets(network, os.urandom, old)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)

@@ -33,9 +33,9 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
         else:
             upkeep.follow_addresses(layout, network)
         _check_secrets(layout, network)
-        generations.make_removals_final(layout)
         for host, directory in directories.items():
             _export_secrets(layout, network, host, directory)
+            generations.note_export(layout)
             data = published or layout.network_file.read_bytes()
             files.write(Layout(directory).network_file, data, files.PUBLIC)
 

@@ -6,28 +6,97 @@ orders. That is how its tokens are replaced. A note in the folder has the number
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from entlink.runtime.config import files
+from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import save_network
 from entlink.system.paths import exists
 
 
 class _Note(files.Versioned):
     generation: int
+    is_exported: bool = False
+
+
+class _Given(files.Versioned):
+    """The numbers that the network file has had."""
+
+    last: int = 0
+    present: dict[str, int] = {}  # noqa: RUF012 (msgspec copies defaults)
+    """By `node/application`."""
+
+
+def never_go_back(layout: Layout, network: Network) -> None:
+    """Raise the numbers of a file that was put back. With etcd, its versions see to that."""
+    if layout.is_exported or network.takeover:
+        return
+    known = files.read(layout.generations, _Given) if exists(layout.generations) else _Given()
+    given = _Given(max(known.last, network.last_generation))
+    is_raised, network.last_generation = given.last > network.last_generation, given.last
+    for name, node in network.nodes.items():
+        for app, entry in node.applications.items():
+            if number := max(entry.generation, known.present.get(key := f"{name}/{app}", 0)):
+                is_raised |= number > entry.generation
+                given.present[key] = number
+                node.applications[app] = replace(entry, generation=number)
+    if is_raised:
+        save_network(layout, network)
+    if given != known:
+        files.write_private({layout.generations: given})
+
+
+def renew_revoked(network: Network, before: Network, keyrings: Mapping[str, Keyring]) -> None:
+    """An application that the file has named without a token came by hand, and is a new one."""
+    new = network.last_generation + 1
+    for name in network.nodes.keys() & before.nodes.keys():
+        apps, named = network.nodes[name].applications, before.nodes[name].applications
+        for app in (apps.keys() & named.keys()) - keyrings[name].token_digests.keys():
+            apps[app], network.last_generation = replace(apps[app], generation=new), new
 
 
 def note_removal(layout: Layout, app: str, by_node: Mapping[str, int]) -> None:
     files.write_private({layout.removal_note(node, app): _Note(n) for node, n in by_node.items()})
 
 
-def kept_generation(layout: Layout, node: str, app: str) -> int | None:
-    path = layout.removal_note(node, app)
-    return files.read(path, _Note).generation if exists(path) else None
+def note_export(layout: Layout) -> None:
+    """From now on the removals may take effect where this folder cannot see it."""
+    notes = {path: files.read(path, _Note) for path in layout.removal_notes()}
+    files.write_private(
+        {path: _Note(note.generation, True) for path, note in notes.items() if not note.is_exported}
+    )
+
+
+def nodes_with_note(layout: Layout, app: str) -> list[str]:
+    return [path.parent.name for path in layout.removal_notes() if path.stem == app]
+
+
+def kept(layout: Layout, app: str, still_has_it: Mapping[str, bool]) -> dict[str, int]:
+    """The application's number at each node where its removal has yet to take effect.
+
+    `still_has_it` has the nodes' own answers. A silent node will start with its host's files, which
+    are taken to have the removal once that has been exported, or has reached any node.
+    """
+    has_reached_any, numbers = not all(still_has_it.values()), {}
+    for node in nodes_with_note(layout, app):
+        note = files.read(layout.removal_note(node, app), _Note)
+        if still_has_it.get(node, not (note.is_exported or has_reached_any)):
+            numbers[node] = note.generation
+    return numbers
 
 
 def make_removals_final(layout: Layout) -> None:
-    """Call before the folder's files are reloaded or exported."""
-    files.remove(layout.removal_notes())
+    """Call before the folder's files are reloaded."""
+    with files.locked(layout.directory):
+        files.remove(layout.removal_notes())
+
+
+def drop_used_notes(layout: Layout, network: Network) -> None:
+    """A note is of no more use once its application is back, or its node is gone."""
+    nodes = {path: network.nodes.get(path.parent.name) for path in layout.removal_notes()}
+    files.remove(path for path, node in nodes.items() if not node or path.stem in node.applications)
 
 
 def note_read(layout: Layout, network: Network, node: str) -> None:

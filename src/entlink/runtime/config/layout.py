@@ -90,8 +90,13 @@ class Layout:
     def credential_files(self) -> list[Path]:
         return matching(self.directory, "credentials/*/*.json")
 
+    @property
+    def generations(self) -> Path:
+        """In the first folder: the applications' numbers, in case an earlier file is put back."""
+        return self.directory / "generations.json"
+
     def removal_note(self, node: str, app: str) -> Path:
-        """It exists from an application's removal until that takes effect."""
+        """It exists from an application's removal until that is seen to take effect."""
         return self.directory / "removals" / node / f"{app}.json"
 
     def removal_notes(self, node: str = "*") -> list[Path]:
@@ -144,6 +149,10 @@ class Layout:
     def clean_stop(self, node: str, ledger: Path) -> Path:
         """It exists from a clean stop of the process with that ledger, until its next start."""
         return self.run / f"{node}.{ledger.name}.clean"
+
+    def last_host(self, node: str) -> Path:
+        """It names the host that the node had when it last started from this folder."""
+        return self.run / f"{node}.host"
 
     def lock(self, name: str) -> Path:
         return self.run / f"{name}.lock"

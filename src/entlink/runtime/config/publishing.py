@@ -36,6 +36,22 @@ def is_draft(layout: Layout, network: Network) -> bool:
     return network.takeover is not None and not layout.is_exported
 
 
+def are_hosts_upgraded(network: Network, board: Board) -> bool:
+    """Whether they have all left 0.4.0. Those that are down count only if none runs."""
+    if network.secret_marks:
+        return True
+    notices = board.notices()
+    known = notices.reports.keys() & network.hosts.keys()
+    return all(notices.reports[host].reads_marks for host in known & notices.leased or known)
+
+
+def name_secrets(layout: Layout) -> None:
+    """After an upgrade, add a version with marks, unless that would publish an edit too."""
+    latest = fetch(layout)
+    if latest and not latest.network.secret_marks and load_network(layout) == latest.network:
+        publish(layout)
+
+
 def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | None:
     """Carry the operator's edits over to the latest version, and return that."""
     draft = load_network(layout)
@@ -60,7 +76,9 @@ def publish(layout: Layout, unmoved: Mapping[str, int] | None = None) -> Version
         return version
     except EtcdDown as error:
         known = versions.kept(layout, load_network(layout).revision)
-        if known and _successor(layout, known.network) == known.network:
+        if known and known.network == _successor(
+            layout, known.network, bool(known.network.secret_marks)
+        ):
             return known
         if unmoved:
             raise
@@ -74,13 +92,13 @@ def _try_to_publish(layout: Layout, unmoved: Mapping[str, int]) -> Version | Non
     """Returns None if a host has added a version meanwhile."""
     if latest := fetch(layout):
         incarnations.check_unmoved(latest.network, unmoved)
-    network = _successor(layout, latest.network if latest else None)
+    board = Board(layout, load_network(layout))
+    is_upgraded = latest is None or are_hosts_upgraded(latest.network, board)
+    network = _successor(layout, latest.network if latest else None, is_upgraded)
     if latest and network == latest.network:
         return latest
     head = latest.revision if latest else Revision()
     network.revision = head.next()
-    network.secret_marks = secret_marks.of_all(network, load_keyrings(layout, network))
-    board = Board(layout, load_network(layout))
     if latest and network.incarnations != latest.network.incarnations:
         _carry_holds(network, latest.network, board.notices())
     if not board.append(version := Version.of(network), head):
@@ -119,7 +137,7 @@ def _take_records(network: Network, latest: Network) -> None:
         setattr(network, field, copy.copy(getattr(latest, field)))
 
 
-def _successor(layout: Layout, latest: Network | None) -> Network:
+def _successor(layout: Layout, latest: Network | None, is_upgraded: bool) -> Network:
     """The draft with all that follows from its edits, but for a new revision."""
     network = load_network(layout)
     draft = encode_network(network)
@@ -128,6 +146,8 @@ def _successor(layout: Layout, latest: Network | None) -> Network:
         _number_moves(network, latest, incarnations.parts_that_may_have_run(layout, network))
         incarnations.note_founders(network, latest)
         _date_secrets(network, latest)
+    if not is_upgraded:
+        _drop_generations(network)
     standbys.settle(network)
     check_network(network)
     if encode_network(network) != draft:
@@ -136,6 +156,8 @@ def _successor(layout: Layout, latest: Network | None) -> Network:
     keyrings, keys = load_keyrings(layout, network), hosts_keys.read_keys(layout)
     if not exists(layout.rotation_file):
         network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
+    if is_upgraded:
+        network.secret_marks = secret_marks.of_all(network, keyrings)
     for host, entry in network.hosts.items():
         entry.secrets = versions.fingerprint(network, host, keyrings, keys)
     return network
@@ -171,3 +193,11 @@ def _date_secrets(network: Network, latest: Network) -> None:
             node.applications[app] = msgspec.structs.replace(
                 entry, generation=generation, since=since
             )
+
+
+def _drop_generations(network: Network) -> None:
+    """The orders that 0.4.0 takes all belong to generation 0."""
+    network.last_generation = 0
+    for node in network.nodes.values():
+        for app, entry in node.applications.items():
+            node.applications[app] = msgspec.structs.replace(entry, generation=0)

@@ -18,7 +18,8 @@ from msgspec.structs import replace
 
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
-from entlink.runtime.config import files, hosts_keys
+from entlink.runtime.config import files, hosts_keys, publishing
+from entlink.runtime.config.board import Board
 from entlink.runtime.config.changes import editing
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -67,17 +68,30 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
     if (rotation := load_rotation(layout)) is None:
         if phase != Phase.PREPARE:
             raise NetworkError(f"no rotation is under way: {Phase.PREPARE} comes first")
-        hosts_key = os.urandom(SECRET_BYTES).hex() if network.takeover else ""
-        rotation = SecretRotation(issue_secrets(network, os.urandom), phase, hosts_key)
+        rotation = SecretRotation(issue_secrets(network, os.urandom), phase)
     phases = list(Phase)
     if phases.index(phase) - phases.index(rotation.phase) not in (0, 1):
         raise NetworkError(
             f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
         )
+    if network.takeover and not rotation.hosts_key:
+        rotation.hosts_key = _new_hosts_key(layout, network, phase)
     files.write_private({layout.rotation_file: replace(rotation, phase=phase)})
     if rotation.hosts_key:
         hosts_keys.add_key(layout, rotation.hosts_key.encode())
     return rotation.fresh
+
+
+def _new_hosts_key(layout: Layout, network: Network, phase: Phase) -> str:
+    """Hosts that run 0.4.0 can have only one key, so it comes with the first phase after that."""
+    if not publishing.are_hosts_upgraded(network, Board(layout, network)):
+        return ""
+    if phase == Phase.RETIRE:
+        raise NetworkError(
+            "nothing was retired, as this rotation began before the upgrade, and has yet to "
+            f"replace the hosts' key. Run {Phase.SWITCH} again, and export to every host"
+        )
+    return os.urandom(SECRET_BYTES).hex()
 
 
 def _merged(keyring: Keyring, fresh: Keyring, phase: Phase) -> Keyring:

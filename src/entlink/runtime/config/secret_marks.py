@@ -59,6 +59,21 @@ def complete_parts(network: Network, keyrings: Mapping[str, Keyring]) -> set[str
     }
 
 
+def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, int]:
+    """The parts that lack only the secrets of links and applications added since their export.
+
+    Each comes with the version that added the first of those.
+    """
+    found = {}
+    for part, keyring in needed(network, keyrings).items():
+        dates = [_since(network, key) for key in keyring.shared]
+        dates += [network.nodes[part].applications[app].since for app in keyring.token_digests]
+        later = [since for since in dates if since > keyrings[part].exported_at]
+        if later and len(later) == len(_named(network, part) - _marks_in(keyring)):
+            found[part] = min(later)
+    return found
+
+
 def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:
     """The secrets that a part may run with.
 
@@ -76,13 +91,16 @@ def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:
         return kept or (hmac.digest(_NOBODYS, f"{part} {key}".encode(), "sha256"),)
 
     for key, secrets in usable.shared.items():
-        link = network.links.get(link_of(key))
-        usable.shared[key] = sift(key, secrets, link.since if link else 0)
+        usable.shared[key] = sift(key, secrets, _since(network, key))
     for app, digests in usable.token_digests.items():
         usable.token_digests[app] = sift(app, digests, network.nodes[part].applications[app].since)
     current = (i for i in usable.identities if named and mark(i.certificate.encode()) in named)
     usable.identities = tuple(current) or usable.identities
     return usable
+
+
+def _since(network: Network, key: str) -> int:
+    return link.since if (link := network.links.get(link_of(key))) else 0
 
 
 def _marks_in(keyring: Keyring) -> set[bytes]:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.runtime.config import files, incarnations
+from entlink.runtime.config import files, generations, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import (
     Identity,
@@ -64,6 +64,7 @@ def purge(layout: Layout, network: Network) -> Purged:
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
+    generations.drop_used_notes(layout, network)
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
     for folder in ("", "secrets/", "credentials/*/"):
@@ -116,6 +117,7 @@ def follow_addresses(layout: Layout, network: Network) -> list[str]:
     Returns the nodes whose credentials were rewritten.
     """
     incarnations.renumber(layout, network, incarnations.stays_by_credentials(layout, network))
+    generations.never_go_back(layout, network)
     vault = Vault({}, {})
     for node, entry in network.nodes.items():
         with suppress(NetworkError):  # It is another machine's, or will complain itself.

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
+from pathlib import Path
 
 import msgspec
 
@@ -24,16 +25,24 @@ def keep(layout: Layout, version: Version, network_file: bytes) -> None:
 
 def kept(layout: Layout, revision: Revision) -> Version | None:
     if exists(path := layout.version(revision.number)):
-        version = Version.parse(files.read_bytes(path), path)
+        version = _read(path)
         return version if version.revision == revision else None
     return None
 
 
 def newest(layout: Layout) -> Version:
     """An export can be older than what its host has had since, or newer."""
-    paths = [*layout.versions()[-1:], layout.network_file]
-    found = (Version.parse(files.read_bytes(path), path) for path in paths)
+    found = last_taken_on(layout), _read(layout.network_file)
     return max(found, key=lambda version: version.revision.number)
+
+
+def last_taken_on(layout: Layout) -> Version:
+    """A host that has yet to take one on has only its export."""
+    return _read(max(layout.versions(), default=layout.network_file))
+
+
+def _read(path: Path) -> Version:
+    return Version.parse(files.read_bytes(path), path)
 
 
 def fingerprint(

@@ -65,6 +65,9 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     node_config(network, name, keyring)  # raises if a secret is missing
     with suppress(OSError):  # A reload does this too, and says if it cannot.
         generations.note_read(layout, network, name)
+    if old is None:
+        with suppress(OSError):  # Only the monitor reads it.
+            layout.last_host(name).write_text(entry.host)
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))

@@ -26,6 +26,7 @@ class Custody:
         self.secrets = ""
         """The fingerprint of those that it has."""
         self.lacks: list[str] = []
+        self.awaits: dict[str, int] = {}
         self._file_stamp = -1
         self._has_news = False
         self._secrets_stamps: dict[Path, int] = {}
@@ -92,7 +93,8 @@ class Custody:
 
     def _carry_holds(self, version: Version) -> None:
         """A node's holds go with it, so its former host drops them."""
-        layout, network, before = self._layout, version.network, self.version.network
+        layout, network = self._layout, version.network
+        before = (self.version if self.is_confirmed else versions.last_taken_on(layout)).network
         upkeep.drop_stale_holds(layout, network)
         for node in filter(network.nodes.__contains__, network.parts_on(self._host)):
             if _life_of(network, node) != _life_of(before, node):
@@ -117,6 +119,7 @@ class Custody:
             {*held} if self._has_all_secrets else secret_marks.complete_parts(network, keyrings)
         )
         self.lacks = [part for part in held if part not in complete]
+        self.awaits = secret_marks.first_awaited(network, keyrings) if self.lacks else {}
 
 
 def _life_of(network: Network, node: str) -> tuple[int, int]:

@@ -33,13 +33,24 @@ def current_reports(network: Network, notices: Notices) -> dict[str, HostReport]
     }
 
 
-def unfitness(report: HostReport | None, parts: Iterable[str]) -> str | None:
+def unfitness(
+    network: Network, notices: Notices, report: HostReport | None, parts: Iterable[str]
+) -> str | None:
     """Why a host could not run these parts, by its current report. No part goes to such a host."""
     if report is None:
         return "is down or lacks this version"
-    if any(part in report.lacks for part in parts):
-        return "lacks the secrets"
+    if lacking := {*report.lacks}.intersection(parts):
+        places = network.parts
+        if any(_lacks_more(report, notices.reports.get(places[n].host), n) for n in lacking):
+            return "lacks the secrets"
     return report.disk_trouble or None
+
+
+def _lacks_more(report: HostReport, present: HostReport | None, part: str) -> bool:
+    """A link or an application that the part's present host awaits too loses nothing by a move."""
+    if present is None:
+        return True
+    return report.awaits.get(part, 0) < present.awaits.get(part, present.revision.number + 1)
 
 
 def links_at_stake(network: Network, lapsed: set[str]) -> list[str]:
@@ -66,7 +77,7 @@ def obstacles(network: Network, notices: Notices) -> dict[str, str | None]:
             found[name] = "real hardware cannot move"
         elif not notices.has_seen(part.host):  # Its parts may serve without a warden.
             found[name] = "it has yet to start with etcd"
-        elif why := unfitness(reports.get(standby), [name]):
+        elif why := unfitness(network, notices, reports.get(standby), [name]):
             found[name] = f"the standby {standby} {why}"
         elif part.host not in reports[standby].silent:
             found[name] = f"it still answers the probes of {standby}"
@@ -122,7 +133,7 @@ def may_return(network: Network, notices: Notices, host: str) -> list[str]:
         node
         for node in network.arrivals
         if network.nodes[node].host == host
-        and not unfitness(reports.get(network.way_back(node)), [node])
+        and not unfitness(network, notices, reports.get(network.way_back(node)), [node])
     ]
 
 

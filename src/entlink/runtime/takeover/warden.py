@@ -204,6 +204,8 @@ class Warden:
             run=self._options.run,
             secrets=custody.secrets,
             lacks=custody.lacks,
+            awaits=custody.awaits,
+            reads_marks=True,
             disk_trouble=self._room.trouble,
             holds=custody.holds(),
             missing=missing if witnesses.have_all_answered else [],

@@ -132,6 +132,8 @@ class Report(BaseEvent):
     removed_links: list[LinkReport] = []
     """Those that still have orders, usage, refusals or failures."""
     workers: int = 1
+    applications: list[str] = []
+    """The names of those that it runs with. Only a `fresh` report has them."""
 
 
 class Usage(BaseEvent):

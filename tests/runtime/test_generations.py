@@ -1,0 +1,103 @@
+"""An application keeps its orders until its removal takes effect, and no namesake gets them."""
+
+import shutil
+
+import pytest
+
+from entlink.cli.reload import reload_here
+from entlink.runtime.config import changes
+from entlink.runtime.config.export import export_host
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts.node_settings import read_node_settings
+from entlink.runtime.setup import create_network
+from entlink.runtime.supervisor import Supervisor
+from tests.support.cluster import FAST
+from tests.support.commands import command
+
+HOST = "127.0.0.1"
+
+
+@pytest.fixture
+def layout(tmp_path):
+    return create_network(tmp_path / "net", {("a", "b"): FAST}, {"a": ["alice"], "b": ["alice"]})
+
+
+def generation(layout, app="alice"):
+    return load_network(layout).nodes["b"].applications[app].generation
+
+
+def export(layout):
+    return export_host(layout, HOST, layout.directory.parent / "host")
+
+
+def copy(layout):
+    target = layout.directory.parent / "host"
+    return Layout(shutil.copytree(layout.directory, target, dirs_exist_ok=True))
+
+
+WITHOUT_EFFECT = {
+    "nothing": lambda layout: None,
+    "a failed export": lambda layout: command(layout, "export", "10.9.9.9", layout.directory / "o"),
+    "a refused move": lambda layout: command(layout, "move", "b", "--to", HOST),
+}
+TAKING_EFFECT = {
+    "a reload": reload_here,
+    "an export for a node that is down": export,
+    "the node's start": lambda layout: read_node_settings(layout, "b"),
+}
+
+
+@pytest.mark.parametrize("between", WITHOUT_EFFECT | TAKING_EFFECT)
+def test_an_application_that_is_added_again_is_new_once_its_removal_has_taken_effect(
+    layout, between
+):
+    changes.add_application(layout, "carol")
+    first = generation(layout, "carol")
+    changes.add_application(layout, "carol", weight=2)
+    changes.remove_application(layout, "carol")
+    (WITHOUT_EFFECT | TAKING_EFFECT)[between](layout)
+    assert command(layout, "app", "add", "carol") == 0
+    assert generation(layout, "carol") == first + (between in TAKING_EFFECT)
+    assert not layout.removal_notes()
+
+
+@pytest.mark.parametrize("deploy", [export, copy])
+def test_only_its_hosts_reload_makes_a_removal_final_at_a_running_node(layout, deploy):
+    with Supervisor(host := deploy(layout), HOST) as supervisor:
+        supervisor.wait_ready()
+        for reloads in (False, True):
+            assert command(layout, "app", "remove", "alice") == 0
+            deploy(layout)
+            assert not reloads or command(host, "reload") == 0
+            assert command(layout, "app", "add", "alice") == 0
+            assert generation(layout) == reloads
+
+
+def test_a_removal_that_has_reached_one_node_is_final_at_a_silent_one(layout):
+    changes.remove_application(layout, "alice")
+    changes.add_application(layout, "alice", still_have_it=lambda _: {"a": False})
+    assert generation(layout) == 1
+
+
+@pytest.mark.parametrize("take_on", [reload_here, export, changes.follow_moves])
+def test_an_earlier_file_takes_no_generation_back(layout, take_on):
+    earlier = layout.network_file.read_bytes()
+    changes.remove_application(layout, "alice")
+    reload_here(layout)
+    changes.add_application(layout, "alice")
+    changes.add_application(layout, "carol")
+    layout.network_file.write_bytes(earlier)
+    take_on(layout)
+    assert (generation(layout), load_network(layout).last_generation) == (1, 2)
+    changes.add_application(layout, "carol")
+    assert generation(layout, "carol") == 3
+
+
+def test_an_earlier_file_does_not_bring_a_removed_application_back(layout):
+    earlier = layout.network_file.read_bytes()
+    changes.remove_application(layout, "alice")
+    reload_here(layout)
+    layout.network_file.write_bytes(earlier)
+    changes.add_application(layout, "alice")
+    assert generation(layout) == 1

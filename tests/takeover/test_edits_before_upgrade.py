@@ -1,0 +1,62 @@
+"""A new release's commands publish only what the running hosts can read."""
+
+import pytest
+
+from entlink.runtime.config import changes, publishing
+from entlink.runtime.config.board import Board, HostReport, Version
+from entlink.runtime.config.hosts_keys import read_keys
+from entlink.runtime.config.network import Takeover
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.rotation import Phase, rotate
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.setup import TakeoverPlan, create_network
+from tests.support.cluster import CHAIN, PATIENCE_S
+from tests.support.sites import AN_HOUR, A, B, start_etcd
+
+
+def board_of(layout):
+    return Board(layout, load_network(layout), PATIENCE_S)
+
+
+def start_hosts(layout, **facts):
+    board = board_of(layout)
+    for host in (A, B):
+        board.take_lease(host, HostReport(board.latest().revision, **facts))
+
+
+@pytest.fixture
+def first(tmp_path):
+    """etcd has a version and reports as 0.4.0 writes them."""
+    with start_etcd(tmp_path / "etcd") as etcd:
+        plan = TakeoverPlan(Takeover((etcd.url,), AN_HOUR))
+        layout = create_network(tmp_path / "first", CHAIN, hosts=(A, B), takeover=plan)
+        head = (network := load_network(layout)).revision
+        network.revision, network.secret_marks = head.next(), {}
+        assert board_of(layout).append(Version.of(network), head)
+        start_hosts(layout)
+        yield layout
+
+
+def test_versions_get_their_new_fields_only_after_the_upgrade(first):
+    changes.add_application(first, "carol")
+    for phase in Phase:
+        rotate(first, phase)
+    data = board_of(first).latest().data
+    assert b"carol" in data and len(read_keys(first)) == 1
+    assert not any(field in data for field in (b"generation", b"secret_marks", b"retired_keys"))
+    start_hosts(first, reads_marks=True)
+    publishing.name_secrets(first)
+    assert board_of(first).latest().network.secret_marks.keys() == load_network(first).parts.keys()
+
+
+def test_a_rotation_that_began_before_the_upgrade_replaces_the_hosts_key(first):
+    rotate(first, Phase.PREPARE)
+    rotate(first, Phase.SWITCH)
+    (old,) = read_keys(first)
+    start_hosts(first, reads_marks=True)
+    with pytest.raises(NetworkError, match="Run switch again"):
+        rotate(first, Phase.RETIRE)
+    rotate(first, Phase.SWITCH)
+    rotate(first, Phase.RETIRE)
+    (accepted,) = board_of(first).keys.accepted
+    assert accepted != old
