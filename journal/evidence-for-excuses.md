@@ -26,7 +26,7 @@ The audit also checks the outcomes of stored qubits now, against the memories' o
 
 ## What the stricter audit found
 
-It found [a false cause](bugs/late-order-blames-cpu.md) of refusals. Four of 18,700 seeds also raised `false_fulfilment`, but that was our own mistake.
+It found [a false cause](bugs/late-order-blames-cpu.md) of refusals. Five of 18,700 seeds also raised `false_fulfilment`, but that was our own mistake.
 Each order had truly been fulfilled, and two old disks then offered it to a new client. We had dated that offer by its lost pairs, and there were none.
 
 ## What is left

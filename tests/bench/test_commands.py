@@ -59,6 +59,14 @@ def history(folder, kind):
     return [record for record in read_part(folder / "history.jsonl") if isinstance(record, kind)]
 
 
+def pairs_in(lines):
+    return {
+        (line.prefix, seq)
+        for line in lines
+        for seq in ([line.seq] if isinstance(line, records.Born) else getattr(line, "seqs", ()))
+    }
+
+
 def test_every_fault_action_on_real_processes(tmp_path, capsys):
     faults = [
         Fault(0.6, "kill", "d", 0.2),
@@ -205,7 +213,10 @@ def test_a_replay_across_hosts_survives_the_kill_of_one(tmp_path, capsys):
     assert figures["hosts"] == 2
     assert figures["answer_p50_ms"] > 0 and not any(row["submit_ms"] for row in rows)
     assert figures["clock_error_ms"] > 0
-    assert "pairs_without_truth" not in figures["unverified"]
+    # The kill takes a node and its station at once, so an open order's pairs can be in doubt.
+    in_doubt = pairs_in(lost for lost in history(tmp_path / "whole", records.Lost) if lost.in_doubt)
+    never_made = in_doubt - pairs_in(read_truth(tmp_path / "whole" / "truth.jsonl"))
+    assert figures["unverified"].get("pairs_without_truth", 0) == len(never_made)
     assert {killed.node for killed in history(tmp_path / "whole", records.Killed)} == {"a", "c"}
     faults = history(tmp_path / "whole", records.Fault)
     assert {fault.target for fault in faults if fault.action == "kill"} == {"a", "c"}
