@@ -101,3 +101,14 @@ def test_an_earlier_file_does_not_bring_a_removed_application_back(layout):
     layout.network_file.write_bytes(earlier)
     changes.add_application(layout, "alice")
     assert generation(layout) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="the first folder cannot tell what a silent node has read")
+@pytest.mark.parametrize(("deploy", "reloads"), [(copy, True), (export, False)])
+def test_only_its_hosts_reload_makes_a_removal_final_at_a_silent_node(layout, deploy, reloads):
+    changes.remove_application(layout, "alice")
+    host = deploy(layout)
+    if reloads:
+        reload_here(host)
+    assert command(layout, "app", "add", "alice") == 0
+    assert generation(layout) == reloads
