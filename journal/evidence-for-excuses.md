@@ -29,6 +29,11 @@ The audit also checks the outcomes of stored qubits now, against the memories' o
 It found [a false cause](bugs/late-order-blames-cpu.md) of refusals. Five of 18,700 seeds also raised `false_fulfilment`, but that was our own mistake.
 Each order had truly been fulfilled, and two old disks then offered it to a new client. We had dated that offer by its lost pairs, and there were none.
 
+## What a review found
+
+An independent reader planted six faults that still passed, and three of them had failed in 0.4.0. Mild loss prolonged a restart's excuse, and one spinning node excused its own refusals.
+Measured delays counted although answers were quick, a crashed child passed for a pause, and a stalled link passed for a slow order. Each now has a test.
+
 ## What is left
 
 Loads from 0.4 to 0.9 stay unverified. Chances are tested only for overstatement, as the contract says. The bench's applications do not measure stored qubits, because that would change the workload of every figure.

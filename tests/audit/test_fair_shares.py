@@ -186,6 +186,12 @@ def test_slow_answers_excuse_no_refusal_of_terms_that_a_flood_is_served(terms, a
     assert denied(scenario, admitting(modest=0, flood=0.25), settings=timed, answer_ms=answer_ms)
 
 
+@pytest.mark.parametrize("timed", [r.Timed(0, 80 * MS), r.Timed(0, 0, 3 * MS)])
+def test_a_slow_machine_excuses_nothing_if_answers_are_quick(timed):
+    scenario = poisson({"modest": 1}, Terms("measure", 10, 0.9, 150))
+    assert denied(scenario, admitting(modest=0.2), settings=[timed])
+
+
 def test_answers_that_are_slower_than_a_disk_excuse_no_more_than_it_would():
     assert denied(poisson({"modest": 1}, SENSING), admitting(modest=0.2), answer_ms=100)
 

@@ -100,14 +100,17 @@ def test_a_move_cuts_a_hold_short_only_as_the_successor_starts(run, arrived_ms, 
     assert run.found() == (set() if excused else {"reset_within_hold"})
 
 
-@pytest.mark.parametrize(("cut_until_s", "found"), [(5, set()), (3, {"reset_within_hold"})])
-def test_a_cut_can_hold_up_the_news_of_a_restart(run, cut_until_s, found):
+@pytest.mark.parametrize(
+    ("action", "cut_until_s", "found"),
+    [("cut", 5, set()), ("cut", 3, {"reset_within_hold"}), ("loss", 5, {"reset_within_hold"})],
+)
+def test_a_cut_can_hold_up_the_news_of_a_restart(run, action, cut_until_s, found):
     name = run.submit(SECOND, structs.replace(SENSING, deadline_ms=9000))
     run.store(6 * SECOND, name, 2)
     run.end(6 * SECOND + MS, name)
     run.change(r.HalvesEnded, "a", t=6 * SECOND + MS, by_application=False)
     run.fault("kill", "b", 2, 2.1)
-    run.fault("cut", "a:b", 2, cut_until_s)
+    run.fault(action, "a:b", 2, cut_until_s, 0.02)
     assert run.found() == found
 
 

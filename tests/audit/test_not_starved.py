@@ -149,6 +149,15 @@ def test_doubtful_orders_that_fail_together_are_one_event(
     assert run.found() - {"share_denied"} == found
 
 
+@pytest.mark.parametrize("has_attempted", [False, True])
+def test_a_front_that_gets_nothing_is_slow_only_if_the_link_attempted(run, has_attempted):
+    for pairs in (20, *[1] * 12):
+        terms = structs.replace(KEY, pairs=pairs, deadline_ms=200, confidence=0.5)
+        run.end(SECOND + 195 * MS, run.submit(SECOND, terms, 0.8), "failed", "deadline")
+    run.truth += [r.Attempted(SECOND + 190 * MS, "a:b", (20, 19))] * has_attempted
+    assert ("chances_overstated" in run.found()) != has_attempted
+
+
 def test_a_drought_does_not_explain_failures_after_it(run):
     run.truth.append(r.Attempted(SECOND // 2, "a:b", (20, 8)))
     burst_fails(run, SECOND, (40, 28))

@@ -19,8 +19,8 @@ from entlink.runtime import faults, linux
     [
         pytest.param(8, 1, 1, 20, {(): 0.25}, id="an idle node"),
         pytest.param(2, 1, 1, 20, {(): 1}, id="a quota that is used up"),
-        pytest.param(8, 900, 50, 2000, {(): 0.25, ("a",): 0.95}, id="a busy node"),
-        pytest.param(8, 10, 90, 20, {(): 0.25, ("a",): 0.9}, id="a node on a crowded CPU"),
+        pytest.param(8, 900, 50, 2000, {(): 0.25, ("a",): 0.8}, id="a busy node"),
+        pytest.param(8, 10, 90, 20, {(): 0.25, ("a",): 0.8}, id="a node on a crowded CPU"),
     ],
 )
 def test_the_load(monkeypatch, quota, ran_ms, waited_ms, turns, loads):
@@ -35,10 +35,16 @@ def test_the_load(monkeypatch, quota, ran_ms, waited_ms, turns, loads):
 
 
 @pytest.mark.parametrize(
-    ("is_stopped", "is_scheduled", "paused"), [(1, 0, {"a"}), (1, 1, set()), (0, 0, set())]
+    ("sent", "is_scheduled", "paused"),
+    [
+        (signal.SIGSTOP, 0, {"a"}),
+        (signal.SIGSTOP, 1, set()),
+        (signal.SIGKILL, 0, set()),
+        (0, 0, set()),
+    ],
 )
 def test_a_node_that_is_stopped_from_outside_is_on_record(
-    tmp_path, monkeypatch, is_stopped, is_scheduled, paused
+    tmp_path, monkeypatch, sent, is_scheduled, paused
 ):
     def record(each):
         seen.append(each)
@@ -49,9 +55,9 @@ def test_a_node_that_is_stopped_from_outside_is_on_record(
     seen, schedule = [], [faults.Fault(0, "pause", "a", 3600)] * is_scheduled
     with subprocess.Popen(["sleep", "3600"]) as node:
         try:
-            if is_stopped:
-                node.send_signal(signal.SIGSTOP)
-                os.waitpid(node.pid, os.WUNTRACED)
+            if sent:
+                node.send_signal(sent)
+                os.waitid(os.P_PID, node.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             layout = SimpleNamespace(directory=tmp_path)
             site = SimpleNamespace(layout=layout, pids=lambda: {"a": node.pid})
             watch = Gauge(site, {}, schedule, record, has_all_nodes=False)

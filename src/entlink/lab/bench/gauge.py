@@ -22,6 +22,8 @@ from entlink.runtime.linux import now_ns
 EVERY_S = 1.0
 BLOCK = bytes(4096)
 CHORES, CHORE_STEPS = 6, 333
+MOST_OWN_LOAD = 0.8
+"""One busy part may just be slow, so it leaves a refusal unverified, and excuses none."""
 LONG_WAIT_NS = 300 * US
 """A process that waits less for each of its turns may only be waking an idle CPU."""
 
@@ -92,7 +94,8 @@ class Gauge:
             waited_ns, turns = now.waited_ns - then.waited_ns, now.turns - then.turns
             wanted_ns = now.ran_ns - then.ran_ns + waited_ns
             crowding = waited_ns / wanted_ns if waited_ns > LONG_WAIT_NS * turns > 0 else 0
-            loads[now.part] = max(loads.get(now.part, 0), wanted_ns / span_ns, crowding)
+            load = min(max(wanted_ns / span_ns, crowding), MOST_OWN_LOAD)
+            loads[now.part] = max(loads.get(now.part, 0), load)
             all_waits_ns, all_turns = all_waits_ns + waited_ns, all_turns + turns
             if now.is_stopped:
                 yield from self._pauses_of(now.part, *spell)
@@ -126,13 +129,18 @@ class Gauge:
             for pid in linux.family_of(first):
                 try:
                     counts = Path(f"/proc/{pid}/schedstat").read_bytes().split()
+                    has_run = pid not in earlier or earlier[pid].turns != int(counts[2])
+                    is_stopped = not has_run and _is_stopped(pid)
                 except OSError:  # The process has ended.
                     continue
                 ran_ns, waited_ns, turns = map(int, counts[:3])
-                has_run = pid not in earlier or earlier[pid].turns != turns
-                is_stopped = not has_run and linux.stands_still(pid)
                 sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, is_stopped)
         return sample
+
+
+def _is_stopped(pid: int) -> bool:
+    """A process that has crashed is not."""
+    return b"\nstate:\tt" in Path(f"/proc/{pid}/status").read_bytes().lower()
 
 
 def _time_chore() -> int:

@@ -76,8 +76,8 @@ def upsets_devices(fault: Fault) -> bool:
 
 
 def hides_restart(fault: Fault) -> bool:
-    """Whether it can keep a new run of a node from its neighbours. `Arrived` speaks for a move."""
-    return holds_up_news(fault) and fault.action not in _MOVES_NODE | _STOPS_AN_APPLICATION
+    """Whether it wholly hides a node's new run from the others. `Arrived` speaks for a move."""
+    return hides_hardware(fault) and fault.action not in _MOVES_NODE | {"dark", "drain_link"}
 
 
 def drains_link(fault: Fault) -> bool:

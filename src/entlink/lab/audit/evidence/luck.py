@@ -27,18 +27,26 @@ class Luck:
         )
         return min(tails, default=1.0)
 
+    def attempted(self, start: int, end: int, clocks: Clocks) -> bool:
+        """Whether the yield was seen to rise between these times."""
+        return any(each.rises(start, end, clocks) for each in self._readings.values())
+
 
 class _Readings:
     def __init__(self, origin: int) -> None:
         self._origin = origin
         self.times, self.expected, self.successes = array("q"), array("d"), array("q")
 
+    def _count_by(self, at: int, clocks: Clocks) -> int:
+        return bisect_right(self.times, at, key=lambda t: clocks.earliest(self._origin + t))
+
+    def rises(self, start: int, end: int, clocks: Clocks) -> bool:
+        first, last = self._count_by(start, clocks), self._count_by(end, clocks)
+        return last > first and self.expected[last - 1] > (first and self.expected[first - 1])
+
     def tails(self, start: int, end: int, clocks: Clocks) -> Iterator[float]:
         """`end` falls between two readings, and either will do."""
-        first, last = (
-            bisect_right(self.times, at, key=lambda t: clocks.earliest(self._origin + t))
-            for at in (start, end)
-        )
+        first, last = self._count_by(start, clocks), self._count_by(end, clocks)
         mean, count = (self.expected[first - 1], self.successes[first - 1]) if first else (0, 0)
         for i in range(max(last - 1, first), min(last + 1, len(self.times))):
             yield _at_most(self.successes[i] - count, self.expected[i] - mean)

@@ -7,11 +7,12 @@ from entlink.lab.audit.evidence.clocks import Clocks
 from entlink.lab.audit.evidence.history import History
 from entlink.lab.audit.evidence.links import MS, SECOND
 from entlink.lab.audit.evidence.spells import Interval, Spells
+from entlink.lab.audit.records import Timed
 
 BUSY, FULL = 0.4, 0.9
 """CPUs whose load is under the first have time to spare, and those over the second have none."""
-WAITS_PER_SAVE, MOST_WAITING_NS = 4, 20 * MS
-"""A save and its news wake so many threads. CPUs that delay it for longer are simply full."""
+WAITS_PER_SAVE, SLOWEST_SAVE_NS = 4, 20 * MS
+"""A save and its news wake so many threads. It never gets the blame for more than this."""
 _ALL = "*"
 
 
@@ -20,11 +21,10 @@ class Machines:
 
     def __init__(self, history: History, clocks: Clocks) -> None:
         self.chore_ns = median_high([timed.chore_ns for timed in history.timings] or [0])
-        self._saves_ns: defaultdict[str, list[int]] = defaultdict(list)
+        self._timings: defaultdict[str, list[Timed]] = defaultdict(list)
         for timed in history.timings:
-            save_ns = timed.sync_ns + min(WAITS_PER_SAVE * timed.wait_ns, MOST_WAITING_NS)
             for node in timed.nodes or (_ALL,):
-                self._saves_ns[node].append(save_ns)
+                self._timings[node].append(timed)
         spells: defaultdict[tuple[str, float], list[Interval]] = defaultdict(list)
         for origin, load in history.loads:
             spell = clocks.earliest(origin + load.t), clocks.latest(origin + load.until)
@@ -33,10 +33,16 @@ class Machines:
                     spells[node, level].append(spell)
         self._at_least = {key: Spells(each) for key, each in spells.items()}
 
-    def save_s(self, link: str) -> float:
-        """The usual time of a sync at the slower end, or 0 if none was timed."""
-        ends = (self._saves_ns[node] + self._saves_ns[_ALL] for node in link.split(":"))
-        return max(median(saves_ns or [0]) for saves_ns in ends) / SECOND
+    def save_s(self, link: str, answer_s: float | None) -> float:
+        """The usual time of a sync at the slower end, or 0 if none was timed.
+
+        An acknowledgement includes one, so `answer_s` bounds it. Without any, no wait counts.
+        """
+        waits = 0 if answer_s is None else WAITS_PER_SAVE
+        ends = (self._timings[node] + self._timings[_ALL] for node in link.split(":"))
+        save_ns = max(median([t.sync_ns + waits * t.wait_ns for t in end] or [0]) for end in ends)
+        save_s = min(save_ns, SLOWEST_SAVE_NS) / SECOND
+        return save_s if answer_s is None else min(save_s, answer_s)
 
     def lacked_cpu(self, link: str, at: int, span_ns: int) -> bool | None:
         """Whether an end's CPUs were full within that span of `at`. None if that is unclear."""

@@ -115,7 +115,8 @@ def _has_slow_front(
     first = min((each.story for each in queue), key=lambda story: clocks.latest(story.submitted))
     start = clocks.latest(first.submitted)
     life_ns = clocks.earliest(first.open_until) - start
-    for _, _, front in trials:
+    has_attempted = link.luck.attempted(start, start + life_ns, clocks)
+    for front in (each.story for each in trials if has_attempted or each.story.fulfilled):
         took_ns = clocks.latest(front.open_until) - start
         if clocks.earliest(front.submitted) <= start and took_ns > life_ns / 2:
             rest_ns = sum(work_ns(each.story) for each in queue if each.story is not front)

@@ -94,8 +94,11 @@ def check_fairness(
     """`stories` are all of the link's orders, whatever became of them."""
     claims = [_claim(story, physics, rights, disruptions) for story in stories]
     claims.sort(key=lambda claim: claim.at)
+    answers_s = sorted(claim.answered - claim.at for claim in claims if claim.admitted)
+    quick_s = answers_s[len(answers_s) // 4] if answers_s else None
+    sync_s = disruptions.machines.save_s(link, quick_s)
     groups: defaultdict[tuple[str, int | None], list[_Claim]] = defaultdict(list)
-    for claim in _owed(physics, rights.reserve, claims, disruptions.machines.save_s(link)):
+    for claim in _owed(physics, rights.reserve, claims, sync_s):
         story = claim.story
         reason = story.refusal.reason if story.refusal else None
         if (is_shed := _is_rightly_shed(claim, claims, disruptions)) is None:
