@@ -8,4 +8,6 @@ An independent test of programs cut a client's connection while an X and then a 
 
 Putting the release in the place of the request was the first idea. It lost, because the node may have the request already and refuse it as busy, and may refuse the release too. Nobody would hear of either.
 
+The first form of the fix spread the doubt at once. An independent test of it showed that a later program which was then refused lost its sound qubits. The doubt now spreads only when that program's results come.
+
 **Test.** `test_programs_that_wait_behind_one_that_is_given_up_lose_its_qubits` in tests/client/test_programs.py.

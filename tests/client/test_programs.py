@@ -193,7 +193,7 @@ def test_programs_that_wait_behind_one_that_is_given_up_lose_its_qubits(perfect)
                 async with client.program() as p:
                     return fill(p)
 
-            first, second, third = await run(lambda p: [p.new() for _ in range(3)])
+            first, second, third, spared = await run(lambda p: [p.new() for _ in range(4)])
             perfect.supervisor.pause("a")
             earlier, given_up, *later = [
                 asyncio.create_task(run(fill))
@@ -202,6 +202,7 @@ def test_programs_that_wait_behind_one_that_is_given_up_lose_its_qubits(perfect)
                     lambda p: p.x(first),
                     lambda p: p.cnot(first, second),
                     lambda p: p.cnot(entlink.Qubit(second.name), third),
+                    lambda p: (p.cnot(first, spared), [p.new() for _ in range(50)]),
                 )
             ]
             await asyncio.sleep(0.01)
@@ -210,7 +211,10 @@ def test_programs_that_wait_behind_one_that_is_given_up_lose_its_qubits(perfect)
             perfect.supervisor.resume("a")
             assert await earlier == [0]
             errors = await asyncio.gather(*later, return_exceptions=True)
-            assert [type(error) for error in errors] == [entlink.QubitGone] * 2
+            assert [type(error) for error in errors] == [entlink.QubitGone] * 2 + [
+                entlink.OverLimit
+            ]
+            assert await run(lambda p: p.measure(spared)) == [0]
 
     asyncio.run(play())
 

@@ -167,7 +167,7 @@ def test_a_seed_fixes_a_lone_roles_bits_which_it_can_return_as_an_array(tmp_path
         ("pass", "epr.recv_keep(); conn.flush(False); import time; time.sleep(600)", "has ended"),
         ('Socket("alice", "bob")', 'Socket("bob", "alice").recv()', "for alice, which has ended"),
         ("pass", 'Socket("bob", "alice")', "for alice, which has ended"),
-        ("pass", 'Socket("bob", "carol")', "there is no role 'carol'"),
+        ("pass", 'Socket("bob", "carol")', "for carol, which has ended"),
         ("epr.create_measure()", "epr.recv_keep()", "alice has created a pair for it to measure"),
         ("epr.create_keep()", "epr.recv_measure()", "alice has created a pair for it to keep"),
         ("return object()", "pass", "JSON cannot hold the `object`"),
@@ -193,3 +193,34 @@ def test_inputs_are_read_as_netqasm_writes_them_and_logs_outlive_a_failure(tmp_p
     )
     assert command(tmp_path, "--logs", logs := tmp_path / "logs").returncode == 1
     assert "() 1j" in "".join(path.read_text() for path in logs.iterdir())
+
+
+def test_a_callbacks_flush_follows_what_was_posted_before_it(tmp_path):
+    body = """
+        import threading
+        bits, posted = [], threading.Event()
+        with NetQASMConnection("alice") as conn:
+            qubit = Qubit(conn)
+            measure = lambda: (posted.wait(), bits.append(qubit.measure()), conn.flush())
+            conn.flush(block=False, callback=measure)
+            qubit.X()
+            conn.flush(block=False)
+            posted.set()
+            conn.block()
+        return bits
+    """
+    assert run(write(tmp_path, alice=body))[0]["alice"] == [1]
+
+
+def test_a_careless_application_runs_too(tmp_path):
+    hers = """
+        import enum
+        line, epr = Socket("A", "B"), EPRSocket("b")
+        conn = NetQASMConnection("a", epr_sockets=[epr])
+        bit = epr.create_keep()[0].measure()
+        conn.flush(block=False, callback=lambda: line.send("made"))
+        return bit, enum.Flag("Kind", "ONE").ONE
+    """
+    his = one_by_one("b", ["a"], "recv", 1, "max_qubits=255", first='Socket("B", "A").recv()')
+    results, _ = run(write(tmp_path, a=hers, b=his, c="pass"), "--node=c=b", "--timeout=20")
+    assert results["a"] == [*results["b"]["a"], "Kind.ONE"]

@@ -64,6 +64,7 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         if self._worker is None:
             self._worker = Thread(target=self._run_posted, daemon=True)
             self._worker.start()
+            self._role.unfinished.add(self.block)
         self._posted.put(run)
 
     def flush(self, block: bool = True, callback: Callback | None = None) -> None:
@@ -72,19 +73,27 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
             self.block()
 
     def block(self) -> None:
-        """Wait for the subroutines that were flushed without blocking. A callback cannot."""
-        if (worker := self._worker) and worker is not current_thread():
+        """Wait for the subroutines that were flushed without blocking."""
+        if (worker := self._worker) is current_thread():  # A callback must run them itself.
+            while not self._posted.empty():
+                self._run_next()
+        elif worker:
             self._posted.join()
             self._posted.put(None)
             worker.join()
             self._worker = None
+            self._role.unfinished.discard(self.block)
+
+    def _run_next(self) -> bool:
+        if run := self._posted.get():
+            run()
+        self._posted.task_done()
+        return run is not None
 
     def _run_posted(self) -> None:
         try:
-            while run := self._posted.get():
-                run()
-                self._posted.task_done()
-            self._posted.task_done()
+            while self._run_next():
+                pass
         except BaseException as error:
             NetqasmConnection.fail(self._role.name, error)
 

@@ -2,7 +2,9 @@
 
 import dataclasses
 import math
+from collections import UserString
 from collections.abc import Collection, Mapping
+from enum import Flag
 from typing import Any
 
 import numpy
@@ -31,7 +33,7 @@ def plain(value: Any) -> Any:
         if len(members := {str(key): plain(each) for key, each in value.items()}) < len(value):
             raise ApplicationError("its result has two keys that are the same text in JSON")
         return members
-    if isinstance(value, Collection):
+    if isinstance(value, Collection) and not isinstance(value, Flag | UserString):
         return [plain(each) for each in value]
     if (text := str(value)).endswith(f"{id(value):#x}>"):  # That is only its address.
         raise ApplicationError(f"JSON cannot hold the `{type(value).__name__}` in its result")

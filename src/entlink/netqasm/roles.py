@@ -1,6 +1,7 @@
 """What the runner keeps for each role of an application."""
 
 from collections import defaultdict, deque
+from collections.abc import Callable
 from contextlib import suppress
 from threading import Lock
 from typing import Any
@@ -42,6 +43,8 @@ class NetqasmRole:
         self.untaken: dict[SocketKey, int] = defaultdict(int)
         """This counts the halves that have arrived for it to keep, or are being made."""
         self.awaited: set[SocketKey] = set()
+        self.unfinished: set[Callable[[], None]] = set()
+        """Each waits for the subroutines that one of its connections has posted."""
         self.has_ended = False
         self.receiving = Lock()
         """Held while an order is placed, so that `receive` returns that order."""
@@ -52,7 +55,8 @@ class NetqasmRole:
         """Whether one more half may be made for it to keep, on this socket."""
         if key in self.awaited and not self.untaken[key]:
             return True
-        spare = self.room - self.max_qubits
+        # A `max_qubits` that the processor could not exceed says nothing of what the role needs.
+        spare = self.room - self.max_qubits if self.max_qubits < self.room else self.room // 2
         return self.untaken[key] < MAX_WAITING and sum(self.untaken.values()) < spare
 
     def release_left_over(self) -> None:

@@ -38,7 +38,10 @@ def run(application: Application, source: PairSource, logs: Path) -> dict[str, A
         inputs = application.inputs[role]
         try:
             config = AppConfig(role, role, mains[role], log_config, inputs)
-            ended.put((role, plain(mains[role](app_config=config, **inputs)), None))
+            result = mains[role](app_config=config, **inputs)
+            for finish in [*source.role(role).unfinished]:
+                finish()
+            ended.put((role, plain(result), None))
         except BaseException as error:
             fail(role, error)
         source.end(source.role(role))
@@ -69,7 +72,7 @@ def _install(source: PairSource, fail: Callable[[str, BaseException], None]) -> 
     external: Any = importlib.import_module("netqasm.sdk.external")
     external.NetQASMConnection, external.get_qubit_state = NetqasmConnection, get_qubit_state
     DebugConnection.node_ids = {role.name: role.number for role in source.roles}
-    ThreadSocket._SOCKET_HUB = SocketHub(source.role)
+    ThreadSocket._SOCKET_HUB = SocketHub(source.roles)
     NetqasmConnection.source, NetqasmConnection.fail = source, fail
 
 

@@ -17,9 +17,9 @@ class SocketHub(_SocketHub):
     _CONNECT_SLEEP_TIME = _RECV_SLEEP_TIME = 0.001
     """The sockets poll. At their own 0.1 s, qubits would decay between messages."""
 
-    def __init__(self, role_named: Callable[[str], NetqasmRole]) -> None:
+    def __init__(self, roles: list[NetqasmRole]) -> None:
         super().__init__()
-        self._role_named = role_named
+        self._roles = {role.name: role for role in roles}
 
     def recv(self, socket: Any, block: bool = True, timeout: float | None = None) -> Any:
         return self._wait(partial(super().recv, socket, block), socket, timeout)
@@ -30,10 +30,16 @@ class SocketHub(_SocketHub):
     def _wait(self, within: Callable[[float], Any], socket: Any, timeout: float | None) -> Any:
         if timeout is not None:
             return within(timeout)
-        far = self._role_named(socket.remote_app_name)
+        far = socket.remote_app_name
         while True:
-            had_ended = far.has_ended
+            had_ended = self._has_ended(far)
             with suppress(TimeoutError):
                 return within(_LOOK_EVERY_S)
             if had_ended:
-                raise ApplicationError(f"it waits on a socket for {far.name}, which has ended")
+                raise ApplicationError(f"it waits on a socket for {far}, which has ended")
+
+    def _has_ended(self, name: str) -> bool:
+        """A socket's name need not be a role's, and any other role may then be behind it."""
+        if role := self._roles.get(name):
+            return role.has_ended
+        return sum(not role.has_ended for role in self._roles.values()) <= 1

@@ -41,8 +41,8 @@ class BaseClient(ABC):
         self._leftover_legs: list[Leg] = []
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
-        self._programs: list[Callable[[set[str]], None]] = []
-        """For each unanswered program in order, this tells it the names of qubits that are gone."""
+        self._qubits_in_doubt: dict[int, set[str]] = {}
+        """By an unanswered program's `ref`, the qubits of earlier ones that were given up."""
         self._waiters: dict[object, list[Callable[[], object]]] = {}
         """By subject, what wakes each call that waits for news of it."""
 

@@ -50,8 +50,6 @@ class BaseProgram(Generic[T]):
         self._handles: dict[Qubit, None] = {}
         self._outputs: dict[int, list[Any]] = {}
         """It has the list that gets an operation's result, by the operation's place."""
-        self._spoilt: set[int] = set()
-        """These are the places of operations that follow one which may not have been done."""
         self._is_open = self._was_opened = False
 
     def move(self, pair: StoredPair, *, phi_plus: bool = False) -> Qubit:
@@ -155,48 +153,43 @@ class BaseProgram(Generic[T]):
         if len(listed) > MAX_OPERATIONS:  # It might not even fit in a line.
             raise OverLimit(f"a program has at most {MAX_OPERATIONS} operations", "operations")
         ref = client.session.ask(wire.RunProgram, now_ns(), operations=listed)
-        client._programs.append(self._spoil)
+        in_doubt = {qubit.name for qubit in self._handles if qubit._is_in_doubt}
+        client._qubits_in_doubt[ref] = in_doubt
         try:
-            in_doubt = {qubit.name for qubit in self._handles if qubit._is_in_doubt}
             answer = yield from answer_to(client, ref, wire.ProgramResults)
-            if in_doubt:
-                self._give_up(in_doubt)
         except (InvalidRequest, NodeBusy, Denied):
             raise
         except BaseException:
-            self._give_up({qubit.name for qubit in self._handles})
+            self._give_up({qubit.name for qubit in self._handles}, ref)
             raise
         finally:
-            client._programs.remove(self._spoil)
+            del client._qubits_in_doubt[ref]
         gone: dict[str, None] = {}
         for place, (operation, answered) in enumerate(zip(listed, answer.results, strict=True)):
-            result = None if place in self._spoilt else answered
+            if is_spoilt := not in_doubt.isdisjoint(qubits_of(operation)):
+                in_doubt.update(qubits_of(operation))  # It counts as skipped, as at the node.
+            result = None if is_spoilt else answered
             if isinstance(result, list):
                 self._outputs[place] += [[complex(*entry) for entry in row] for row in result]
             elif isinstance(operation, operations.MeasureQubit):
                 self._outputs[place].append(result)
             if result is None and not isinstance(operation, operations.ReleaseQubit):
                 gone |= dict.fromkeys(qubits_of(operation))
+        if spoilt := in_doubt.intersection(gone):
+            self._give_up(spoilt, ref)
         if gone:
             raise QubitGone([*gone])
 
-    def _give_up(self, names: set[str]) -> None:
+    def _give_up(self, names: set[str], ref: int) -> None:
         """Nobody knows what was done to these qubits, so they are gone from this program on."""
-        programs = self._client._programs
-        for spoil in programs[programs.index(self._spoil) :]:
-            spoil(names)
+        for qubit in self._handles:
+            qubit._is_in_doubt |= qubit.name in names
+        for later, in_doubt in self._client._qubits_in_doubt.items():
+            if later > ref:
+                in_doubt |= names
         releases = [operations.ReleaseQubit(name) for name in sorted(names)[:MAX_OPERATIONS]]
         with suppress(EntlinkError):
             self._client.session.ask(wire.RunProgram, now_ns(), operations=releases)
-
-    def _spoil(self, gone: set[str]) -> None:
-        """An operation on a qubit that is gone counts as skipped, and its others join `gone`."""
-        for place, operation in enumerate(self._operations):
-            if not gone.isdisjoint(names := qubits_of(operation)):
-                gone.update(names)
-                self._spoilt.add(place)
-        for qubit in self._handles:
-            qubit._is_in_doubt |= qubit.name in gone
 
 
 class Program(BaseProgram[None]):
