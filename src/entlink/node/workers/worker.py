@@ -312,7 +312,7 @@ class _Client:
             Node.client_data(home, self.number, data, now)
         else:
             assert self.opening is not None
-            self.lanes[worker] = lane = home.streams.dial(worker)
+            self.lanes[worker] = lane = home.streams.dial(worker, self.number)
             home._lanes[lane] = self, worker
             self._unsent[lane] = _encode(self.opening) + b"\n" + data
 
