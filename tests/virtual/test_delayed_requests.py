@@ -18,8 +18,10 @@ def running(cluster, app, name):
     return client
 
 
-def take_over(client, order):
-    return client.line("resume", order=order.name, peer="a", through=0, take_over=True, claim=1)
+def take_over(client, order, through=0):
+    return client.line(
+        "resume", order=order.name, peer="a", through=through, take_over=True, claim=1
+    )
 
 
 def reader_of(cluster, order):
@@ -52,6 +54,47 @@ def test_a_late_take_over_leaves_the_order_with_the_later_client(workers, ends, 
     assert told == [(None, True)] * (then == "waits")
     if then != "hangs_up":
         assert first.answer_to(take_over(first, order))["holding"]
+
+
+@ANY_NODE
+def test_a_take_over_loses_to_one_that_was_made_early_in_its_long_delay(workers):
+    cluster = node_of(workers)
+    order = acknowledged(cluster, HUB, "a", key(4000))
+    first = running(cluster, "app", "first")
+    late = take_over(first, order)
+    second = running(cluster, "app", "second")
+    assert second.answer_to(take_over(second, order))["holding"]
+    cluster.run(1)
+    assert not first.answer_to(late).get("holding")
+    assert reader_of(cluster, order) == "second"
+    assert first.answer_to(take_over(first, order))["holding"]
+
+
+@ANY_NODE
+@pytest.mark.parametrize("lets_go", [False, True])
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_sync_saves_the_cursor_of_a_waiting_take_over_or_says_so(workers, lets_go, is_read):
+    cluster = node_of(workers)
+    order = acknowledged(cluster, HUB, "a", key(4000))
+    second = running(cluster, "app", "second")
+    second.write(take_over(second, order))
+    cluster.run_until(lambda: second.of_type("measured_pairs"))
+    block = second.of_type("measured_pairs")[0]
+    saved = block["position"] + len(block["seqs"])
+    if not is_read:
+        second.close()
+    third = RawClient(cluster, HUB, "app", "third")
+    cluster.run(0.01)
+    lines = take_over(third, order, saved)
+    lines += third.line("let_go", order=order.name, peer="a") * lets_go
+    answer = third.answer_to(lines + third.line("sync", ref=1))
+    assert (answer["type"], answer.get("behind", [])) == ("ok", ["a"] * is_read)
+    last = running(cluster, "app", "last")
+    last.write(take_over(last, order))
+    cluster.run_until(lambda: last.of_type("measured_pairs"))
+    assert last.of_type("measured_pairs")[0]["position"] == (
+        block["position"] if is_read else saved
+    )
 
 
 @ANY_NODE

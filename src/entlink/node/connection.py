@@ -146,6 +146,11 @@ class ClientConnection(metaclass=Slotted):
         """When the client made the request, at the latest."""
         return min(self.clock.local_after(request.now), now)
 
+    def made_from(self, request: Request, now: int) -> int:
+        """As `made_by`, but with the longest delay that the same readings of its clock can mean."""
+        drift, delay_ns = self.clock.drift, now - self.made_by(request, now)
+        return now - int(delay_ns * (1 + drift) / (1 - 2 * drift))
+
     def has_room_for(self, old_pairs: int, now: int) -> bool:
         """A backlog goes in parts, each once a `pong` has shown that the last was read."""
         if self.backlog_sent < MAX_BACKLOG_SENT:

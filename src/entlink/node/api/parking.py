@@ -291,6 +291,14 @@ class Parking:
                 )
                 yield end, name, list(filter(_outlasts_its_client, own))
 
+    def take_overs_of(self, connection: ClientConnection, end: End, name: str) -> list[_Request]:
+        """The connection's waiting take-overs of the order, if they acknowledge any pairs."""
+        waiting = self.orders[end].by_order.get(name, ()) if end in self.orders else ()
+        own = (each.request for each in waiting if each.connection is connection)
+        return [
+            each for each in own if type(each) is client.Resume and each.take_over and each.through
+        ]
+
     def forget(self, connection: ClientConnection) -> list[tuple[End, str]]:
         """Keep only the connection's last words. Returns the orders that it was asking about."""
         awaited = []

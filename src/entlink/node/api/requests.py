@@ -92,8 +92,20 @@ class Requests:
             link.claims.hung_up(connection, now)
 
     def _sync(self, connection: ClientConnection, request: client.Sync, now: int) -> None:
+        for end, name, _ in list(self._parking.last_words_of(connection)):
+            self._save_cursors(self._links.by_peer[end.config.peer], name, connection, now)
         behind = self._save_last_words(connection, now) | connection.awaited_links
         self._syncs.add(connection, request.ref, behind)
+
+    def _save_cursors(
+        self, link: ServedLink, name: str, connection: ClientConnection, now: int
+    ) -> None:
+        """A waiting take-over acknowledges pairs too. Save that, or have `sync` name the link."""
+        if take_overs := self._parking.take_overs_of(connection, link.end, name):
+            order = link.end.book.open.get(name)
+            if order is None or not self._save_early(link, order, connection, take_overs, now):
+                self._syncs.note_dropped(connection, [link.end.config.peer])
+            self._links.stirred[link] = None
 
     def _save_last_words(self, connection: ClientConnection, now: int) -> set[str]:
         """Parked requests wait in memory while the peer is away, and a restart would lose them.
@@ -221,6 +233,8 @@ class Requests:
     ) -> None:
         """A client that has since come back says what still holds."""
         link = self._links.to(request.peer)
+        if link and self._parking.orders:
+            self._save_cursors(link, request.order, connection, now)
         order = self._find(link, connection, request, now, arrived or now)
         is_latest = self._clients.find(connection.app, connection.client) in (None, connection)
         if link and order and is_latest:
@@ -251,7 +265,8 @@ class Requests:
             if is_guess and self._parking.await_pong(*asked, arrived, now):
                 return
             link.restate(order, request.deadline, connection.clock, now)
-        claim = Claim(connection, request, connection.made_by(request, arrived))
+        made = connection.made_from(request, arrived), connection.made_by(request, arrived)
+        claim = Claim(connection, request, *made)
         link.claims.resume(order, claim, now)
 
     def _find(

@@ -17,8 +17,7 @@ class Syncs:
 
     def note_dropped(self, connection: ClientConnection, peers: Iterable[str]) -> None:
         """A dropped `ack` may have been for a link to these peers, so `sync` must name them."""
-        if connection not in self._dropped:
-            self._dropped[connection] = set(peers)
+        self._dropped.setdefault(connection, set()).update(peers)
 
     def add(self, connection: ClientConnection, ref: int, behind: set[str]) -> None:
         if connection in self._syncing or connection in self._next:

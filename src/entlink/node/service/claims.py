@@ -26,8 +26,9 @@ from entlink.wire.records import RECEIVER, REQUESTER
 class Claim:
     connection: ClientConnection
     request: Resume
+    made_from: int
     made_by: int
-    """When the client made it, at the latest."""
+    """The client made it between these times, as far as its clock shows."""
     place: Seating = Seating.WAIT
     is_wanted: bool = True
     """If this is false, the client has let go, but the lead may yet make it the holder."""
@@ -76,7 +77,7 @@ class Claims:
             return
         if (request.if_abandoned or request.take_over) and not (is_repeat or connection.closed):
             found = self._holders.status(order, now)
-            if seat.is_overtaken(claim.client, claim.made_by, order, found) or (
+            if seat.is_overtaken(claim.client, claim.made_from, claim.made_by, order, found) or (
                 request.if_abandoned
                 and not seat.may_be_replaced(claim.client, request.gone, order, found)
             ):

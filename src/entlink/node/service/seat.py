@@ -126,10 +126,16 @@ def may_have_later_client(client: str, order: LinkOrder) -> bool:
     return bool(has_seen_successor or order.claimed_at) and order.seat.client != client
 
 
-def is_overtaken(client: str, made_by: int, order: LinkOrder, status: Status) -> bool:
-    """Whether another client has the order, by a take-over that was made after this client's."""
+def is_overtaken(
+    client: str, made_from: int, made_by: int, order: LinkOrder, status: Status
+) -> bool:
+    """Whether another client has the order, by a take-over that was made after this client's.
+
+    If a delay leaves that in doubt, a client that is connected keeps the order.
+    """
+    made = made_from if status.attended else made_by
     is_wanted = status.attended or (status.state == "running" and not order.is_released)
-    return is_wanted and made_by < order.claimed_at and order.seat.client != client
+    return is_wanted and made < order.claimed_at and order.seat.client != client
 
 
 def is_abandoned(client: str, gone: str, order: LinkOrder, status: Status) -> bool:
