@@ -1,15 +1,18 @@
 """What the qlink adapter answers when its node is busy or late, or pairs are void."""
 
 import asyncio
+import dataclasses
 from types import SimpleNamespace
 
 import pytest
 import qlink_interface as qlink
+from msgspec.structs import replace
 
-from entlink import Lost, NodeBusy, Z
+from entlink import Lost, NodeBusy, Refused, Z
 from entlink.client.blocks import MeasuredBlock, StoredBlock
 from entlink.client.order import Outcome
 from entlink.client.qlink import QlinkAdapter
+from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.time import MS
 from tests.client.test_qlink import COMMON, NODES, flatten
 from tests.support.scripted_node import OWN, PREFIX, lost_run, seqs
@@ -63,6 +66,23 @@ class StandIn:
         return asyncio.run(flatten(QlinkAdapter(self, NODES).create(request)))
 
 
+class PoorLink(StandIn):
+    """It takes 10 ms to refuse an order whose pairs must last over `life_ms`."""
+
+    def __init__(self, life_ms, reason=Reason.HOPELESS):
+        super().__init__((replace(STORED, decay_ms=1e6), ()))
+        self.life_ms, self.reason, self.placed = life_ms, reason, {}
+
+    async def create(self, peer, receiver, terms, *, id, **_):
+        self.placed[id] = terms.use_within_ms, terms.deadline_ms
+        if (terms.use_within_ms or 0) > self.life_ms:
+            self.now += 10 * MS
+            if isinstance(self.reason, Cause):
+                raise Refused(id, Quote(0.0, Reason.OVERLOADED, cause=self.reason))
+            raise Refused(id, Quote(0.0, self.reason))
+        return await super().create(peer, receiver, terms)
+
+
 def measured(position, count):
     zeros = [0] * count
     head = OWN, position, PREFIX, seqs(position, count), zeros, 0, False, True
@@ -75,6 +95,27 @@ def test_a_busy_node_is_asked_again_and_the_wait_counts_against_the_goodness(mon
     assert response.measurement_outcome == 1
     assert response.goodness == next(iter(STORED)).fidelity_at(20 * MS) < 0.92
     assert client.terms.use_within_ms
+
+
+@pytest.mark.parametrize(
+    ("life_ms", "reason", "max_ms", "placed", "code"),
+    [
+        (1, Reason.HOPELESS, 100, [(5, 100), (2, 90), (1, 80)], None),
+        (-1, Reason.FIDELITY_UNREACHABLE, 50, [(5, 50), (2, 40), (1, 30), (None, 20)], "UNSUPP"),
+        (1, Reason.HOPELESS, 20, [(5, 20), (2, 10)], "NOTIME"),
+        (2, Cause.DELAY, 100, [(5, 100), (2, 90)], None),
+        (1, Cause.QUEUE, 100, [(5, 100)], "NOTIME"),
+        (1, Reason.NOT_ACCEPTING, 100, [(5, 100)], "REJECTED"),
+    ],
+)
+def test_poor_memories_are_asked_for_less_within_the_same_deadline(
+    monkeypatch, life_ms, reason, max_ms, placed, code
+):
+    client = PoorLink(life_ms, reason)
+    request = dataclasses.replace(FROM_STORED, max_time=max_ms, time_unit=1)
+    (response,) = client.responses(request, monkeypatch)
+    assert [*client.placed.values()] == placed
+    assert getattr(response, "error_code", None) is (code and qlink.ErrorCode[code])
 
 
 @pytest.mark.parametrize("refusals", [0, 1000])

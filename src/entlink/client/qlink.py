@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any
 
 import qlink_interface as qlink  # type: ignore[import-untyped, import-not-found, unused-ignore]
+from msgspec.structs import replace
 
 from entlink.client.aio import AsyncClient, AsyncOrder
 from entlink.client.blocks import Block, MeasuredBlock, MeasuredPair, StoredBlock, StoredPair
@@ -21,7 +22,7 @@ from entlink.client.errors import InvalidRequest, NodeBusy, NodeUnreachable, Ref
 from entlink.client.qlink_bases import BasisChoice, draw, names_of
 from entlink.model.limits import WINDOW
 from entlink.model.names import MAX_ORDER_ID, origin_of
-from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Lost, Reason, Terms
+from entlink.model.orders import MAX_DEADLINE_MS, MIN_DEADLINE_MS, Cause, Lost, Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.runs import Runs
 from entlink.model.time import MS, SECOND
@@ -29,8 +30,11 @@ from entlink.system.clock import now_ns
 
 MAX_HANDLES = 4_096
 """Qubits whose handles can still be claimed: far more than a node can hold at once."""
-MEASURE_WITHIN_MS = 5
-"""Stored pairs that an adapter is to measure must keep the minimum fidelity for so long."""
+MEASURE_WITHIN_MS = 5, 2, 1, 0
+"""Stored pairs that an adapter is to measure must keep the minimum fidelity for so long.
+
+The first time that the link can give applies.
+"""
 
 _MS_PER_TIME_UNIT = {0: 1e-3, 1: 1.0, 2: 1e3}
 _ERROR_CODES: dict[Reason | None, str] = {
@@ -86,9 +90,9 @@ class QlinkAdapter:
 
     async def create(self, request: Any) -> Responses:
         """The responses to a create request. It has succeeded if they end with no `ResError`."""
-        create_id, peer = secrets.randbits(63), self._node_name(request.remote_node_id)
+        peer, purpose = self._node_name(request.remote_node_id), request.purpose_id
         origin = self._numbers[self._client.credential.node]
-        order_id = f"qlink:{request.purpose_id}:{create_id}"
+        create_id, suffix = secrets.randbits(63), ""
         streams, answer_type = False, None
         if isinstance(request, qlink.ReqRemoteStatePrep):
             answer_type = qlink.ResRemoteStatePrep
@@ -96,31 +100,35 @@ class QlinkAdapter:
             answer_type, remote = qlink.ResMeasureDirectly, _choice(request, "remote")
             if not (streams := remote == self._receiver_choice):
                 remote.bases()  # This raises for bad numbers.
-                order_id += f".{remote.pack()}"
+                suffix = f".{remote.pack()}"
         if (
             not (answer_type or isinstance(request, qlink.ReqCreateAndKeep))
-            or len(order_id) > MAX_ORDER_ID
+            or len(_order_id(purpose, 2**63, suffix)) > MAX_ORDER_ID
         ):
             yield [_error(create_id, origin, "UNSUPP")]
             return
-        if (
-            0
-            < (terms := self._terms(request, streams, bool(answer_type))).deadline_ms
-            < MIN_DEADLINE_MS
-        ):
+        if 0 < (terms := self._terms(request, streams)).deadline_ms < MIN_DEADLINE_MS:
             yield [_error(create_id, origin, "NOTIME")]
             return
         bases = (_choice(request, "local") if answer_type else BasisChoice()).bases()
-        try:
-            order = await self._client.create(
-                peer, self._remote_app, terms, bases=[*bases.values()], id=order_id
-            )
-        except (Refused, Unanswered) as error:
-            yield [_error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))]
-            return
-        async for responses in self._responses(
-            order, request.purpose_id, create_id, bases, answer_type
-        ):
+        margins = MEASURE_WITHIN_MS if answer_type and not streams else (0,)
+        began, deadline_ms = now_ns(), terms.deadline_ms
+        for use_ms in dict.fromkeys(min(each, self._hold_ms) for each in margins):
+            terms = replace(terms, use_within_ms=use_ms or None)
+            order_id = _order_id(purpose, create_id, suffix)
+            try:
+                order = await self._client.create(
+                    peer, self._remote_app, terms, bases=[*bases.values()], id=order_id
+                )
+                break
+            except (Refused, Unanswered) as error:
+                terms = replace(terms, deadline_ms=deadline_ms - (now_ns() - began) // MS)
+                has_time = terms.deadline_ms >= MIN_DEADLINE_MS
+                if not (use_ms and has_time and _may_be_for_decay(error)):
+                    yield [_error(create_id, origin, _ERROR_CODES.get(error.reason, "OTHER"))]
+                    return
+                create_id = secrets.randbits(63)  # A refusal can use up its ID.
+        async for responses in self._responses(order, purpose, create_id, bases, answer_type):
             yield responses
 
     async def put(self, request: Any) -> None:
@@ -162,15 +170,14 @@ class QlinkAdapter:
             raise InvalidRequest(f"there is no unclaimed qubit {logical_qubit_id}")
         return self._handles.pop(logical_qubit_id)
 
-    def _terms(self, request: Any, streams: bool, is_measured: bool) -> Terms:
+    def _terms(self, request: Any, streams: bool) -> Terms:
         if request.time_unit not in _MS_PER_TIME_UNIT:
             raise InvalidRequest(f"time_unit must be 0, 1 or 2, not {request.time_unit}")
         deadline_ms = request.max_time * _MS_PER_TIME_UNIT[request.time_unit] or MAX_DEADLINE_MS
         asked = request.number, request.minimum_fidelity, min(deadline_ms, MAX_DEADLINE_MS)
         if streams:
             return Terms("measure", *asked)
-        use_ms = min(MEASURE_WITHIN_MS, self._hold_ms) if is_measured else None
-        return Terms("keep", *asked, bool(request.atomic), self._hold_ms, use_within_ms=use_ms)
+        return Terms("keep", *asked, bool(request.atomic), self._hold_ms)
 
     async def _responses(
         self,
@@ -348,6 +355,16 @@ def _ids_in(run: Lost, blocks: Sequence[Block]) -> list[str]:
     near = (block for block in blocks if block.position < run.end and run.position < block.end)
     placed = (each for block in near for each in enumerate(block.ids, block.position))
     return [pair for position, pair in placed if run.position <= position < run.end]
+
+
+def _may_be_for_decay(error: Refused | Unanswered) -> bool:
+    """Whether the link may admit the order if its pairs need not last as long."""
+    grounds = Reason.FIDELITY_UNREACHABLE, Reason.HOPELESS, Cause.DELAY, Cause.NOISY
+    return isinstance(error, Refused) and (error.cause or error.reason) in grounds
+
+
+def _order_id(purpose: int, create_id: int, suffix: str) -> str:
+    return f"qlink:{purpose}:{create_id}{suffix}"
 
 
 def _error(create_id: int, origin: int, code: str) -> Any:
