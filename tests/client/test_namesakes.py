@@ -1,6 +1,7 @@
 """An ID is free again after the retention time. What is said of its last order spares the next."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink import Client, Terms
 from entlink.client import events
@@ -72,6 +73,29 @@ def test_an_old_object_is_not_looked_up_as_the_next_order():
 def test_nor_does_it_cancel_that_order():
     question, _ = called(questions.cancel, wire.Ok)
     assert (question.peer, question.opened) == ("b", OLD)
+
+
+def cancel_sent(script, order):
+    client = Client(script.session.credential)
+    client._session = script.session
+    next(questions.cancel(client, order))
+    return script.sent()[-1]
+
+
+def test_an_object_names_the_same_link_at_the_other_end():
+    near, far = Script(), Script()
+    far.session.credential = replace(far.session.credential, node="b")
+    order = BaseOrder(Reader(near.session, offered(near, MEASURE, OLD), auto_ack=False), None)
+    question = cancel_sent(far, order)
+    assert (question.peer, question.opened) == ("a", OLD)
+
+
+def test_a_name_is_tied_to_a_link_only_while_its_order_is_open():
+    script = Script()
+    offered(script, MEASURE, OLD)
+    assert cancel_sent(script, INCOMING).peer == "b"
+    script.say(wire.Ended(INCOMING, "failed", Reason.CANCELLED))
+    assert cancel_sent(script, INCOMING).peer is None
 
 
 def test_the_cancel_of_a_detached_order_waits_for_a_connection():

@@ -64,6 +64,8 @@ def cancel(client: BaseClient, /, order: str | BaseOrder[Any]) -> Steps[NotFound
     session, (name, peer, opened) = client.session, _identify(client, order)
     if (held := session.open_order(name)) and held.holding and opened in (0, held.opened):
         session.cancel(held, now_ns())
+    if not (held or opened):
+        peer = None  # It would confine the cancel to a link that the name may have left.
     ok = yield from ask(client, wire.Cancel, wire.Ok, order=name, peer=peer, opened=opened)
     return NotFound(name, ok.asked) if ok.unknown else None
 
@@ -105,6 +107,8 @@ def drain(
 def _identify(client: BaseClient, order: str | BaseOrder[Any]) -> tuple[str, str | None, int]:
     """The name, peer and `opened`. An object means one order, and a name whichever has it now."""
     if isinstance(order, BaseOrder):
-        return order.name, order.peer, order._order.opened
+        is_other_end = order.peer == client.credential.node
+        peer = order._reader.session.credential.node if is_other_end else order.peer
+        return order.name, peer, order._order.opened
     name = client.session.name_of(order)
     return name, client.session.peer_of(name), 0
