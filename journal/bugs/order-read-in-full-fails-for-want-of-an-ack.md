@@ -6,10 +6,10 @@
 
 **Cause.** The loop waited for the outcome, and the outcome for the acknowledgement.
 
-**Fix.** A loop that has had the full number of good pairs ends once nothing has been acknowledged for a second. It can be entered again, for pairs that replace later losses.
+**What failed.** A loop that had the full number of pairs was made to end after a second with no acknowledgement. That [broke slow savers](slow-saver-loses-its-order.md), and was undone. The client cannot tell a reader that will acknowledge after its loop from one whose other thread is still saving, and the second needs the loop for any replacements.
 
-**Not chosen.** Fulfilling the order without the acknowledgement would break the promise that a lost disk's pairs are made up. Ending the loop at once would make a reader that saves in another thread miss such replacements.
+**Not chosen.** Fulfilling the order without the acknowledgement would break the promise that a lost disk's pairs are made up. A new line could tell the client that the other end has saved every pair, but two readers that both acknowledge after their loops would still wait for each other. That was not tried.
 
-**What is left.** A reader whose other thread takes over a second for its last save must now loop again too. And an order with so many lost runs that some are settled still waits, since the client cannot count its good pairs.
+**Where it stands.** The behaviour is that of 0.4.0, so the script still shows it. The outcome is true, and the reader has every pair. The manual had a gap: it now says that the loop waits for the last acknowledgement, and how a reader that saves in batches knows a block that may be the last. A copy of the script that follows that rule holds.
 
-**Test.** tests/client/test_late_readers.py.
+**Test.** `test_a_loop_waits_for_a_slow_saver_and_gets_the_replacements` in tests/client/test_late_readers.py holds the loop to the manual. A strict expected failure beside it shows the wait.

@@ -7,9 +7,9 @@ import pytest
 from entlink import Terms
 from entlink.cli.printer import Printer
 from entlink.client import standing
-from entlink.client.reader import LAST_SAVE_NS, BaseOrder, Reader
+from entlink.client.reader import BaseOrder, Reader
 from entlink.model.orders import Reason
-from entlink.model.time import MS, NEVER
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import INCOMING, MEASURE, Script, lost, lost_run, measured
 
@@ -33,6 +33,18 @@ def test_lost_sets_wait_to_be_read_and_hold_the_link_back(then):
     assert (ack.through, ack.lost, ack.settled) == (limit + 10, (lost_run(0, limit + 10),), limit)
 
 
+def test_unread_sets_are_acknowledged_once_the_last_period_is_past():
+    script, count = Script(), standing.MAX_UNREAD_SETS + 10
+    script.incoming(STANDING)
+    script.say(wire.Period(INCOMING, 0, 100))
+    script.say(*(lost(INCOMING, position, 1) for position in range(count)))
+    script.sent()
+    script.wait((STANDING.periods - 1) * STANDING.period_ns)
+    assert script.sent() == []
+    script.wait(3 * STANDING.period_ns)
+    assert [line.through for line in script.sent()] == [count]
+
+
 def test_a_replaced_receiver_is_in_doubt_about_the_periods_that_follow(capfd):
     script = Script()
     order = script.incoming(STANDING)
@@ -52,38 +64,28 @@ def test_a_replaced_receiver_that_gives_up_leaves_the_order_to_its_successor():
     assert script.sent() == []
 
 
-def reading_on(script, monkeypatch, pairs):
-    """A reader that has had so many pairs and acknowledged none, and its call for more."""
+def test_a_loop_waits_for_a_slow_saver_and_gets_the_replacements(monkeypatch):
+    script = Script()
     monkeypatch.setattr("entlink.client.reader.now_ns", lambda: script.now)
     reader = Reader(script.session, script.incoming(MEASURE), auto_ack=False)
-    script.say(measured(INCOMING, 0, pairs))
+    script.say(measured(INCOMING, 0, MEASURE.pairs))
     assert list(reader.next_block()) == []
-    return reader, reader.next_block()
-
-
-UNCOUNTED = pytest.mark.xfail(strict=True, reason="a client does not count its settled losses")
-
-
-@pytest.mark.parametrize("settled", [0, pytest.param(1, marks=UNCOUNTED)])
-def test_a_loop_ends_if_only_its_own_acknowledgement_is_missing(monkeypatch, settled):
-    script = Script()
-    _, steps = reading_on(script, monkeypatch, MEASURE.pairs + settled)
-    script.say(wire.Void(INCOMING, (lost_run(0, 1),) * settled, settled))
-    assert next(steps)[1] == script.now + LAST_SAVE_NS
-    script.wait(LAST_SAVE_NS)
+    steps = reader.next_block()
+    assert next(steps)[1] == NEVER
+    script.wait(5 * SECOND)
+    assert next(steps)[1] == NEVER
+    script.say(wire.Void(INCOMING, (lost_run(0, 1),)), measured(INCOMING, MEASURE.pairs, 1))
     with pytest.raises(StopIteration) as ending:
         next(steps)
-    assert ending.value.value is None
+    assert ending.value.value.position == MEASURE.pairs
 
 
-@pytest.mark.parametrize("why", ["pairs are due", "one is void", "another thread saves"])
-def test_any_other_loop_waits_for_the_outcome(monkeypatch, why):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loop ends only with the outcome")
+def test_a_loop_ends_if_only_its_own_acknowledgement_is_missing(monkeypatch):
     script = Script()
-    reader, steps = reading_on(script, monkeypatch, MEASURE.pairs - (why == "pairs are due"))
-    next(steps)
-    if why == "one is void":
-        script.say(wire.Void(INCOMING, (lost_run(0, 1),)))
-    elif why == "another thread saves":
-        reader.acknowledge(None)
-    script.wait(LAST_SAVE_NS)
-    assert next(steps)[1] == NEVER
+    monkeypatch.setattr("entlink.client.reader.now_ns", lambda: script.now)
+    reader = Reader(script.session, script.incoming(MEASURE), auto_ack=False)
+    saved_there = wire.Status(INCOMING, "running", acknowledged=(MEASURE.pairs, 0), reading=True)
+    script.say(measured(INCOMING, 0, MEASURE.pairs), saved_there)
+    list(reader.next_block())
+    assert next(reader.next_block(), None) is None

@@ -113,6 +113,15 @@ def test_a_request_that_may_repeat_an_id_has_no_outcome_without_an_answer(script
     assert script.sent()[-1].submitted == order.submitted_ns
 
 
+def test_closing_withdraws_an_unanswered_repeat_and_spares_the_earlier_order(script):
+    order = script.session.place("b", "bob", MEASURE, script.now, id="1", may_repeat=True)
+    script.sent()
+    script.session.close(script.now)
+    assert script.outcomes() == [] and len(script.told(events.OrderUnanswered)) == 1
+    (verdict,) = (line for line in script.sent() if hasattr(line, "order"))
+    assert verdict.submitted == order.submitted_ns
+
+
 def test_pairs_that_come_after_the_loop_has_ended_are_not_acknowledged(script, reading):
     reader = reading(script.acknowledged(MEASURE))
     script.wait(SECOND)

@@ -10,7 +10,7 @@ from entlink.client.stages import FORFEITED, IN_THE_WAY, KEPT, RESUMING, Unsaved
 from entlink.model.limits import SHORT_HOLD_NS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.runs import Runs, count_between, union
+from entlink.model.runs import Runs
 from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as wire
 
@@ -49,15 +49,6 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
         """Whether the order has pairs that would be voided if the nodes never heard so."""
         is_ours = self.opened and self.stage is not RESUMING and self.declined is None
         return bool(is_ours and self.stream.acknowledged and self.may_be_voided)
-
-    @property
-    def awaits_acknowledgement(self) -> bool:
-        """Whether the application is known to have the full number, and has yet to save some."""
-        stream = self.stream
-        if stream.acknowledged == stream.reported or stream.settled:
-            return False
-        spoilt = count_between(union(stream.lost, self.void), 0, stream.reported)
-        return stream.reported - spoilt >= self.terms.pairs
 
     # Pairs and voids
 

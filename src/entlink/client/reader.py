@@ -19,14 +19,8 @@ from entlink.client.session import Session
 from entlink.client.stream import Cursor
 from entlink.model.orders import Lost, Terms
 from entlink.model.physics import Basis
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER
 from entlink.system.clock import now_ns
-
-LAST_SAVE_NS = SECOND
-"""A loop that has had every measured pair waits so long for another thread to acknowledge them.
-
-It then ends ahead of the outcome, which needs that acknowledgement, so that its own thread can.
-"""
 
 T = TypeVar("T")
 B = TypeVar("B", bound=Block, covariant=True)
@@ -66,17 +60,11 @@ class Reader(Generic[B]):
         if self._late:
             self._given = self._late[0].end
             return cast(B, self._late.pop(0))
-        self._finished &= order.is_over
-        acknowledged, ends_at = -1, NEVER
         while not order.has_blocks or (block := self.session.take(order, now_ns())) is None:
-            if not order.awaits_acknowledgement:
-                acknowledged, ends_at = -1, NEVER
-            elif acknowledged < order.stream.acknowledged:
-                acknowledged, ends_at = order.stream.acknowledged, now_ns() + LAST_SAVE_NS
-            if order.outcome or (ends_at < NEVER and now_ns() >= ends_at):
+            if order.outcome:
                 self._finished = True
                 return None
-            yield order, min(self.wait()[1], ends_at)
+            yield self.wait()
         self._given = block.end
         return cast(B, block)
 

@@ -80,6 +80,10 @@ class StandingOrder(LiveOrder, eq=False):
     def _periods(self) -> int:
         return (self.stream.terms and self.stream.terms.periods) or 0
 
+    @property
+    def _expects_sets(self) -> bool:
+        return self.stream.periods_past < self._periods and not (self.is_over or self.detached)
+
     def resume_from(self, cursor: Cursor, if_gone: str | None, report_gap: bool, now: int) -> None:
         self.stream.skip_periods(cursor.period or 0)
         if self._clock and cursor.clock == self._clock:
@@ -96,7 +100,6 @@ class StandingOrder(LiveOrder, eq=False):
             self._send_ack(max(stream.acknowledged - 1, 0), now)
         self._catch_up(now)
         self._report_losses(now)
-        self._send_ack(self._withheld_from, now)
         self.voids.block_given(stream.reported)
         if self._unread or stream.periods_given == stream.periods_told:
             return super().take(now)
@@ -168,6 +171,7 @@ class StandingOrder(LiveOrder, eq=False):
             until = self._timed_period + 1 + (now - self._missed_at) // self.terms.period_ns
         if not (self.is_over or self._request):
             self._report_missed(until, now)
+        self._send_ack(self._withheld_from, now)
 
     def _report_missed(self, until: int, now: int) -> None:
         stream = self.stream
@@ -182,7 +186,7 @@ class StandingOrder(LiveOrder, eq=False):
     def _send_ack(self, known_through: int, now: int) -> None:
         """It is sent in every period, so it leaves out the runs that the node already has."""
         stream, known_through = self.stream, min(known_through, self._withheld_from)
-        if len(self._unread) > MAX_UNREAD_SETS and not (self.is_over or self.detached):
+        if len(self._unread) > MAX_UNREAD_SETS and self._expects_sets:
             self._withheld_from = known_through
         elif stream.acknowledged > known_through:
             self.active_at, self._withheld_from = now, NEVER
