@@ -67,13 +67,16 @@ class Record:
 
 
 async def sense(client: entlink.AsyncClient, record: Record) -> None:
-    while True:
-        group = await client.receive_group()
+    async def note(group: entlink.Group) -> None:
         if (await client.group_outcome(group)).fulfilled:
             record.received.add((group.name, group.round, group.blocks[0].ids[0]))
         else:
             record.void.add((group.name, group.round))
         client.release(group.blocks[0])
+
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            tasks.create_task(note(await client.receive_group(provisional=True)))
 
 
 async def read(client: entlink.AsyncClient, order: entlink.AsyncOrder[Any]) -> None:

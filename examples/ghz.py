@@ -51,8 +51,9 @@ async def join(hub: entlink.AsyncClient, group: entlink.Group) -> list[list[int]
 
 
 async def sense(sensor: entlink.AsyncClient, axes: list[str]) -> list[int | None]:
+    """The one hub orders one group at a time, so a sensor can wait for each outcome."""
     while True:
-        group = await sensor.receive_group()
+        group = await sensor.receive_group(provisional=True)
         bits = await sensor.measure(group.blocks[0], [BASES[axis] for axis in axes])
         if (await sensor.group_outcome(group)).fulfilled:
             return bits

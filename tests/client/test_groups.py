@@ -79,6 +79,38 @@ def test_a_sensor_that_has_stopped_waiting_fails_the_group_and_the_other_hears_s
     assert str(ending.result()) == "failed: unmatched"
 
 
+def failed_group(hub):
+    with pytest.raises(entlink.GroupFailed):
+        once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS))
+
+
+@pytest.mark.parametrize("way", ["trusts", "asks", "releases", "provisional"])
+def test_a_sensor_that_trusts_a_void_set_is_told_by_its_next_call(clients, way):
+    hub, (_, sensor) = clients
+    with ThreadPoolExecutor() as pool:
+        ordering = pool.submit(failed_group, hub)
+        group = sensor.receive_group(timeout_s=PATIENCE_S, provisional=way == "provisional")
+        (sensor.release if way == "releases" else sensor.measure)(group.blocks[0])
+        ordering.result()
+    if way == "asks":
+        assert not sensor.group_outcome(group).fulfilled
+    if way == "trusts":
+        with pytest.raises(entlink.InvalidRequest, match=r"is void.*group_outcome"):
+            sensor.receive_group(timeout_s=PATIENCE_S)
+    with pytest.raises(entlink.NoOrder):
+        sensor.receive_group(timeout_s=0.2)
+
+
+@pytest.mark.xfail(reason="only a next call tells", raises=pytest.fail.Exception, strict=True)
+def test_a_sensor_that_trusts_its_last_set_is_told_that_it_is_void(clients):
+    hub, (_, sensor) = clients
+    with ThreadPoolExecutor() as pool, pytest.raises(entlink.InvalidRequest):
+        ordering = pool.submit(failed_group, hub)
+        sensor.measure(sensor.receive_group(timeout_s=PATIENCE_S).blocks[0])
+        ordering.result()
+        sensor.close()
+
+
 def test_the_asyncio_client_frees_a_group_whose_task_is_cancelled(cluster):
     async def main():
         async with AsyncExitStack() as stack:

@@ -39,6 +39,8 @@ class BaseClient(ABC):
         self._incoming = Inbox()
         self._accepting = self._receives_groups = False
         self._leftover_legs: list[Leg] = []
+        self._trusted_legs: dict[frozenset[str], Leg] = {}
+        """By its pairs, each received set that the application takes to count."""
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
         self._qubits_in_doubt: dict[int, set[str]] = {}
@@ -62,6 +64,8 @@ class BaseClient(ABC):
             ids = [] if pairs.lost else pairs.ids
         else:
             ids = [pair.id for pair in self._own_pairs(pairs) if not pair.lost]
+        if self._trusted_legs:
+            self._trusted_legs.pop(frozenset(ids), None)
         self._act(lambda: self.session.release(ids, now_ns()))
 
     def _use(self, connection: Connection) -> None:

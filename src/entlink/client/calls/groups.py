@@ -57,18 +57,24 @@ def create_group(
             yield from _news_of_any(client, subjects, until)
 
 
-def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> Steps[Group]:
+def receive_group(
+    client: BaseClient, /, *, timeout_s: float | None = None, provisional: bool = False
+) -> Steps[Group]:
     """This end's set of the next round that a hub chooses. Other rounds' sets are given up.
 
-    The round can still fail, which `group_outcome` tells. Raises `NoOrder` after `timeout_s`. From
-    the first call on, `receive` passes over groups' legs.
+    The round can still fail, which `group_outcome` tells. Unless the set is `provisional`, a later
+    call raises `InvalidRequest` if the application has missed that. Raises `NoOrder` after
+    `timeout_s`. From the first call on, `receive` passes over groups' legs.
     """
     session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     client._receives_groups = True
     while True:
+        _report_a_void_set(client._trusted_legs)
         while leg := next_chosen(client._incoming):
-            client._unless_returned(partial(_release, leg))
+            client._unless_returned(partial(_release, client, leg))
             if group := hand_over(session, [leg], None, now_ns()):
+                if not provisional:
+                    client._trusted_legs[frozenset(group.blocks[0].ids)] = leg
                 return group
         session.ensure_open()
         legs = [order for order in client._incoming if isinstance(order, Leg)]
@@ -76,7 +82,7 @@ def receive_group(client: BaseClient, /, *, timeout_s: float | None = None) -> S
             raise InvalidRequest("no order can come in: call `accept` first")
         if now_ns() >= give_up_at:
             raise NoOrder(f"no group came in {timeout_s} s")
-        yield from _news_of_any(client, [client, *legs], give_up_at)
+        yield from _news_of_any(client, [client, *legs, *client._trusted_legs.values()], give_up_at)
 
 
 def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
@@ -84,6 +90,7 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
     if not isinstance(group, Group):
         raise InvalidRequest(f"expected a group, not a {type(group).__name__}")
     name = group.blocks[0].order
+    client._trusted_legs.pop(frozenset(group.blocks[0].ids), None)
     if leg := client.session.known_order(name):
         while leg.outcome is None:
             client.session.ensure_open()
@@ -99,7 +106,18 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
         yield from pause(client, ASK_AGAIN_S)
 
 
-def _release(leg: Leg) -> None:
+def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:
+    for pairs, leg in list(trusted.items()):
+        if leg.outcome and trusted.pop(pairs, None) and not leg.outcome.fulfilled:
+            raise InvalidRequest(
+                f"the set of {leg.name} is void, as its round did not count ({leg.outcome}): pass "
+                "`provisional=True`, and keep a set's results only if `group_outcome` is fulfilled"
+            )
+
+
+def _release(client: BaseClient, leg: Leg) -> None:
+    if leg.block:
+        client._trusted_legs.pop(frozenset(leg.block.ids), None)
     leg.release(now_ns())
 
 
