@@ -82,7 +82,8 @@ class Application:
             case events.OrderRefused():
                 write("refused", reason=event.quote.reason)
             case events.OrderEnded(outcome=outcome):
-                write("outcome", state=outcome.state, reason=outcome.reason)
+                chosen = getattr(order, "is_chosen", False)
+                write("outcome", state=outcome.state, reason=outcome.reason, chosen=chosen)
             case events.PairsVoided():
                 write("void", positions=[*event.positions], in_doubt=event.in_doubt)
             case events.PairsReported(block=block):
@@ -99,7 +100,7 @@ class Application:
         client = self.clients[node]
         while True:
             if self.app == "group":
-                group = await client.receive_group()
+                group = await client.receive_group(provisional=True)
                 self.note_return(node, group.blocks)
                 self.spawn(self.use_group(node, group))
             else:

@@ -170,12 +170,14 @@ class Judge:
         for call in self.all["call"]:
             name, hub = call["name"], call["node"]
             self.on_time("G1 a group ends in time", call, call["asked"] + call["deadline_ms"] * MS)
+            only_chosen = self.are_chosen(views[name], hub, call["pairs"])
             if call["result"] != "Group":
-                self.expect("G2 no group, no fulfilled leg", not fulfilled[name], call)
+                holds = only_chosen and not fulfilled[name]
+                self.expect("G2 no group, only void chosen sets", holds, call)
                 continue
             whole = next(view for view in views[name] if view["node"] == hub)
             others = [v for v in views[name] if v is not whole and v["round"] == whole["round"]]
-            holds = sorted(view["node"] for view in others) == sorted(peers(hub))
+            holds = only_chosen and sorted(view["node"] for view in others) == sorted(peers(hub))
             holds &= {k: v for view in others for k, v in view["sets"].items()} == whole["sets"]
             holds &= all(view["round"] <= whole["round"] for view in views[name])
             holds &= {*map(len, whole["sets"].values())} == {call["pairs"]}
@@ -183,6 +185,20 @@ class Judge:
             self.expect("G4 only its legs are fulfilled", fulfilled[name] == {*whole["sets"]}, name)
             for pair in itertools.chain(*whole["sets"].values()):
                 self.good("G5 good until it says", pair, whole["until"], call["min_fidelity"])
+
+    def are_chosen(self, views: list[dict], hub: str, pairs: int) -> bool:
+        """Whether each end got a round only once, after it was whole, and if the hub chose it."""
+        for view in views:
+            for number in range(len(peers(hub))):
+                leg = self.orders.get(f"{view['name']}.{view['round']}-{number}")
+                if not (leg and any(each["chosen"] for each in leg[hub, "outcome"])):
+                    return False
+                made = [
+                    self.truth.pairs.get(id) for each in leg[hub, "pairs"] for id in each["ids"]
+                ]
+                if len(made) != pairs or any(true and true.born > view["t"] for true in made):
+                    return False
+        return len({(view["node"], view["round"]) for view in views}) == len(views)
 
     def waits(self) -> None:
         for swap in self.all["old_disk"]:

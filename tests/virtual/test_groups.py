@@ -11,16 +11,20 @@ from msgspec.structs import replace
 from entlink.client.errors import GroupFailed, Refused, Unanswered
 from entlink.client.groups import rounds
 from entlink.client.groups.handing import Group
+from entlink.client.leg import Leg
 from entlink.lab.audit import records
 from entlink.lab.audit.promises.chances import tail
 from entlink.lab.audit.report import Doubt
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.timing import Span, Timing
 from entlink.link.ration import Ration
 from entlink.model.orders import Cause, Quote, Reason, Terms, group_of
 from entlink.model.time import MS
+from entlink.node.service.choices import Choices
+from entlink.wire.records import REQUESTER
 from tests.support.defects import wrap
 from tests.support.groups import (
     chances,
@@ -96,7 +100,7 @@ def beside_floods(apps, terms, seed):
     [(["app"], 8, 600, 20, 4), (["app"], 1, 200, 100, 1), (["app", "key"], 4, 200, 30, 1)],
 )
 def test_floods_of_groups_hardly_affect_a_modest_application(apps, pairs, deadline_ms, least, runs):
-    """The flood of large sets gets so few groups that one run's count is mostly luck."""
+    """The first run must pass the bar by itself, and all runs on average."""
     counts = []
     for seed in range(3, 3 + runs):
         served, floods = beside_floods(apps, group_terms(pairs, deadline_ms), seed)
@@ -105,7 +109,55 @@ def test_floods_of_groups_hardly_affect_a_modest_application(apps, pairs, deadli
         for results in floods:
             refusals = Counter((r.reason, r.cause) for r in results if isinstance(r, Refused))
             assert refusals["over_share", "share"] > 0.9 * refusals.total()
+    assert counts[0] > least
     assert sum(counts) > least * runs and min(counts) > 0.8 * least
+
+
+@pytest.mark.xfail(reason="a third of all lives get 20 or less", raises=AssertionError, strict=True)
+def test_a_flood_of_large_groups_gets_over_20_in_every_life():
+    for seed in range(3, 27):
+        _, (results,) = beside_floods(["app"], group_terms(8, 600), seed)
+        assert successes(results) > 20
+
+
+@pytest.mark.parametrize("links", [1, 2])
+@pytest.mark.parametrize("blames_others", [False, True])
+def test_the_audit_finds_a_hubs_node_that_withholds_chosen_sets(links, blames_others, monkeypatch):
+    def send_again(original, choices, order, *more):
+        is_withheld = order.side == REQUESTER and sum(group_of(order.name).encode()) % 2
+        return is_withheld or original(choices, order, *more)
+
+    wrap(monkeypatch, Choices, "_send_again", send_again)
+    if blames_others:
+        monkeypatch.setattr(
+            Leg, "_has_waited_for_other_legs", lambda leg, why: why and leg.is_complete
+        )
+    cluster, peers = star(links, seed=1)
+    run_groups(cluster, peers, group_terms(1, 70), 5, pause_s=0.05)
+    reasons = {outcome.reason for outcome in recorded(cluster, records.Outcome, "h")}
+    assert ("unmatched" in reasons) == blames_others
+    cluster.finish()
+    assert "chances_overstated" in {violation.kind for violation in cluster.audit().violations}
+
+
+OWN_LINK_ONLY = pytest.mark.xfail(
+    reason="a leg allows only for its own link's trip", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("one_way_ns", [MS // 10, pytest.param(20 * MS, marks=OWN_LINK_ONLY)])
+def test_a_slow_sets_chance_allows_for_a_far_sensor_on_another_link(one_way_ns, monkeypatch):
+    def accept(original, node, client):
+        if (stream := original(node, client)) and node.name == "c":
+            stream._latency = Span(one_way_ns, one_way_ns)
+        return stream
+
+    wrap(monkeypatch, NodeProcess, "accept", accept)
+    wide = {"qubits": 128, "emitters": 20, "decay_ms": 60_000}
+    links = [link("a", "h", success_prob=2e-4, **wide), link("c", "h", success_prob=2e-3, **wide)]
+    cluster, terms = Cluster(links, seed=1), replace(group_terms(64, 215, 0.2), min_fidelity=0.8)
+    cluster.run(3)
+    assert_true_chances(run_groups(cluster, ["a", "c"], terms, 60, pause_s=0.3))
 
 
 def test_groups_can_follow_each_other_on_links_that_nobody_else_wants():

@@ -25,6 +25,7 @@ class Leg(LiveOrder, eq=False):
     is_complete: bool = False
     """Whether the holder knows that the receiving application has the set."""
     _has_had_set: bool = False
+    _has_had_chosen_set: bool = False
     _is_dismissed: bool = False
 
     @property
@@ -72,13 +73,14 @@ class Leg(LiveOrder, eq=False):
         if not (type(message) is wire.StoredPairs and message.chosen):
             super().receive(message, now)
         elif (pairs := self.waiting_set) and _are_the_same(pairs, message):
-            self.is_chosen, self.stream.waiting[0] = True, message
-            self.stream.expires_at = message.deliver_by
+            self.is_chosen = self._has_had_chosen_set = True
+            self.stream.waiting[0], self.stream.expires_at = message, message.deliver_by
             self._announce_pairs(now)
 
     def _has_waited_for_other_legs(self, reason: Reason | None) -> bool:
         if self.is_chosen:
-            return self.is_complete and reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
+            was_ready = self.is_complete and self._has_had_chosen_set
+            return was_ready and reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         return self.holding and self._has_had_set and reason is Reason.DEADLINE
 
     def _announce_pairs(self, now: int) -> None:

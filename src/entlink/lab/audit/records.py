@@ -289,6 +289,12 @@ class Cancelled(_AboutOrder):
     """The application asked to cancel."""
 
 
+class Chosen(_AboutOrder):
+    """The hub chose this leg's round. With `confirmed`, its node has sent the set again."""
+
+    confirmed: bool = False
+
+
 class Outcome(_AboutOrder):
     """At either end. An order that got no answer fails too. Only a receiver sees `unconfirmed`."""
 
@@ -309,7 +315,7 @@ class LookedUp(_AboutOrder):
 Batch = Stored | Measured | Lost
 OrderRecord = (
     Submitted | Refused | Acknowledged | Incoming | Stored | Measured | Lost | Void | Released
-    | Cursor | Resumed | Cancelled | Outcome | LookedUp | Missed | Read
+    | Cursor | Resumed | Cancelled | Outcome | LookedUp | Missed | Read | Chosen
 )  # fmt: skip
 HistoryRecord = (
     Header | RunStarted | RunEnded | Fault | ClockSample | Started | Killed | Frozen | NotReading

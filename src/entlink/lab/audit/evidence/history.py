@@ -80,6 +80,7 @@ class History:
             records.Read: self._read,
             records.Resumed: self._resumed,
             records.Cancelled: self._cancelled,
+            records.Chosen: self._chosen,
             records.Outcome: self._outcome,
             records.LookedUp: self._looked_up,
         }
@@ -230,6 +231,11 @@ class History:
         story = self._story(record.order)
         if story.cancelled_at is None:
             story.cancelled_at = self._origin + record.t
+
+    def _chosen(self, record: records.Chosen) -> None:
+        story = self._story(record.order)
+        story.was_chosen = True
+        story.was_confirmed |= record.confirmed
 
     def _outcome(self, record: records.Outcome) -> None:
         _, end = self._end(record)

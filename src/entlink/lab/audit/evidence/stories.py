@@ -140,6 +140,9 @@ class Story(Struct, gc=False):
     counter_offers: tuple[Offer, ...] = ()
     cancelled_at: int | None = None
     lookups: tuple[Lookup, ...] = ()
+    was_chosen: bool = False
+    was_confirmed: bool = False
+    """Whether a leg's set came to the hub again, after the hub had chosen its round."""
 
     shared: int = 0
     """How many pairs both applications have. Set by the comparison of the two ends."""
@@ -158,6 +161,9 @@ class Story(Struct, gc=False):
     def was_served(self) -> bool:
         """Whether the link did its part. A group's leg can then still lack the other legs."""
         if self.verdict and self.verdict.reason == "unmatched" and (terms := self.terms):
+            if self.was_chosen:
+                taken = len(self.receiver.handed()) if self.receiver else 0
+                return self.was_confirmed and taken >= terms.pairs
             return terms.round is not None and len(self.requester.reported) >= terms.pairs
         return self.fulfilled
 
