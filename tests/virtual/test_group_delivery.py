@@ -117,6 +117,19 @@ def test_only_the_holder_can_choose_a_round():
     assert not cluster.app("a").notebook.received
 
 
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_holder_that_takes_its_set_at_once_has_chosen_the_round(workers, monkeypatch):
+    monkeypatch.setattr("entlink.lab.virtual.player._awaits_its_round", lambda _: False)
+    monkeypatch.setattr("entlink.lab.virtual.player._is_for_a_group", lambda o: not o.is_requester)
+    cluster, peers = star(2, seed=1, timing=Timing(workers=workers))
+    hub, terms = cluster.app("h"), group_terms(1, 500, fresh=True, start_ms=20, round=0)
+    terms = replace(terms, min_fidelity=0.3, hold_ms=500)
+    legs = [hub.order(peer, terms, id=f"g.{peer}") for peer in peers]
+    cluster.run(0.2)
+    assert all(hub.session.known_order(leg.name).is_complete for leg in legs)
+    assert all(cluster.app(peer).notebook.received for peer in peers)
+
+
 def acknowledged_on_arrival(patch):
     def announce(original, leg, now):
         original(leg, now)

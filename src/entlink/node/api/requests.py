@@ -219,6 +219,8 @@ class Requests:
         else:
             link = link_for(self._links, connection, request)
         if (order := self._find(link, connection, request, now, arrived or now)) and link:
+            if order.record.ticket.terms.round is not None and not request.lost:
+                link.choices.taken(order, connection, request, now)
             link.progress.acknowledge(order, connection, request, now)
 
     def _verdict(

@@ -21,7 +21,7 @@ from entlink.node.lags import Lags
 from entlink.node.service import handover
 from entlink.node.service.readers import Readers, is_called_off
 from entlink.wire.channel import Pace
-from entlink.wire.client_messages import Choose
+from entlink.wire.client_messages import Ack, Choose
 from entlink.wire.peer_messages import Chosen
 from entlink.wire.records import RECEIVER, REQUESTER
 
@@ -67,6 +67,12 @@ class Choices:
         limit = min(self._end.clock.at_least(now) + HANDOVER_LIMIT_NS, order.due)
         self._open[order] = _Choice(limit, has_peers_word=False)
         self._advance(order, now)
+
+    def taken(self, order: LinkOrder, connection: ClientConnection, ack: Ack, now: int) -> None:
+        """A holder that takes its set at once has thereby chosen the round."""
+        is_new = ack.through >= order.record.ticket.terms.pairs and not _is_taken(order)
+        if is_new and self._end.qubits.sent_set(order):
+            self.choose(connection, Choose(order.name, self._end.config.peer, now=ack.now), now)
 
     def _on_chosen(self, chosen: Chosen, now: int) -> None:
         order = self._end.book.open.get(chosen.name)
