@@ -60,6 +60,8 @@ class _Open:
     bound: int = 0
     period: int = 0
     """The one after that of a standing order's last set."""
+    last_turn: int = -1
+    """The period of a standing order's last turn, whether or not that brought a set."""
     has_emptied: bool = False
     """Whether the memory has been emptied for this grant."""
 
@@ -338,6 +340,11 @@ class Station:
             if recipe.empties and not first.has_emptied:
                 first.has_emptied = True
                 self._drop(now)
+            if turn:
+                # A turn that brought no set can leave the memory full of halves that are too old.
+                if first.period <= first.last_turn < turn.period and self._hold_up_a_turn(now):
+                    self._drop(now)
+                first.last_turn = turn.period
             trigger = Trigger(
                 max(min(recipe.batch, wanted), 1),
                 recipe.patience_ns if recipe.patience_ns < recipe.life_ns else NEVER,
