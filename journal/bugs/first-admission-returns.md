@@ -17,6 +17,6 @@ The station's count is no proof if the holder has acknowledged no pair and the s
 
 **Cost.** An order with no acknowledged pair, which outlives an epoch and then a restart of both ends, is `unconfirmed` and not `failed` if its holder is gone.
 
-**What is left.** A client forgets `submitted` when it puts an order away, after 256 later ones.
+**Later.** A client forgot `submitted` when it put an order away, after 256 later ones. It now keeps that with the verdict.
 
 **Test.** tests/virtual/test_admitted_twice.py.

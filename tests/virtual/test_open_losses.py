@@ -1,0 +1,136 @@
+"""Outcomes that removals, old disks and backups still lose or blur. Each is a known issue."""
+
+import pytest
+
+from entlink.client.live_order import LiveOrder
+from entlink.client.stream import Cursor
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.link.history import deferral
+from entlink.model.orders import Terms
+from entlink.model.time import SECOND
+from entlink.wire import client_messages as wire
+from tests.support.disks import acknowledged, copy_disks, restart
+from tests.support.open_bugs import fails_if
+from tests.support.raw_client import RawClient
+from tests.support.virtual import ONE_PAIR, delivered, key, link, recorded, run_to_end
+from tests.virtual import test_restores as restores
+from tests.virtual.test_archive_copy import emptied, finish_orders
+from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
+from tests.virtual.test_open_outcomes import restart_applications
+from tests.virtual.test_settling_removed_links import FAILED, remove
+
+NO_STATION = "a removed link has no station to prove a failure"
+
+
+@pytest.fixture
+def cluster():
+    return Cluster([link()], seed=1)
+
+
+def resumed(cluster, node, cursor):
+    app = cluster.app(node)
+    heir = app.session.resume(cursor, app.now())
+    app.nudge()
+    return run_to_end(cluster, heir, within_s=300)
+
+
+def orphan_on_a_removed_link(cluster, ordered, both_down):
+    order = acknowledged(cluster, "a", "b", ordered)
+    cluster.run(0.5)
+    restart_applications(cluster)
+    for node in "ab" * both_down:
+        cluster.inject("kill", node, for_s=1)
+    remove(cluster)
+    cluster.run(5)
+    return order
+
+
+@fails_if("both_down", NO_STATION)
+def test_a_standing_order_of_a_removed_link_fails_for_a_client_with_no_cursor(cluster, both_down):
+    ordered = Terms.standing(pairs=2, min_fidelity=0.8, period_ms=200, periods=100)
+    order = orphan_on_a_removed_link(cluster, ordered, both_down)
+    assert resumed(cluster, "a", Cursor(order.name, "b")) == FAILED
+
+
+@fails_if("both_down", NO_STATION)
+def test_an_order_of_a_removed_link_fails_although_it_has_no_holder(cluster, both_down):
+    order = orphan_on_a_removed_link(cluster, key(100_000, 3_600_000), both_down)
+    cluster.run(120)
+    assert cluster.operator("a").ask(wire.LookUp, order=order.name).state == "failed"
+
+
+@fails_if("disks_go_back", "two old disks forget the void")
+def test_a_successor_gets_no_pair_that_was_surely_void(cluster, disks_go_back):
+    order = acknowledged(cluster, "b", "a", key(100, 20_000))
+    cluster.run(0.05)
+    cluster.inject("pause", "b", for_s=0.55)
+    cluster.run(0.5)
+    disks = copy_disks(cluster)
+    restart(cluster, {"b": None})
+    cluster.run_until(lambda: order.is_over and recorded(cluster, records.Void, "b"))
+    cluster.run(1)
+    sure = [run for run in recorded(cluster, records.Void, "b") if not run.in_doubt]
+    cluster.inject("kill_app", "a", for_s=0.1)
+    restart(cluster, disks if disks_go_back else copy_disks(cluster))
+    cluster.run(20)
+    got = [pair for pair, *_ in delivered(cluster, "a")]
+    assert not [pair for pair in got for run in sure if run.first_pair <= pair <= run.last_pair]
+
+
+@fails_if("is_forgotten", "a client calls a forgotten order `unconfirmed`")
+def test_an_outcome_that_was_read_is_not_unconfirmed_for_a_later_client(is_forgotten):
+    cluster = forgetful()
+    order = cluster.app("a").order("b", ONE_PAIR)
+    run_to_end(cluster, order)
+    cluster.run(3)
+    restart_applications(cluster)
+    cluster.run(FORGOTTEN_S if is_forgotten else 1)
+    (told,) = resumed(cluster, "b", Cursor(order.name, "a", opened=order.opened))
+    assert "unconfirmed" not in told
+
+
+@fails_if("is_copying", "the copy of an archive is paced even on an idle link")
+def test_finished_orders_outlast_the_loss_of_each_disk_in_turn(cluster, monkeypatch, is_copying):
+    monkeypatch.setattr(deferral, "BOUNDS", deferral.CopyBounds(2, 1, 10 * SECOND))
+    orders = finish_orders(cluster, "a", "b")
+    emptied(cluster, "a")
+    cluster.run(2 if is_copying else 120)
+    restart(cluster, {"b": None})
+    cluster.run(3)
+    answers = [cluster.operator("a").ask(wire.LookUp, order=order.name) for order in orders]
+    assert {answer.state for answer in answers} == {"fulfilled"}
+
+
+@fails_if("is_read_first", "a reported loss cannot be taken back")
+def test_a_later_backup_brings_back_all_unsaved_outcomes(is_read_first):
+    cluster = restores.with_raw_clients()
+    earlier, later, unsaved = restores.backups_of_two_ages(cluster)
+    restores.restore(cluster, earlier, "a")
+    if is_read_first:
+        reader = RawClient(cluster, "b", "key", "early")
+        reader.send("resume", order=restores.ORDER, peer="a", through=0, take_over=True, claim=1)
+        cluster.run_until(lambda: reader.of_type("lost_pairs"))
+        so_far = restores.committed(cluster, "a")
+        lost = [{"position": 0, "count": so_far, "first_pair": "", "last_pair": ""}]
+        reader.send("ack", order=restores.ORDER, through=so_far, lost=lost)
+        cluster.run(1)
+        reader.close()
+    restores.restore(cluster, later, "b")
+    assert restores.resumed(cluster, "b")[: len(unsaved["b"])] == unsaved["b"]
+
+
+@fails_if("is_old", "a client of 0.3.0 ignores `needs_verdict`")
+def test_an_order_that_was_admitted_and_then_refused_has_failed(cluster, monkeypatch, is_old):
+    if is_old:
+        monkeypatch.setattr(LiveOrder, "send_verdict", lambda *_: None)
+    cluster.run(0.5)
+    cluster.inject("disk_slow", "b", for_s=1, value=1500)
+    order = cluster.app("a").order("b", key(50))
+    cluster.run_until(lambda: order.declined)
+    cluster.run(1)
+    restart_applications(cluster)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(130)
+    assert cluster.operator("a").ask(wire.LookUp, order=order.name).state == "failed"
