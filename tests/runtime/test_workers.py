@@ -20,7 +20,7 @@ from entlink.runtime.parts.disk_swap import RESTORED
 from entlink.runtime.setup import create_network, plan_network
 from entlink.runtime.workers import ledgers, ports
 from entlink.runtime.workers.count import division_for, wanted_workers
-from entlink.storage.directory import RealFile
+from entlink.storage.directory import DATABASE, Directory, RealFile
 from entlink.storage.disk import ForeignDisk
 from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
@@ -284,3 +284,13 @@ def test_a_client_that_dials_before_the_workers_run_gets_a_connection_that_delay
         accepted = stack.enter_context(tcp.accept()[0])
         assert accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY)
         assert accepted.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+
+
+def test_a_hub_makes_its_deleted_folder_again(cluster):
+    folder = cluster.layout.node_disk(HUB)
+    homes = ledgers.homes_in(folder)
+    folder.rename(folder.with_name("gone"))
+    eventually(lambda: all((each / DATABASE).exists() for each in (folder, *homes)))
+    with pytest.raises(DiskError, match="in use"):
+        Directory(folder)
+    assert_serves_all_links(cluster)

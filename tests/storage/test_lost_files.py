@@ -85,6 +85,25 @@ def test_a_deleted_folder_is_made_and_locked_again(ledger, tmp_path):
         assert again.recover() == [b"old"]
 
 
+def test_deleted_parents_are_made_again_too(tmp_path):
+    with closing(open_ledger(home := tmp_path / "data" / "a", 3600)) as ledger:
+        shutil.rmtree(home.parent)
+        ledger.checkpoint([b"old"], SECOND)
+    with closing(open_ledger(home, 3600)) as again:
+        assert again.recover() == [b"old"]
+
+
+@pytest.mark.parametrize("names", ["*", "archive-*"])
+def test_a_deleted_archive_file_is_missed_at_once(ledger, tmp_path, names):
+    ledger.file(order(5))
+    ledger.checkpoint([], 0)
+    with restarted(ledger, tmp_path) as again:
+        for path in tmp_path.glob(names):
+            path.unlink()
+        again.keep_house(0)
+        assert again.lacking == {"a:b": 4}
+
+
 @HARMS
 def test_later_orders_do_not_follow_the_archives_lost_file(ledger, tmp_path, harm):
     ledger.file(order(1))

@@ -5,7 +5,7 @@ import fcntl
 import logging
 import os
 import shutil
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 from entlink.storage.disk import (
@@ -75,6 +75,13 @@ def flush_path(path: Path) -> None:
         os.close(fd)
 
 
+def _make_durably(path: Path) -> None:
+    new = [folder for folder in (path, *path.parents) if not exists(folder)]
+    path.mkdir(0o700, parents=True, exist_ok=True)
+    for folder in new:
+        flush_path(folder.parent)
+
+
 class RealFile:
     """Implements `File`."""
 
@@ -122,10 +129,7 @@ class Directory:
         self._lock: int | None = None
         try:
             if not path.is_dir():
-                new = [folder for folder in (path, *path.parents) if not exists(folder)]
-                path.mkdir(0o700, parents=True, exist_ok=True)
-                for folder in new:
-                    flush_path(folder.parent)
+                _make_durably(path)
             elif path.stat().st_mode & 0o077:
                 with suppress(OSError):  # A volume may be another user's. The files are private.
                     path.chmod(0o700)
@@ -135,6 +139,12 @@ class Directory:
 
     def __str__(self) -> str:
         return str(self._path)
+
+    @property
+    def lock(self) -> int:
+        """A forked process that keeps this descriptor holds the lock too."""
+        assert self._lock is not None
+        return self._lock
 
     def names(self) -> list[str]:
         try:
@@ -213,10 +223,9 @@ class Directory:
         if self.read(DATABASE, 0, len(STUB) + 1) != STUB:
             for name in _ONLY_IN_FORMAT_1:
                 self.remove(name)
-            file = self.open(DATABASE)
-            file.truncate(0)
-            file.put(0, STUB)
-            file.close()
+            with closing(self.open(DATABASE)) as file:
+                file.truncate(0)
+                file.put(0, STUB)
 
     def set_aside(self) -> None:
         """Only the latest set is kept, so that a failing disk does not also fill up."""
@@ -240,8 +249,7 @@ class Directory:
         lock = None
         try:
             if not exists(self._path):
-                self._path.mkdir(0o700)
-                flush_path(self._path.parent)
+                _make_durably(self._path)
             lock = _open_private(self._path / LOCK)
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             lock, self._lock = self._lock, lock

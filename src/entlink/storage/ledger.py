@@ -113,6 +113,7 @@ class DiskLedger(metaclass=Slotted):
         self._has_more_to_forget = False
         try:
             self._recovered = self._open_or_start_empty()
+            self._file_names = set(disk.names())
         except BaseException:
             disk.close()
             raise
@@ -252,11 +253,14 @@ class DiskLedger(metaclass=Slotted):
         self._logs.note_reach(self._logs.current.next_end)
 
     def _check_files(self) -> None:
+        names_before = self._file_names
         with suppress(DiskError):
             self._disk.hold()
+            self._file_names = set(self._disk.names())
         if not self._logs.are_in_place:
             self._note_log_damage("a log file was deleted, replaced or shortened")
-        if self._archive.is_tail_lost or self._running_ns >= self._check_files_at:
+        has_lost_files = self._is_log_damaged or not names_before <= self._file_names
+        if has_lost_files or self._archive.is_tail_lost or self._running_ns >= self._check_files_at:
             self._check_files_at = self._running_ns + _CHECK_FILES_NS
             self._archive.check_files()
 

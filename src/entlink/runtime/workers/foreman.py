@@ -12,13 +12,13 @@ import signal
 import socket
 import time
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from entlink.model.time import NEVER
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.node.workers.board import Board
 from entlink.node.workers.share import Share
 from entlink.runtime import linux
@@ -27,7 +27,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
 from entlink.runtime.io.loop import Loop
-from entlink.runtime.parts import control, desk, disk_swap
+from entlink.runtime.parts import control, desk
 from entlink.runtime.parts.control import PartOptions, PartStatus
 from entlink.runtime.parts.desk import Caller, DeskAnswer, Question
 from entlink.runtime.parts.forking import fork
@@ -37,6 +37,8 @@ from entlink.runtime.workers import ledgers
 from entlink.runtime.workers.host import Post, WorkerHost
 from entlink.runtime.workers.ports import open_sockets
 from entlink.runtime.workers.streams import open_door
+from entlink.storage.directory import Directory
+from entlink.storage.interface import DiskError
 
 _STOP_WITHIN_S = control.STOP_GRACE_S - 1
 _STILL_WITHIN_S = 0.1
@@ -69,7 +71,10 @@ class Foreman:
         self._standing_still: list[Caller] = []
         self._end: Exception | None = None
         folder = layout.node_disk(settings.name)
-        self._disk_lock = disk_swap.lock(folder)  # It is held until the last worker has ended.
+        try:
+            self._disk = Directory(folder)  # Its lock is held until the last worker has ended.
+        except DiskError as error:
+            raise NetworkError(str(error)) from error
         division = ledgers.division_in(folder)
         board = Board(len(division.starts), os.urandom)
         # They stay open here too, because the kernel renumbers the rest when one of them closes.
@@ -92,7 +97,10 @@ class Foreman:
 
     def turn(self) -> int:
         self._let_go_on()
-        return NEVER
+        with suppress(DiskError):  # Each worker looks after its own folder, and reports the disk.
+            self._disk.hold()
+            self._disk.declare_format()
+        return linux.now_ns() + HOUSEKEEPING_NS
 
     def reload(self) -> None:
         for answer in self._ask_all(Question("reload")):
@@ -136,7 +144,7 @@ class Foreman:
     def _become(self, name: str, post: Post, run: int, reports: socket.socket) -> None:
         logging.basicConfig(handlers=[], force=True)  # This closes the foreman's log.
         own = reports, post.door, *post.sockets
-        linux.close_files_except(run, self._disk_lock, *(each.fileno() for each in own))
+        linux.close_files_except(run, self._disk.lock, *(each.fileno() for each in own))
         os.sched_setaffinity(0, self._cpus)
         layout, settings, options = self._layout, self._settings, self._options
 
