@@ -153,6 +153,49 @@ def test_a_receiver_that_missed_the_offer_is_told_of_the_pairs(
     audited(cluster)
 
 
+def offers(seen):
+    orders = (event.order for event in seen if type(event) is events.OrderIncoming)
+    return [(order.outcome and order.outcome.state, order.stream.reported) for order in orders]
+
+
+@ENDS
+@pytest.mark.parametrize("away_s", [50, FORGOTTEN_S])
+def test_a_receiver_that_has_stopped_accepting_is_told_too(requester, receiver, away_s):
+    cluster = forgetful(lifelines=False)
+    seen = cluster.app(receiver).watch()
+    cluster.inject("disconnect", receiver, for_s=3)
+    cluster.inject("pause_app", receiver, for_s=away_s)
+    cluster.app(requester).order(receiver, key(15, 2000))
+    cluster.app(receiver).accept_orders(accepting=False)
+    cluster.run(away_s + 10)
+    assert offers(seen) == [("failed", 15)]
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize("is_open", [False, True])
+def test_another_clients_later_order_of_that_name_hides_nothing(requester, receiver, is_open):
+    cluster = forgetful(lifelines=False)
+    seen = cluster.app(receiver).watch()
+    cluster.inject("disconnect", receiver, for_s=3)
+    cluster.inject("pause_app", receiver, for_s=FORGOTTEN_S)
+    cluster.app(requester).order(receiver, key(15, 2000), id="same")
+    cluster.run(FORGOTTEN_S - 6)
+    cluster.app(requester).habits = Habits(resumes=False)
+    cluster.inject("kill_app", requester, for_s=0.1)
+    cluster.run(1)
+    reader = RawClient(cluster, receiver, "app")
+    reader.send("accept", ref=1, senders=["*/app"])
+    cluster.run(0.1)
+    later = cluster.app(requester).order(receiver, key(5, 60_000 if is_open else 2000), id="same")
+    for _ in range(15):
+        cluster.run(1)
+        reader.answer_pings()
+    assert len(reader.of_type("incoming")) == 1 and later.is_over != is_open
+    assert offers(seen) == [("failed", 15)]
+    assert cluster.operator(receiver).ask(wire.LookUp, order=later.name).acknowledged[1] == 0
+
+
 def test_the_pairs_of_a_large_such_order_come_as_a_gap():
     cluster = forgetful(lifelines=False)
     seen = cluster.app("b").watch()

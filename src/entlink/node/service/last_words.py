@@ -90,13 +90,19 @@ class OwedReports:
         if self._offered:
             self._offered &= {*map(_offer_of, book.open.values()), *book.untold.unread}
 
+    def _must_wait(self, connection: ClientConnection, record: Record) -> bool:
+        """Whether the order is open again, or its offer would displace one the client reads."""
+        name = record.ticket.name
+        order = self._end.book.open.get(name)
+        return name in connection.reading or bool(order and order.record.opened == record.opened)
+
     def _offer(self, connection: ClientConnection, record: Record) -> int:
         """Returns how many pairs were sent. Those whose IDs are gone come as a gap."""
         end, ticket = self._end, record.ticket
         order, found = end.book.order_of(record), end.book.find(ticket.name)
-        if found and (found.record.opened != record.opened or ticket.name in end.book.open):
-            return 0  # An offer would displace the open or later order of that name.
-        if order.app != connection.app or not connection.accepts(order.name):
+        if found and found.record.opened != record.opened:
+            found = None
+        if order.app != connection.app:
             return 0
         offer = client.Incoming(order.name, end.config.peer, ticket.terms, order.bases)
         offer.opened = record.opened
@@ -152,10 +158,13 @@ class OwedReports:
         if connection is None:
             self._drop_if_dead(untold, who)
         elif connection.pongs:  # which came after the requests that it repeated
-            room = WINDOW
-            while unoffered and room > 0:
-                room -= self._offer(connection, records[unoffered.pop(0)].decoded())
-            told = [*records.keys() - unoffered]
+            room, told = WINDOW, [*records.keys() - unoffered]
+            for opened in unoffered:
+                if room <= 0:
+                    break
+                if not self._must_wait(connection, record := records[opened].decoded()):
+                    room -= self._offer(connection, record)
+                    told.append(opened)
             self._asked[untold, who] = Check(connection, connection.probe(now)), told
         elif unoffered:  # A hub's worker has yet to ping the clients of the others.
             self._asked[untold, who] = Check(connection, connection.probe(now)), []
