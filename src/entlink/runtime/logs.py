@@ -6,9 +6,11 @@ import logging.handlers
 import os
 import select
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from threading import Lock, Thread
 
 import msgspec
 
@@ -20,6 +22,8 @@ MAX_FILE_BYTES = 1 << 20
 MAX_MESSAGE_CHARS = 2000
 LINES_PER_S = 20
 BURST_LINES = 500
+MAX_WAITING_LINES = 1000
+LINE_WAIT_S, LAST_LINES_WAIT_S = 0.05, 1
 
 _STANDARD_ERROR = 2
 _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
@@ -85,6 +89,70 @@ class _ErrorStream(logging.Handler):
                 line = line[os.write(_STANDARD_ERROR, line[: select.PIPE_BUF]) :]
 
 
+class FileRelay(logging.Handler):
+    """Has a thread write each line to `file`, so that a stalled disk cannot stop the event loop.
+
+    The caller waits briefly, so a sound disk has the line before a kill. The thread ends when no
+    line waits, because forking and sharing pages need a process with no other thread awake.
+    """
+
+    def __init__(self, file: logging.Handler) -> None:
+        super().__init__()
+        self._file = file
+        self._lines: deque[str] = deque()
+        self._dropped = 0
+        self._writer: Thread | None = None
+        self._handover = Lock()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        self._dropped += getattr(record, "dropped_lines", 0)
+        if len(self._lines) >= MAX_WAITING_LINES:
+            self._dropped += 1
+            return
+        if self._dropped:
+            record.dropped_lines, self._dropped = self._dropped, 0
+        try:
+            self._pass_on(self.format(record))
+        except Exception:
+            self.handleError(record)
+
+    def flush(self) -> None:
+        if writer := self._writer:
+            writer.join(LAST_LINES_WAIT_S)
+
+    def close(self) -> None:
+        if not self._writer:
+            self._file.close()
+        super().close()
+
+    def _pass_on(self, line: str) -> None:
+        with self._handover:
+            self._lines.append(line)
+            if self._writer:
+                return
+            self._writer = writer = Thread(target=self._write, name="log", daemon=True)
+        try:
+            writer.start()
+        except RuntimeError:  # The process is at a limit on tasks.
+            self._write()
+        else:
+            writer.join(LINE_WAIT_S)
+
+    def _write(self) -> None:
+        while True:
+            with self._handover:
+                if not self._lines:
+                    self._writer = None
+                    return
+            self._file.emit(logging.makeLogRecord({"msg": self._lines.popleft()}))
+
+
+def flush_log() -> None:
+    """Call before an exit that skips Python's own clean-up."""
+    for handler in logging.root.handlers:
+        handler.flush()
+
+
 def start_logging(part: str, path: Path | None, skew_ns: Callable[[], int] = lambda: 0) -> None:
     """Send this process's log to `path`, or to standard error."""
     handler: logging.Handler = _ErrorStream()
@@ -93,6 +161,8 @@ def start_logging(part: str, path: Path | None, skew_ns: Callable[[], int] = lam
         handler = logging.handlers.RotatingFileHandler(
             path, maxBytes=MAX_FILE_BYTES, backupCount=1, encoding="utf-8", delay=True
         )
+    if path or os.path.isfile(_STANDARD_ERROR):
+        handler = FileRelay(handler)
     handler.setFormatter(JsonFormatter(part, skew_ns))
     handler.addFilter(RateLimit())
     logging.raiseExceptions = False  # A full disk must not fill standard error too.

@@ -8,6 +8,7 @@ from typing import NoReturn
 
 from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.logs import flush_log
 from entlink.runtime.parts import control
 
 
@@ -34,4 +35,7 @@ def _become(name: str, parent: int, main: Callable[[], object]) -> NoReturn:
     except BaseException:
         traceback.print_exc()
     finally:
-        os._exit(code)
+        try:
+            flush_log()
+        finally:
+            os._exit(code)
