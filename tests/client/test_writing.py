@@ -33,6 +33,15 @@ def test_a_release_overtakes_the_reports_that_waited_for_it_and_nothing_else():
     assert [type(line) for line in script.sent()] == [wire.Operate, wire.Release]
 
 
+def test_a_verdict_follows_its_ack_and_does_not_wait_for_a_release():
+    script = Script()
+    order = script.acknowledged(KEEP)
+    script.say(stored(OWN, 0, 2, script.now), wire.Complete(OWN, 2))
+    first, _ = script.take(order).ids
+    script.session.release([first], script.now)
+    assert [type(line) for line in script.sent()] == [wire.Ack, wire.Verdict, wire.Release]
+
+
 def pair(id_):
     return StoredPair(id_, OWN, 0, Bell(0), 0, 0.9, lost=False, at_requester=True)
 

@@ -185,7 +185,8 @@ def ask_after(cluster, order, node, peer, how):
 )
 def test_two_power_cuts_take_only_a_verdict_that_nobody_was_told(requester, receiver, node, how):
     lost = 0
-    for seed, after_us in enumerate([0, 300, 600, 900, 5000] * 2 + [150, 450, 1200]):
+    cases = enumerate([0, 300, 600, 900, 5000] * 2 + [0, 100, 200] * 2)
+    for seed, after_us in [*cases, *enumerate([150, 450, 1200], 10)]:
         cluster = Cluster([link()], seed=seed, timing=Timing(lifelines=True))
         cluster.run(0.5)
         order = fulfilled(cluster, requester, receiver, for_s=0)

@@ -6,6 +6,7 @@ from contextlib import closing
 
 import pytest
 
+from entlink.model.time import NEVER
 from entlink.storage.disk import FORMAT_VERSION, ForeignDisk, NewerFormat
 from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
 from entlink.storage.ledger import open_ledger
@@ -62,7 +63,7 @@ def test_an_archive_that_cannot_be_read_is_asked_for_again(directory, monkeypatc
     fail_reads(monkeypatch, "archive", code)
     with opened(directory) as ledger:
         assert ledger.recover() == [b"outcomes"]
-        assert [*ledger.lacking] == [*ledger.unread_links] == ["a:b"]
+        assert (ledger.lacking, ledger.unread_links) == ({"a:b": NEVER}, {"a:b": ENTRY.position})
 
 
 @pytest.mark.parametrize("times", [1, 3, 10**6])

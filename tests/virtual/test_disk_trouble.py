@@ -7,6 +7,7 @@ from entlink.model.time import MS
 from entlink.monitor.overview import assess
 from entlink.runtime.setup import plan_network
 from entlink.storage.interface import DiskError
+from entlink.storage.ledger import DiskLedger
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
 from tests.support.raw_client import RawClient
@@ -80,6 +81,7 @@ def test_a_write_that_does_not_end_is_named_at_both_ends(node, write, caplog):
     process.slow_syncs_ns.clear()
     cluster.run_until(lambda: "works again" in caplog.text, within_s=200)
     cluster.run(1)
+    assert cluster.inspect(node).disk_trouble is None
     assert answers(cluster, 1) == {"fulfilled"}
 
 
@@ -265,6 +267,20 @@ def test_an_archive_that_is_never_read_again_is_made_up_for_by_the_peer(node, mo
     assert look_ups(cluster, order.name) == {"fulfilled"}
     assert look_ups(cluster, "a/app/other") == {"unknown"}
     assert answers(cluster, 1) == {"fulfilled"}
+
+
+@EITHER_DISK
+def test_an_unreadable_archive_is_asked_for_from_its_start(node, monkeypatch):
+    cluster, asked, read = Cluster([link()]), [], DiskLedger.filed_after
+
+    def filed_after(ledger, link, position, limit):
+        asked.append(position)
+        return read(ledger, link, position, limit)
+
+    start_with_an_unreadable_archive(cluster, node, monkeypatch)
+    monkeypatch.setattr(DiskLedger, "filed_after", filed_after)
+    cluster.run(2)
+    assert min(asked) == 0
 
 
 @EITHER_DISK
