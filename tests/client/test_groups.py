@@ -7,12 +7,15 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack
+from functools import partial
 
 import pytest
 
 import entlink
+from entlink.client.calls import groups
 from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
+from entlink.model.orders import group_of
 from tests.client.test_examples import EXAMPLES, numbers, output_of, started
 from tests.support.cluster import FAST, PATIENCE_S, eventually
 from tests.support.defects import wrap
@@ -95,7 +98,7 @@ def test_a_sensor_that_trusts_a_void_set_is_told_by_its_next_call(clients, way):
     if way == "asks":
         assert not sensor.group_outcome(group).fulfilled
     if way == "trusts":
-        with pytest.raises(entlink.InvalidRequest, match=r"is void.*group_outcome"):
+        with pytest.raises(entlink.GroupFailed, match=r"is void.*group_outcome"):
             sensor.receive_group(timeout_s=PATIENCE_S)
     with pytest.raises(entlink.NoOrder):
         sensor.receive_group(timeout_s=0.2)
@@ -104,11 +107,35 @@ def test_a_sensor_that_trusts_a_void_set_is_told_by_its_next_call(clients, way):
 @pytest.mark.xfail(reason="only a next call tells", raises=pytest.fail.Exception, strict=True)
 def test_a_sensor_that_trusts_its_last_set_is_told_that_it_is_void(clients):
     hub, (_, sensor) = clients
-    with ThreadPoolExecutor() as pool, pytest.raises(entlink.InvalidRequest):
+    with ThreadPoolExecutor() as pool, pytest.raises(entlink.GroupFailed):
         ordering = pool.submit(failed_group, hub)
         sensor.measure(sensor.receive_group(timeout_s=PATIENCE_S).blocks[0])
         ordering.result()
         sensor.close()
+
+
+@pytest.mark.xfail(reason="each awaits the other's call", raises=entlink.GroupFailed, strict=True)
+def test_sensors_that_await_each_outcome_serve_two_groups_at_once(clients, monkeypatch):
+    (hub, sensors), first = clients, {}
+
+    def next_chosen(original, inbox):
+        """The two choices reach the sensors in opposite orders."""
+        for leg in [leg for leg in inbox if leg.has_chosen_set and inbox not in first.values()]:
+            if first.setdefault(group_of(leg.name), inbox) is inbox:
+                inbox.remove(leg)
+                return leg
+        return original(inbox) if inbox in first.values() else None
+
+    def sense(sensor):
+        sensor.group_outcome(sensor.receive_group(timeout_s=PATIENCE_S))
+        sensor.receive_group(timeout_s=0.3)
+
+    wrap(monkeypatch, groups, "next_chosen", next_chosen)
+    order = partial(hub.create_group, RECEIVERS, **TERMS | {"pairs": 1, "hold_ms": 20})
+    with ThreadPoolExecutor(4) as pool:
+        for sensor in sensors:
+            pool.submit(sense, sensor)
+        assert all(pool.map(once_admitted, [order] * 2))
 
 
 def test_the_asyncio_client_frees_a_group_whose_task_is_cancelled(cluster):

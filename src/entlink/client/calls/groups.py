@@ -10,11 +10,11 @@ from entlink.client.calls.questions import look_up
 from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
 from entlink.client.errors import InvalidRequest, NoOrder
 from entlink.client.groups.gathering import Gathering
-from entlink.client.groups.handing import Group, hand_over, next_chosen
+from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
 from entlink.client.leg import Leg
 from entlink.client.order import Outcome
 from entlink.client.reader import Steps
-from entlink.model.orders import Reason, Terms
+from entlink.model.orders import Reason, Terms, group_of
 from entlink.model.time import NEVER
 from entlink.system.clock import now_ns
 
@@ -63,7 +63,7 @@ def receive_group(
     """This end's set of the next round that a hub chooses. Other rounds' sets are given up.
 
     The round can still fail, which `group_outcome` tells. Unless the set is `provisional`, a later
-    call raises `InvalidRequest` if the application has missed that. Raises `NoOrder` after
+    call raises `GroupFailed` if the application has missed that. Raises `NoOrder` after
     `timeout_s`. From the first call on, `receive` passes over groups' legs.
     """
     session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
@@ -109,10 +109,7 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
 def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:
     for pairs, leg in list(trusted.items()):
         if leg.outcome and trusted.pop(pairs, None) and not leg.outcome.fulfilled:
-            raise InvalidRequest(
-                f"the set of {leg.name} is void, as its round did not count ({leg.outcome}): pass "
-                "`provisional=True`, and keep a set's results only if `group_outcome` is fulfilled"
-            )
+            raise RoundFailed(group_of(leg.name), leg.outcome.reason or Reason.DEADLINE, 0.0)
 
 
 def _release(client: BaseClient, leg: Leg) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from entlink.client.blocks import DECAY_PER_NS, StoredBlock
+from entlink.client.errors import GroupFailed
 from entlink.client.inbox import Inbox
 from entlink.client.leg import Leg
 from entlink.client.session import Session
@@ -24,6 +25,16 @@ class Group(Struct, frozen=True):
     """Until then, all these pairs are held and have at least the group's fidelity."""
     chance: float | None
     """The chance with which the group was admitted. A receiver's is None."""
+
+
+class RoundFailed(GroupFailed):
+    """A receiver has used the set of a round that did not count. It knows no `chance`."""
+
+    def __str__(self) -> str:
+        return (
+            f"an earlier set of {self.group} is void, as its round did not count ({self.reason}): "
+            "pass `provisional=True`, and keep a set's results only if `group_outcome` is fulfilled"
+        )
 
 
 def hand_over(
