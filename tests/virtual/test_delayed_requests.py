@@ -139,13 +139,37 @@ def test_a_drain_reaches_a_worker_whose_lane_has_failed():
     assert all(core._host.draining for core in cluster.nodes[HUB].cores)
 
 
-@pytest.mark.xfail(reason="no earlier line dates it", raises=AssertionError, strict=True)
-def test_a_drain_whose_hello_is_as_late_does_not_undo_its_undoing():
-    cluster = node_of(1)
+@ANY_NODE
+@pytest.mark.parametrize("gives_up", [False, True])
+def test_a_drain_whose_hello_is_as_late_does_not_undo_its_undoing(workers, gives_up):
+    cluster = node_of(workers)
     first, token = RawClient(cluster, HUB), cluster.operator(HUB).credential.token
     late = first.line("hello", version=wire.VERSION, app="operator", token=token, client="first")
     late += first.line("drain", ref=1)
     cluster.run(1)
     cluster.operator(HUB).ask(wire.Drain, draining=False)
-    first.answer_to(late)
+    if gives_up:
+        first.write(late)
+        first.close()
+        cluster.run(0.1)
+    else:
+        first.answer_pings()
+        assert first.answer_to(late).get("code") == "busy"
     assert not cluster.inspect(HUB).draining
+    assert not any(core._console.waiting for core in cluster.nodes[HUB].cores)
+
+
+@ANY_NODE
+def test_a_drain_that_waited_for_a_pong_is_in_force_at_every_worker_once_it_is_confirmed(workers):
+    cluster = node_of(workers)
+    idle = running(cluster, "operator", "idle")
+    idle._pongs = False
+    cluster.run(3)
+    cluster.operator(HUB).ask(wire.Drain, draining=False)
+    cluster.run(0.1)
+    idle.send("drain", ref=1)
+    cluster.run(0.02)
+    assert not idle.of_type("ok")
+    idle.answer_pings()
+    cluster.run_until(lambda: idle.of_type("ok"))
+    assert all(core._host.draining for core in cluster.nodes[HUB].cores)

@@ -102,6 +102,43 @@ def test_a_program_that_needs_it_is_refused_and_keeps_its_half(cluster):
     assert client.run(move) == [0]
 
 
+@pytest.mark.parametrize("home", "bz")
+def test_a_program_behind_a_rotation_is_refused_too_unless_it_is_a_repeat(cluster, home):
+    client = client_at(cluster, worker(cluster, home).index, kind=Programmer, app="app")
+    ((_, earlier),), ((pair, move),) = stored(cluster, HUB, "a"), stored(cluster, HUB, "a")
+    done = client.line("run_program", ref=200, operations=[earlier])
+    results = client.answer_to(done)
+    pause(cluster, "a", 4.5)
+    client.send(
+        "operate", ref=100, actions=[{"type": "rotate", "pair": pair, "axis": "x", "angle": 1}]
+    )
+    refused = client.line("run_program", ref=201, operations=[move])
+    assert client.answer_to(refused).get("code") == "busy"
+    assert client.answer_to(done) == results
+    cluster.run(1)
+    assert client.answer_to(refused).get("code") == "busy"
+    assert client.run(move) == results["results"] == [0]
+
+
+@pytest.mark.xfail(reason="its ping is held too", raises=AssertionError, strict=True)
+def test_an_order_that_waits_for_a_first_accept_holds_up_no_take_over(cluster):
+    placed = cluster.app(HUB, "raw").order("z", key(4000))
+    cluster.run_until(lambda: placed.chance)
+    cluster.app(HUB, "raw").kill()
+    second, last = (client_at(cluster, worker(cluster, "z").index, name) for name in "12")
+    last.answer_pings()
+    resume = {"order": placed.name, "peer": "z", "through": 0, "take_over": True, "claim": 1}
+    second.answer_to(second.line("resume", **resume))
+    pause(cluster, "a", 5)
+    last.send("accept", ref=1, senders=["*"])
+    cluster.run(0.1)
+    acknowledged_raw(cluster, "z")
+    cluster.run(0.1)
+    last.send("resume", **resume)
+    cluster.run(1)
+    assert last.of_type("status")
+
+
 def test_look_ups_that_need_no_answer_from_it_do_not_count_as_waiting(cluster, monkeypatch):
     monkeypatch.setattr(switchboard, "MAX_WAITING", 10)
     client = client_at(cluster, worker(cluster, "z").index, app="app")

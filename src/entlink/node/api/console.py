@@ -29,11 +29,15 @@ from entlink.wire.usage import encode_page
 
 _logger = logging.getLogger("entlink.node")
 _OVERTAKEN = "this `drain` was delayed, and a later one stands"
+MAX_WAITING_DRAINS = 1024
+"""So many of a connection's drains may await its `pong`."""
 
 
 class Console:
     def __init__(self, links: NodeLinks, clients: Clients, host: Host, started_at: int) -> None:
         self.drain_wishes = DrainWishes()
+        self.waiting: dict[ClientConnection, list[tuple[Drain, int]]] = {}
+        """The drains that await a `pong`, and those behind them, with when each arrived."""
         self._links = links
         self._clients = clients
         self._host = host
@@ -49,14 +53,34 @@ class Console:
             connection.send(Error("denied", "only an operator may ask this", request.ref))
         elif isinstance(request, GetUsage):
             connection.send(self._usage(request))
-        elif isinstance(request, Drain) and request.peer:
-            self._drain_link(connection, request, request.peer, now)
         elif isinstance(request, Drain):
-            connection.send(self._drain(connection, request, now))
+            self._consider(connection, request, now, now)
         elif request.fresh:
             self._roll_call.then(partial(self._report_afresh, connection, request, now), now)
         else:
             connection.send(self._report(request, now))
+
+    def ponged(self, connection: ClientConnection, now: int) -> None:
+        for request, arrived in self.waiting.pop(connection, ()):
+            self._consider(connection, request, arrived, now)
+
+    def _consider(
+        self, connection: ClientConnection, request: Drain, arrived: int, now: int
+    ) -> None:
+        """A `pong` dates a drain that may be late, and shows that its client still wants it."""
+        wishes = self.drain_wishes
+        if connection in self.waiting or (
+            (request.drains is None if request.peer else wishes.is_judge_of(connection))
+            and wishes.may_be_late(connection, request)
+            and connection.pongs < connection.roll_call(arrived, now)
+        ):
+            self.waiting.setdefault(connection, []).append((request, arrived))
+            if len(self.waiting[connection]) > MAX_WAITING_DRAINS:
+                connection.reject(Error("busy", "too many drains are waiting for a `pong`"))
+        elif request.peer:
+            self._drain_link(connection, request, request.peer, arrived, now)
+        else:
+            connection.send(self._drain(connection, request, arrived, now))
 
     def _report_afresh(
         self, connection: ClientConnection, request: Inspect, since: int, now: int
@@ -67,12 +91,11 @@ class Console:
         connection.send(report)
 
     def _drain_link(
-        self, connection: ClientConnection, request: Drain, peer: str, now: int
+        self, connection: ClientConnection, request: Drain, peer: str, arrived: int, now: int
     ) -> None:
         """The answer waits until the disk has the drain."""
         link, count = self._links.to(peer), request.drains
-        made_by = connection.made_by(request, now)
-        is_latest = self.drain_wishes.is_latest(request, made_by)
+        is_latest = self.drain_wishes.is_latest(connection, request, arrived)
         if link is None or link.end.is_removed:
             connection.send(Error("invalid", f"this node has no link to {peer}", request.ref))
         elif count is not None and is_drained(count) != request.draining:
@@ -82,20 +105,22 @@ class Console:
             connection.send(Error("busy", _OVERTAKEN, request.ref))
         else:
             if is_latest:
-                self.drain_wishes.add(request, made_by)
+                self.drain_wishes.add(connection, request, arrived)
             drain = link.end.drain
             own = drain.count + (drain.is_on != request.draining)
             drain.hear(own if count is None else count, now)
             self._host.log.once_synced(lambda: connection.send(Ok(request.ref)))
 
-    def _drain(self, connection: ClientConnection, request: Drain, now: int) -> Ok | Error:
-        wishes, made_by = self.drain_wishes, connection.made_by(request, now)
+    def _drain(
+        self, connection: ClientConnection, request: Drain, arrived: int, now: int
+    ) -> Ok | Error:
+        wishes = self.drain_wishes
         is_judge = wishes.is_judge_of(connection)
-        if is_judge and wishes.is_latest(request, made_by):
+        if is_judge and wishes.is_latest(connection, request, arrived):
             if not request.draining and (why := self._host.end_kept_drain()):
                 why = f"the drain is kept across restarts, and {why}"
                 return Error("invalid", why, request.ref)
-            wishes.add(request, made_by)
+            wishes.add(connection, request, arrived)
         elif is_judge and wishes.state != state_of(request):
             return Error("busy", _OVERTAKEN, request.ref)
         self.follow_drain(now)

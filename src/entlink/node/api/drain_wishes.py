@@ -22,6 +22,8 @@ class DrainWishes:
         self._own = 0
         self._homed: Container[int] | None = None
         self._by_peer: dict[str, int] = {}  # when each link's latest was made
+        self._wishers: dict[str | None, tuple[int, int]] = {}
+        """By `peer`, the connection and the time of the last wish that this worker added."""
 
     def share(self, cells: memoryview, worker: int, homed: Container[int]) -> None:
         """Each worker has a cell, for the wishes of the connections whose home it is."""
@@ -35,12 +37,23 @@ class DrainWishes:
     def is_judge_of(self, connection: ClientConnection) -> bool:
         return self._homed is None or connection.number in self._homed
 
-    def is_latest(self, request: Drain, made_by: int) -> bool:
-        if request.peer:
-            return made_by >= self._by_peer.get(request.peer, 0)
-        return made_by >= max(self._cells) // len(_STATES)
+    def may_be_late(self, connection: ClientConnection, request: Drain) -> bool:
+        """Whether another connection's wish stands, and may have been made after this one."""
+        made, clock = self._latest_at(request.peer), connection.clock
+        if clock.is_shared or self._wishers.get(request.peer) == (connection.number, made):
+            return False
+        return max(connection.made_at, clock.local_before(request.now)) < made
 
-    def add(self, request: Drain, made_by: int) -> None:
+    def is_latest(self, connection: ClientConnection, request: Drain, arrived: int) -> bool:
+        date = connection.made_from if self.may_be_late(connection, request) else connection.made_by
+        return date(request, arrived) >= self._latest_at(request.peer)
+
+    def _latest_at(self, peer: str | None) -> int:
+        return self._by_peer.get(peer, 0) if peer else max(self._cells) // len(_STATES)
+
+    def add(self, connection: ClientConnection, request: Drain, arrived: int) -> None:
+        made_by = connection.made_by(request, arrived)
+        self._wishers[request.peer] = connection.number, made_by
         if request.peer:
             self._by_peer[request.peer] = made_by
         else:

@@ -33,6 +33,7 @@ class Requests:
     ) -> None:
         self._links = links
         self._clients = clients
+        self._console = console
         self._parking = links.parking
         self._parking.handle = self._handle_again
         self._held_back = links.inquiries.held_back
@@ -78,6 +79,7 @@ class Requests:
     def hang_up(self, connection: ClientConnection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
         self._syncs.forget(connection)
+        self._console.waiting.pop(connection, None)
         self._save_last_words(connection, now)
         read = self._orders_read_by(connection)
         awaited = (end.book.open.get(name) for end, name in self._parking.forget(connection))
@@ -326,6 +328,8 @@ class Requests:
             self._clients.lags.ponged(connection, pong.now, now)
             for link, order in self._orders_read_by(connection):
                 link.readers.report(order, now)
+        if self._console.waiting:
+            self._console.ponged(connection, now)
         for end in self._parking.ends_of(connection):
             self._links.use(end.link)
             self._parking.resume(end, now)

@@ -51,7 +51,21 @@ class Programs:
         self._accounts: defaultdict[str, Account] = defaultdict(Account)
         processor.on_change = self._review
 
-    def handle(self, connection: ClientConnection, request: client.RunProgram, now: int) -> None:
+    def refuse_stalled(
+        self, connection: ClientConnection, request: client.RunProgram, now: int
+    ) -> None:
+        """It has waited too long at its home. A repeat still gets the answer to the first."""
+        if not connection.closed:
+            self.handle(connection, request, now, is_stalled=True)
+
+    def handle(
+        self,
+        connection: ClientConnection,
+        request: client.RunProgram,
+        now: int,
+        *,
+        is_stalled: bool = False,
+    ) -> None:
         if len(request.operations) > MAX_OPERATIONS:
             connection.send(checks.over_limit("operations", MAX_OPERATIONS, request.ref))
             return
@@ -74,6 +88,8 @@ class Programs:
         if self._processor.config is None:
             why = "this node has no processor: its operator can run `entlink processor add`"
             self._refuse(program, client.Error("invalid", why, ref), now)
+        elif is_stalled:
+            self._refuse(program, client.Error("busy", _STALLED, ref), now)
         elif len(account.waiting) > MAX_WAITING:
             why = "this application has too many programs"
             self._refuse(program, client.Error("busy", why, ref), now)

@@ -108,6 +108,9 @@ class Guests:
             guest.unsent[:] = _STALLED_LINE
             guest.connection.reject(STALLED)
 
+    def connection_of(self, origin: Origin) -> ClientConnection | None:
+        return guest.connection if (guest := self._by_origin.get(origin)) else None
+
     def lane_closed(self, stream: int) -> None:
         if guest := self._by_number.get(stream):
             self._forget(guest)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from entlink.hardware.processor import Executed, Step
-from entlink.wire.client_messages import Accept, Hello
+from entlink.wire.client_messages import Accept, Hello, RunProgram
 from entlink.wire.program_messages import MoveQubit
 
 
@@ -126,6 +126,12 @@ class ReleaseHalves(_Message):
     halves: list[MoveQubit]
 
 
+class RefuseProgram(_Message):
+    number: int
+    """That of the client's connection, at its home."""
+    program: RunProgram
+
+
 class RunSteps(_Message):
     number: int
     app: str
@@ -139,7 +145,7 @@ class StepsRun(_Message):
 
 Message = (
     Lane | Greeting | CheckName | NameChecked | MoveHalves | HalvesMoved | ReleaseHalves
-    | Bulletin | Noted | WantLane | RunSteps | StepsRun | FindHalves | HalvesFound
+    | Bulletin | Noted | WantLane | RunSteps | StepsRun | FindHalves | HalvesFound | RefuseProgram
 )  # fmt: skip
 Tell = Callable[[int, Message], None]
 """Sends a message to a worker. Those for one worker arrive in order."""

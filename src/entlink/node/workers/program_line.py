@@ -2,11 +2,13 @@
 
 A program must not overtake a rotation or release of its halves, which takes another lane. So such a
 lane first answers an *echo*. A program also waits for earlier ones that name its qubits.
+One that waits for too long is refused.
 """
 
 from collections.abc import Callable, Sized
 from typing import NamedTuple
 
+from entlink.link.hardware.processor import PATIENCE_NS
 from entlink.wire.client_messages import RunProgram
 from entlink.wire.program_messages import qubits_of
 
@@ -15,6 +17,8 @@ Echo = Sized
 
 
 class _Waiting(NamedTuple):
+    program: RunProgram
+    until: int
     line: bytes
     names: set[str]
     echoes: list[Echo]
@@ -31,13 +35,29 @@ class ProgramLine:
         return len(self._waiting)
 
     def add(
-        self, program: RunProgram, line: bytes, movers: set[int], echo: Callable[[int], Echo]
+        self,
+        program: RunProgram,
+        line: bytes,
+        movers: set[int],
+        echo: Callable[[int], Echo],
+        now: int,
     ) -> None:
         """`movers` are the lanes of its halves, and `echo` sends an echo down one."""
         self._echoes |= {worker: echo(worker) for worker in sorted(movers & self.touched)}
         self.touched -= movers
         names = {name for operation in program.operations for name in qubits_of(operation)}
-        self._waiting.append(_Waiting(line, names, [self._echoes.get(each, ()) for each in movers]))
+        echoes = [self._echoes.get(each, ()) for each in movers]
+        self._waiting.append(_Waiting(program, now + PATIENCE_NS, line, names, echoes))
+
+    @property
+    def overdue_at(self) -> int:
+        """When the first has waited for too long. There must be one."""
+        return self._waiting[0].until
+
+    def take_overdue(self, now: int) -> list[RunProgram]:
+        overdue = [each.program for each in self._waiting if each.until <= now]
+        del self._waiting[: len(overdue)]
+        return overdue
 
     def take_ready(self) -> list[bytes]:
         waiting, self._waiting, ready, named = self._waiting, [], [], set[str]()

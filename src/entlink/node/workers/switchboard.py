@@ -60,6 +60,11 @@ class Wires(Protocol):
 
     def to_client(self, data: bytes) -> None: ...
 
+    def wake_by(self, at: int) -> None:
+        """Call `refuse_overdue` then, or earlier."""
+
+    def have_refused(self, runner: int, program: client.RunProgram, now: int) -> None: ...
+
 
 @dataclass(slots=True, eq=False)
 class _Gathering:
@@ -152,7 +157,8 @@ class Switchboard:
         ):
             if type(request) is client.Sync:  # The other workers have had nothing to save.
                 workers = self._home, *self._wires.lanes
-            gathering = self._gather(request, workers, partial(self._answer, request.ref))
+            conclude = self._spread_drain if type(request) is client.Drain else self._answer
+            gathering = self._gather(request, workers, partial(conclude, request.ref))
             self._ask(gathering, workers, now)
         else:
             if type(request) is client.Release or type(request) is client.Operate:
@@ -195,21 +201,35 @@ class Switchboard:
 
     def _queue_program(self, request: client.RunProgram, line: bytes, now: int) -> None:
         (runner,) = self._routes.workers_for(request)
-
-        def send_ready(now: int) -> None:
-            for ready in self._programs.take_ready():
-                self._to_lane(runner, ready, now)
-
-        def echo(worker: int) -> set[int]:
-            question = client.LookUp("", ref=0, now=request.now)
-            gathering = self._gather(question, [worker], lambda _, now: send_ready(now))
-            self._ask(gathering, [worker], now)
-            return gathering.awaited
-
-        self._programs.add(request, line, self._routes.movers_for(request) - {runner}, echo)
-        send_ready(now)
+        echo = partial(self._echo, request, partial(self._send_programs, runner), now)
+        self._programs.add(request, line, self._routes.movers_for(request) - {runner}, echo, now)
+        self._send_programs(runner, now)
         if len(self._programs) > MAX_WAITING_PROGRAMS:
             self._connection.reject(STALLED)
+        elif self._programs:
+            self._wires.wake_by(self._programs.overdue_at)
+
+    def _echo(
+        self, program: client.RunProgram, then: Callable[[int], None], now: int, worker: int
+    ) -> set[int]:
+        question = client.LookUp("", ref=0, now=program.now)
+        gathering = self._gather(question, [worker], lambda _, now: then(now))
+        self._ask(gathering, [worker], now)
+        return gathering.awaited
+
+    def _send_programs(self, runner: int, now: int) -> None:
+        for ready in self._programs.take_ready():
+            self._to_lane(runner, ready, now)
+
+    def refuse_overdue(self, now: int) -> None:
+        """Only the runner can tell a repeat. Its echo shows that it knows the client."""
+        for program in self._programs.take_overdue(now):
+            (runner,) = self._routes.workers_for(program)
+            self._echo(program, partial(self._wires.have_refused, runner, program), now, runner)
+            self._send_programs(runner, now)
+        if self._programs:
+            self._wires.wake_by(self._programs.overdue_at)
+        self._wires.flush()
 
     # From the lanes
 
@@ -279,6 +299,15 @@ class Switchboard:
         if not gathering.awaited:
             del self._gatherings[gathering.question.ref]
             gathering.conclude(gathering, now)
+
+    def _spread_drain(self, ref: int, gathering: _Gathering, now: int) -> None:
+        """The others follow the home's decision, which may have waited for a `pong`."""
+        if any(type(answer) is client.Error for answer, _ in gathering.lines.values()):
+            self._answer(ref, gathering, now)
+        else:
+            others = sorted(gathering.lines.keys() - {self._home})
+            again = self._gather(gathering.question, others, partial(self._answer, ref))
+            self._ask(again, others, now)
 
     def _answer(self, ref: int, gathering: _Gathering, now: int) -> None:
         """`ref` is the client's."""

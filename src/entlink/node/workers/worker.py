@@ -27,7 +27,7 @@ from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
 from entlink.node.workers.switchboard import Switchboard
 from entlink.storage.ledger import DiskLedger
-from entlink.wire.client_messages import Accept, Error, Hello
+from entlink.wire.client_messages import Accept, Error, Hello, RunProgram
 
 WORKERS = ".workers"
 """Stands for the other workers, among the names of applications."""
@@ -83,6 +83,8 @@ class Worker(Node):
         self._outlets: dict[int, int] = {}  # the stream of messages to each worker
         self._reserving: list[SharedIncoming] = []
         self._has_new_input = False
+        self._with_programs: dict[int, None] = {}  # the clients whose programs may be waiting
+        self._overdue_at = NEVER
         self._started_at, self._resumed_at = now, -NEVER
 
         links, tell = self.links, self._tell
@@ -110,6 +112,7 @@ class Worker(Node):
             messages.MoveHalves: halves.move_for,
             messages.HalvesMoved: halves.moved,
             messages.ReleaseHalves: halves.release_for,
+            messages.RefuseProgram: self._refuse_program,
             messages.RunSteps: processor.run_for,
             messages.StepsRun: processor.ran,
         }
@@ -171,7 +174,9 @@ class Worker(Node):
             self._guests.keep_house(now)
         if now >= self._bulletins.wake_at:
             self._bulletins.send(now)
-        output.wake_at = min(output.wake_at, self._bulletins.wake_at)
+        if now >= self._overdue_at:
+            self._refuse_overdue(now)
+        output.wake_at = min(output.wake_at, self._bulletins.wake_at, self._overdue_at)
         if (self._has_new_input or self._clients.outbox or self._links.stirred) and not output.more:
             output.wake_at = now
         return output
@@ -250,6 +255,15 @@ class Worker(Node):
             homed.to_lane(worker, b"", now)
             homed.flush()
 
+    def _refuse_overdue(self, now: int) -> None:
+        numbers, self._with_programs, self._overdue_at = self._with_programs, {}, NEVER
+        for homed in filter(None, map(self._homed.get, numbers)):
+            homed.switchboard.refuse_overdue(now)
+
+    def _refuse_program(self, home: int, refusal: messages.RefuseProgram, now: int) -> None:
+        if connection := self._guests.connection_of((home, refusal.number)):
+            self._programs.refuse_stalled(connection, refusal.program, now)
+
     def _forget(self, number: int) -> None:
         self._unread.pop(number, None)
         self._guests.lane_closed(number)
@@ -315,6 +329,18 @@ class _Client:
             self.lanes[worker] = lane = home.streams.dial(worker, self.number)
             home._lanes[lane] = self, worker
             self._unsent[lane] = _encode(self.opening) + b"\n" + data
+
+    def wake_by(self, at: int) -> None:
+        self._home._with_programs[self.number] = None
+        self._home._overdue_at = min(self._home._overdue_at, at)
+
+    def have_refused(self, runner: int, program: RunProgram, now: int) -> None:
+        home = self._home
+        if runner == home._share.worker:
+            home._has_new_input = True
+            home._programs.refuse_stalled(self._connection, program, now)
+        else:
+            home._tell(runner, messages.RefuseProgram(self.number, program))
 
     def flush(self) -> None:
         while self._unsent:
