@@ -258,6 +258,38 @@ def test_a_move_that_would_leave_a_removed_links_orders_behind_is_refused(make_h
     eventually(lambda: state_of(first, "a", "kept") == "fulfilled")
 
 
+@pytest.mark.parametrize("lost", ["a", "b", "ab"])
+def test_a_removed_link_needs_an_end_that_stays_and_answers(make_hosts, capsys, lost):
+    hosts = make_hosts(TRIANGLE, a=OLD, b=OLD, c=OTHER)
+    fulfil(first := hosts.first, "a", "b", "kept")
+    assert command(first, "link", "remove", "a:b") == 0
+    hosts.reload(OLD, OTHER)
+    for node in "ab":
+        with client(first, node, "operator") as operator:
+            eventually(lambda: any(k.copied_by == 0 for k in operator.inspect().removed_links))
+    await_link(first, "a", "c")
+    for node in lost:
+        hosts.running[OLD].kill(node)
+    if lost == "ab":
+        assert command(first, "remove", "b") == 0
+    assert command(first, "move", "a", "--to", NEW, "--now") == (2 if "b" in lost else 0)
+    assert ("of a:b behind" in capsys.readouterr().err) == ("b" in lost)
+
+
+def test_force_gives_up_the_unsaved_outcomes_of_ended_orders_only(make_hosts, capsys):
+    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
+    move = "move", "b", "--to", NEW, "--timeout", 0
+    with client(first, "a", "alice") as alice, client(first, "b", "bob") as bob:
+        alice.accept("*/bob")
+        next(bob.create_measure("a", "alice", **SMALL | {"pairs": 100_000, "deadline_ms": 300_000}))
+        assert command(first, *move, "--force") == 2
+    with client(first, "b", "operator") as operator:
+        eventually(lambda: operator.inspect().links[0].ended_outcomes)
+    assert command(first, *move) == 2
+    eventually(lambda: command(first, *move, "--force") == 0)
+    assert "outcomes that no application has saved" in capsys.readouterr().out
+
+
 def test_a_drain_keeps_a_moves_pause_and_a_move_that_gives_up_ends_it(make_hosts, capsys):
     first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
     with client(first, "a", "alice") as alice, client(first, "b", "bob") as bob:

@@ -247,3 +247,10 @@ def test_a_warden_that_dies_is_replaced(site):
     os.kill(warden, signal.SIGKILL)
     site.lose(B)
     await_link(site.first, "a", "b")
+
+
+def test_a_move_succeeds_if_etcd_takes_it_and_refuses_the_repeat(site, monkeypatch, capsys):
+    append = Board.append
+    monkeypatch.setattr(Board, "append", lambda *args, **how: append(*args, **how) and False)
+    assert "b moves from" in site.said(capsys, "move", "b", "--force")
+    assert site.latest.incarnation("b").number == 1

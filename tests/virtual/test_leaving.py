@@ -131,3 +131,15 @@ def test_the_usage_of_a_node_that_has_left_is_named_after_its_orders_have_expire
     assert left() == [f"a would leave 4 orders and the usage {why}"]
     cluster.run(130)
     assert left() == [f"a would leave the usage {why}"]
+
+
+@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=True)
+def test_a_node_returns_if_its_former_disk_has_the_removed_link_too(network):
+    cluster = Cluster([link()])
+    finish_orders(cluster, "a", "b")
+    remove(cluster)
+    cluster.inject("move", "b", for_s=0.01)
+    cluster.run(10)
+    network.incarnations["b"] = 1
+    del network.links["a:b"], network.links["a:c"], network.nodes["a"]
+    assert returns.Returns(None, "")._may_leave(network, with_waiting_link(cluster, "b"))

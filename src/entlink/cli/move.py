@@ -15,6 +15,9 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from itertools import permutations
+
+from msgspec.structs import replace
 
 from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
@@ -34,7 +37,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import listed
 from entlink.runtime.linux import raise_open_file_limit
-from entlink.wire.client_messages import Report
+from entlink.wire.client_messages import LinkReport, Report
 
 _ANSWER_WITHIN_S = 5
 """A node that is silent for this long counts as lost, and is not drained."""
@@ -55,7 +58,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--force",
         action="store_true",
-        help="move even if links then wait for `entlink vouch`, or records are left behind",
+        help="move even if links then wait for `entlink vouch`, records are left behind, or "
+        "outcomes of ended orders are still unsaved after the timeout",
     )
     parser.add_argument(
         "--timeout",
@@ -89,7 +93,7 @@ def run(args: argparse.Namespace) -> int:
         if running and not args.now:  # The drains can take minutes.
             readings = _ask_around(layout, network, hosts)
             waiting, left = _check(network, moving, readings, is_forced=args.force)
-            _check_are_drained({node: readings[node] for node in running})
+            left += _check_are_drained({n: readings[n] for n in running}, is_forced=args.force)
         asked = {node: network.incarnation(node).number for node in readings}
         changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
@@ -151,13 +155,20 @@ def _listens(node: Endpoint) -> bool:
     return False
 
 
-def _check_are_drained(readings: Mapping[str, Reading]) -> None:
-    """A node can restart, or have its drain undone, while a later one is being drained."""
+def _check_are_drained(readings: Mapping[str, Reading], *, is_forced: bool) -> list[str]:
+    """A node can restart, or have its drain undone, while a later one is being drained.
+
+    Returns the outcomes that force gives up.
+    """
+    left: list[str] = []
     for node, report in readings.items():
         if not isinstance(report, Report) or not leaving.is_drained(report, is_move=True):
             raise CommandError(f"nothing was moved, as {node} is no longer drained")
-        if unsaved := leaving.unsaved_outcomes(report):
+        needed = leaving.without_ended_outcomes(report) if is_forced else report
+        if unsaved := leaving.unsaved_outcomes(needed):
             raise CommandError(f"nothing was moved, as {node} now has {unsaved[0]}")
+        left += (f"{node} has {what}" for what in leaving.unsaved_outcomes(report))
+    return left
 
 
 def _is_held(reading: Reading) -> bool:
@@ -168,12 +179,27 @@ def _left_of_removed_links(
     network: Network, moving: set[str], readings: Mapping[str, Reading]
 ) -> Iterator[str]:
     """A removed link never waits, but its orders and usage need an end that stays."""
-    reports = {n: each for n, each in readings.items() if n in moving and isinstance(each, Report)}
-    for node, report in reports.items():
-        yield from leaving.unshared_records(network, node, report.removed_links, moving)
-    for link in network.removed_links:
-        if {*ends_of(link)} <= moving - reports.keys():
-            yield f"any orders and usage of {link} would be left behind, as both of its ends move"
+    reports = {node: each for node, each in readings.items() if isinstance(each, Report)}
+    ends = {(node, end.peer): end for node, each in reports.items() for end in each.removed_links}
+    for node in sorted(moving & reports.keys()):
+        own = [  # A node is slow to notice that the peer of an idle link has gone.
+            end if end.peer in reports else replace(end, copied_by=None)
+            for end in reports[node].removed_links
+        ]
+        yield from leaving.unshared_records(network, node, own, moving)
+    silent = moving - reports.keys()
+    for link in sorted(network.removals.keys() - network.links.keys()):
+        for node, peer in permutations(ends_of(link)):
+            copy = None if peer in moving else ends.get((peer, node))
+            if node in silent and not (copy and _is_whole(network, peer, copy)):
+                yield (
+                    f"{node} would leave any orders and usage of {link} behind, "
+                    "as no node that stays is known to have a copy"
+                )
+
+
+def _is_whole(network: Network, node: str, end: LinkReport) -> bool:
+    return end.has_whole_history and end.incarnation == network.incarnation(node).number
 
 
 def _prepare_hosts(
@@ -233,8 +259,9 @@ def _destinations(network: Network, parts: list[str], to: str | None) -> dict[st
 
 
 def _ask_around(layout: Layout, network: Network, hosts: Mapping[str, str]) -> dict[str, Reading]:
-    """Ask the nodes that move, and their neighbours."""
-    links = [ends for ends in map(ends_of, network.links) if not hosts.keys().isdisjoint(ends)]
+    """Ask the nodes that move, and their present and former neighbours."""
+    names = *network.links, *network.removed_links
+    links = [ends for ends in map(ends_of, names) if not hosts.keys().isdisjoint(ends)]
     nodes = sorted({end for ends in links for end in ends} | hosts.keys() & network.nodes.keys())
     raise_open_file_limit()
     return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect, _ANSWER_WITHIN_S))
@@ -250,11 +277,10 @@ def _links_that_would_wait(
             yield link, "both of its ends move"
         elif ends & moving:
             (moves,), (stays,) = ends & moving, ends - moving
-            reading, incarnation = readings[stays], network.incarnation(stays).number
+            reading = readings[stays]
             if not isinstance(reading, Report):
                 yield link, f"{stays} does not answer"
             elif not any(
-                end.peer == moves and end.has_whole_history and end.incarnation == incarnation
-                for end in reading.links
+                end.peer == moves and _is_whole(network, stays, end) for end in reading.links
             ):
                 yield link, f"{stays} has not caught up with {moves} since it started or moved"

@@ -117,7 +117,14 @@ def operator(args: argparse.Namespace, node: str | None = None) -> Iterator[Clie
         raise CommandError(str(error)) from error
 
 
-def drain(client: Client, timeout_s: float, complaint: str, *, is_move: bool = False) -> int:
+def drain(
+    client: Client,
+    timeout_s: float,
+    complaint: str,
+    *,
+    is_move: bool = False,
+    is_forced: bool = False,
+) -> int:
     """Returns the qubits that running standing orders still hold.
 
     Their sets go on coming, so it waits a period for a moment with none, and no longer.
@@ -137,8 +144,11 @@ def drain(client: Client, timeout_s: float, complaint: str, *, is_move: bool = F
         nonlocal gap_by_s, standing
         while not leaving.is_drained(found := client.inspect(), is_move=is_move):  # after a restart
             ask(found)
-        if in_use := leaving.obstacles(found, is_move=is_move):
+        in_use = leaving.obstacles(found, is_move=is_move)
+        if leaving.obstacles(leaving.without_ended_outcomes(found), is_move=is_move):
             return in_use
+        if in_use and not (is_forced and time.monotonic() >= give_up_s):
+            return [*in_use, "all of orders that have ended. To give them up, add --force"]
         standing = sum(_standing_qubits(link) for link in found.links)
         if standing and gap_by_s is None:
             period_s = _longest_period_s(client, found) or timeout_s  # the order has just ended
@@ -168,7 +178,8 @@ def draining(
     with operator(args, node) as client:
         before = client.inspect()
         try:
-            drain(client, args.timeout, f"{node} runs on, as it still has", is_move=is_move)
+            complaint, is_forced = f"{node} runs on, as it still has", is_move and args.force
+            drain(client, args.timeout, complaint, is_move=is_move, is_forced=is_forced)
             yield
         except BaseException:
             is_kept = exists(layout.hold(node, "drained"))  # by another command, meanwhile

@@ -5,6 +5,8 @@ Every planned departure asks here: a stop, a move, and the return to a former ho
 
 from collections.abc import Collection, Iterable, Iterator
 
+from msgspec.structs import replace
+
 from entlink.model.names import link_name
 from entlink.runtime.config.network import Network
 from entlink.wire.client_messages import LinkReport, Report
@@ -40,6 +42,15 @@ def unsaved_outcomes(report: Report) -> list[str]:
         for link in (*report.links, *report.removed_links)
         if link.unsaved_outcomes
     ]
+
+
+def without_ended_outcomes(report: Report) -> Report:
+    """An application may never come back for an ended order, so an operator can give those up."""
+
+    def rest(links: list[LinkReport]) -> list[LinkReport]:
+        return [replace(k, unsaved_outcomes=k.unsaved_outcomes - k.ended_outcomes) for k in links]
+
+    return replace(report, links=rest(report.links), removed_links=rest(report.removed_links))
 
 
 def unshared_records(

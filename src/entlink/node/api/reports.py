@@ -111,6 +111,9 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         peer_is_stopped=end.drain.peer_is_stopped,
         station_incarnation=link.lead.station_incarnation if link.lead else 0,
         unsaved_outcomes=sum(_unsaved_outcomes(link, order) for order in end.book.open.values()),
+        ended_outcomes=sum(
+            _unsaved_outcomes(link, order) for order in end.book.open.values() if order.record.ended
+        ),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,
         has_usage=not end.book.meter.is_empty,

@@ -81,7 +81,10 @@ def publish(layout: Layout, unmoved: Mapping[str, int] | None = None) -> Version
         ):
             return known
         if unmoved:
-            raise
+            raise EtcdDown(
+                f"{error}. If the move has reached etcd, it still takes effect: "
+                "see `entlink status` before you repeat it"
+            ) from None
         raise EtcdDown(
             f"{error}. The change is saved in {layout.directory}, and takes effect with the next "
             "edit, export or `entlink reload` there, once etcd works"
@@ -101,7 +104,9 @@ def _try_to_publish(layout: Layout, unmoved: Mapping[str, int]) -> Version | Non
     network.revision = head.next()
     if latest and network.incarnations != latest.network.incarnations:
         _carry_holds(network, latest.network, board.notices())
-    if not board.append(version := Version.of(network), head):
+    version = Version.of(network)
+    # If its answer is lost, a request is repeated at another member, which then refuses it.
+    if not (board.append(version, head) or board.notices().head.descends_from(version.revision)):
         return None
     versions.keep(layout, version, version.data)
     return version

@@ -113,6 +113,8 @@ class LinkReport(Struct):
     has_usage: bool = False
     copied_by: int | None = None
     """The peer's incarnation, if that answers and has all the orders and usage of this end."""
+    ended_outcomes: int = 0
+    """Of `unsaved_outcomes`, those of orders that have ended."""
 
 
 class Report(BaseEvent):
