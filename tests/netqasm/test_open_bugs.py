@@ -1,0 +1,85 @@
+"""Applications that the runner still gets wrong. Each has its file in journal/bugs."""
+
+import pytest
+
+from tests.netqasm.running import run, write
+from tests.netqasm.test_sdk import on
+from tests.support.cluster import FAST
+
+
+def failing(*values, reason):
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    ("action", "count"),
+    [
+        ("pass", 300),
+        failing("conn.flush()", 3, reason="nested callbacks end backwards"),
+        failing("conn.flush()", 300, reason="nested callbacks exhaust the stack"),
+    ],
+)
+def test_callbacks_run_one_after_another(tmp_path, action, count):
+    body = f"""
+        import functools, threading
+        seen, posted = [], threading.Event()
+        def done(number):
+            posted.wait()
+            {action}
+            seen.append(number)
+        with NetQASMConnection("alice") as conn:
+            qubit = Qubit(conn)
+            for number in range({count}):
+                qubit.X()
+                conn.flush(block=False, callback=functools.partial(done, number))
+            posted.set()
+            conn.block()
+        return seen
+    """
+    assert run(write(tmp_path, alice=body))[0]["alice"] == [*range(count)]
+
+
+@pytest.mark.parametrize("timeout", [60, failing(None, reason="no other role is running")])
+def test_two_threads_of_a_role_can_share_a_socket(tmp_path, timeout):
+    body = f"""
+        import threading, time
+        def helper():
+            line = Socket("helper", "main", timeout=60)
+            time.sleep(1)
+            line.send("done")
+            threading.Event().wait()
+        threading.Thread(target=helper, daemon=True).start()
+        return Socket("main", "helper", timeout=60).recv(timeout={timeout})
+    """
+    assert run(write(tmp_path, alice=body))[0]["alice"] == "done"
+
+
+@pytest.mark.parametrize("declared", [31, failing(32, reason="early pairs take half of the room")])
+def test_early_pairs_leave_a_role_the_qubits_that_it_declared(make_cluster, tmp_path, declared):
+    cluster = make_cluster({("a", "b"): FAST})
+    hers = """
+        epr, line = EPRSocket("b"), Socket("a", "b")
+        with NetQASMConnection("a", epr_sockets=[epr]) as conn:
+            for _ in range(2):
+                epr.create_keep()[0].measure()
+                conn.flush()
+        line.send("made")
+        line.recv()
+    """
+    his = f"""
+        import contextlib
+        epr, word = EPRSocket("a"), None
+        with NetQASMConnection("b", epr_sockets=[epr], max_qubits={declared}) as conn:
+            line = Socket("b", "a")
+            with contextlib.suppress(TimeoutError):
+                word = line.recv(timeout=3)
+            for qubit in [Qubit(conn) for _ in range(31)]:
+                qubit.measure()
+            conn.flush()
+            for _ in range(2):
+                epr.recv_keep()[0].measure()
+                conn.flush()
+        line.send(word or line.recv())
+    """
+    run(write(tmp_path, a=hers, b=his), *on(cluster))
