@@ -3,8 +3,10 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.cli.reload import reload_here
+from entlink.monitor.sweep import sweep
 from entlink.runtime.config import changes
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.layout import Layout
@@ -12,7 +14,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from tests.support.cluster import FAST
+from tests.support.cluster import FAST, PATIENCE_S
 from tests.support.commands import command
 
 HOST = "127.0.0.1"
@@ -112,3 +114,53 @@ def test_only_its_hosts_reload_makes_a_removal_final_at_a_silent_node(layout, de
         reload_here(host)
     assert command(layout, "app", "add", "alice") == 0
     assert generation(layout) == reloads
+
+
+def test_an_earlier_removal_elsewhere_says_nothing_of_a_silent_node(layout):
+    changes.remove_application(layout, "alice", ["a"])
+    changes.remove_application(layout, "alice", ["b"])
+    changes.add_application(layout, "alice", ["b"], still_have_it=lambda _: {"a": False})
+    assert generation(layout) == 0
+
+
+@pytest.mark.parametrize("has_taken_effect", [False, True])
+def test_the_nodes_decide_on_a_removal_whose_file_was_put_back(layout, has_taken_effect):
+    changes.add_application(layout, "carol")
+    earlier = layout.network_file.read_bytes()
+    changes.remove_application(layout, "carol")
+    layout.network_file.write_bytes(earlier)
+    changes.add_application(layout, "carol", still_have_it=lambda _: {"b": not has_taken_effect})
+    assert generation(layout, "carol") == 1 + has_taken_effect
+    assert not layout.removal_notes()
+
+
+@pytest.fixture
+def last_release(layout, monkeypatch):
+    """The nodes answer as 0.4.0 does."""
+
+    def sweep_without_applications(*args):
+        return {node: replace(each, applications=[]) for node, each in sweep(*args).items()}
+
+    monkeypatch.setattr("entlink.cli.app.sweep", sweep_without_applications)
+    monkeypatch.setattr("entlink.cli.app.DEFAULT_TIMEOUT_S", PATIENCE_S)
+    with Supervisor(export(layout), HOST) as supervisor:
+        supervisor.wait_ready()
+        yield
+
+
+def test_no_file_gets_generations_that_a_running_node_cannot_read(layout, last_release, capsys):
+    before = layout.network_file.read_bytes()
+    assert command(layout, "app", "add", "carol") == 2
+    assert "still runs an earlier release" in capsys.readouterr().err
+    assert layout.network_file.read_bytes() == before
+    assert not layout.credential("a", "carol").exists()
+    assert command(layout, "app", "remove", "alice") == command(layout, "app", "add", "alice") == 0
+    assert generation(layout) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="0.4.0 does not say which applications it runs with")
+def test_an_export_alone_makes_no_removal_final_at_a_node_of_the_last_release(layout, last_release):
+    changes.remove_application(layout, "alice")
+    export(layout)
+    assert command(layout, "app", "add", "alice") == 0
+    assert generation(layout) == 0

@@ -67,3 +67,10 @@ def test_the_first_folder_expects_a_node_only_while_it_runs_from_there(first):
     move(first, "b", host=THERE)
     export_host(first, THERE, first.directory.parent / "second")
     assert [each.is_expected for each in sweep(first, ["a", "b"], 1).values()] == [True, False]
+
+
+def test_the_first_folder_expects_no_node_that_was_only_tried_there(first):
+    with Supervisor(first, HERE) as here:
+        here.wait_ready()
+    assert command(first, "export", HERE, first.directory.parent / "second") == 0
+    assert not any(each.is_expected for each in sweep(first, ["a", "b"], 1).values())

@@ -60,3 +60,28 @@ def test_a_rotation_that_began_before_the_upgrade_replaces_the_hosts_key(first):
     rotate(first, Phase.RETIRE)
     (accepted,) = board_of(first).keys.accepted
     assert accepted != old
+
+
+@pytest.mark.xfail(strict=True, reason="0.4.0 stores a namesake's orders like the former one's")
+def test_a_namesake_that_is_added_before_the_upgrade_is_a_new_application(first):
+    def generation():
+        return board_of(first).latest().network.nodes["a"].applications["carol"].generation
+
+    changes.add_application(first, "carol")
+    former = generation()
+    changes.remove_application(first, "carol")
+    changes.add_application(first, "carol")
+    start_hosts(first, reads_marks=True)
+    publishing.name_secrets(first)
+    assert generation() != former
+
+
+@pytest.mark.xfail(strict=True, reason="a host without a lease is taken to restart upgraded")
+def test_a_host_that_was_left_out_of_the_upgrade_can_read_the_next_version(first, monkeypatch):
+    board = board_of(first)
+    board.take_lease(A, HostReport(board.latest().revision, reads_marks=True))
+    notices = board.notices()
+    notices.leased.discard(B)
+    monkeypatch.setattr(Board, "notices", lambda _: notices)
+    publishing.name_secrets(first)
+    assert b"secret_marks" not in board.latest().data

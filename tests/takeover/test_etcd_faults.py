@@ -173,3 +173,14 @@ def test_an_export_that_is_ahead_of_its_hosts_version_revokes_a_token_and_stops_
     eventually(lambda: not is_admitted(revoked))
     site.running[A].restart("a")
     await_link(site.first, "a", "b")
+
+
+def test_a_node_that_came_while_its_host_was_off_keeps_a_stop_made_since(site, tmp_path):
+    site.running.pop(C).close()
+    assert command(site.first, "remove", "c") == 0
+    assert command(site.first, "link", "add", links_file(tmp_path, "bc"), "--host", C) == 0
+    site.export(A, B, C, SPARE)
+    assert command(site.layout(C), "stop", "c") == 0
+    site.start(C)
+    site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+    assert site.layout(C).hold("c", "stopped").exists()

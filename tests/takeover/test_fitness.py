@@ -10,7 +10,7 @@ from entlink.runtime.config.board import Board, HostReport
 from entlink.runtime.config.hosts_keys import HostsKeys
 from entlink.runtime.config.keyring import derived_for_removal, load_keyring, node_config
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.config.secret_marks import load_usable_keyring
+from entlink.runtime.config.secret_marks import first_awaited, load_usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.takeover import room, rules
 from tests.support.cluster import FAST, PATIENCE_S, eventually
@@ -155,3 +155,21 @@ def test_etcd_can_be_restored_from_before_a_rotation(site, tmp_path):
     assert command(site.first, "takeover", "restore", "--yes") == 0
     site.await_reports(lambda report: not report.trouble)
     assert site.latest == newest
+
+
+def test_a_link_that_came_and_went_unexported_keeps_no_node_from_its_standby(site):
+    await_link(site.first, "a", "b")
+    changes.add_links(site.first, {("a", "c"): FAST})
+    changes.remove_link(site.first, "a:c")
+    site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+    site.kill(A)
+    site.await_take_over(A)
+    await_link(site.first, "a", "b")
+
+
+def test_the_processors_only_await_a_new_nodes_secrets(site):
+    changes.add_links(site.first, {("b", "d"): FAST}, C)
+    latest = site.latest
+    part = latest.simulated_processors
+    keyring = load_keyring(site.layout(latest.parts[part].standby), part)
+    assert first_awaited(latest, {part: keyring}) == {part: latest.revision.number}

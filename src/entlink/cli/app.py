@@ -11,6 +11,7 @@ import argparse
 from functools import partial
 
 from entlink.cli import numbers
+from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.monitor.columns import columns
@@ -43,7 +44,9 @@ def run(args: argparse.Namespace) -> int:
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
         ask = partial(_still_have, layout, args.name)
-        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight, ask))
+        check = partial(_check_upgraded, layout)
+        changed = changes.add_application(layout, args.name, args.nodes, args.weight, ask, check)
+        announce(layout, changed)
     else:
         announce(layout, changes.remove_application(layout, args.name, args.nodes))
     return 0
@@ -55,6 +58,15 @@ def _still_have(layout: Layout, app: str, nodes: list[str]) -> dict[str, bool]:
         for node, reading in sweep(layout, nodes, DEFAULT_TIMEOUT_S).items()
         if isinstance(reading, Report) and reading.applications
     }
+
+
+def _check_upgraded(layout: Layout, nodes: list[str]) -> None:
+    for node, reading in sweep(layout, nodes, DEFAULT_TIMEOUT_S).items():
+        if isinstance(reading, Report) and not reading.applications:
+            raise CommandError(
+                f"nothing was added, as {node} still runs an earlier release, which could not read "
+                "the network file then. Restart all hosts with this release first"
+            )
 
 
 def _listing(network: Network) -> list[str]:

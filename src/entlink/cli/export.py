@@ -7,8 +7,10 @@ import argparse
 from pathlib import Path
 
 from entlink.cli.options import add_directory, layout_of
+from entlink.runtime.config import files
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts import locks
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -19,7 +21,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     """Prints the host's parts, one a line."""
-    exported = export_host(layout_of(args), args.host, args.out)
-    for part in load_network(exported).parts_on(args.host):
+    exported = export_host(layout := layout_of(args), args.host, args.out)
+    parts = load_network(exported).parts_on(args.host)
+    if not locks.running(layout):  # They will run from the export, where their holds will be too.
+        files.remove(map(layout.last_host, parts))
+    for part in parts:
         print(part)
     return 0

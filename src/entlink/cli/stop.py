@@ -6,7 +6,8 @@ That holds across restarts of `entlink up`, of its systemd unit and of the machi
 import argparse
 
 from entlink.cli import steering
-from entlink.runtime.config import files
+from entlink.runtime.config import files, upkeep
+from entlink.runtime.config.network_file import load_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,8 +16,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = steering.own_layout(args)
+    life = upkeep.life_of(load_network(layout), args.node)
     with steering.alone(layout, args), steering.drained(layout, args):
-        files.write(layout.hold(args.node, "stopped"), b"", files.PRIVATE)
+        files.write(layout.hold(args.node, "stopped"), life, files.PRIVATE)
         steering.end(layout, args.node, args.timeout)
     print(f"{args.node} stays stopped until `entlink start {args.node}`.")
     return 0

@@ -58,6 +58,8 @@ from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
 Links = Mapping[tuple[str, str], Calibration]
+_Kept = Mapping[tuple[str, str], int]
+"""The generations that stay, by node and application."""
 
 
 class Drivers(NamedTuple):
@@ -195,17 +197,22 @@ def add_application(
     nodes: Iterable[str] = (),
     weight: float | None = None,
     still_have_it: Callable[[list[str]], Mapping[str, bool]] = lambda _: {},
+    check_upgraded: Callable[[list[str]], None] = lambda _: None,
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too.
 
     `still_have_it` asks the nodes from which it has been removed, and leaves out the silent ones.
+    `check_upgraded` raises if one of the nodes could not read a file with generations.
     """
     with _editing(layout) as (network, left):
         kept = generations.kept(
             layout, app, still_have_it(generations.nodes_with_note(layout, app))
         )
+        had_generations = bool(network.last_generation)
         _add_application(network, app, nodes or network.nodes, weight, kept)
-        return _save(layout, network, left)
+        if network.last_generation and not (had_generations or network.takeover):
+            check_upgraded([*network.nodes])
+        return _save(layout, network, left, {(node, app): n for node, n in kept.items()})
 
 
 def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
@@ -441,13 +448,15 @@ def _add_application(
         network.last_generation = max(network.last_generation, given)
 
 
-def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
+def _save(
+    layout: Layout, network: Network, left: upkeep.Purged, kept: _Kept | None = None
+) -> list[str]:
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     check_network(network)
     before = load_network(layout)
     incarnations.note_founders(network, before)
-    changed = left.changed + _save_secrets(layout, network, before)
+    changed = left.changed + _save_secrets(layout, network, before, kept)
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
@@ -456,10 +465,12 @@ def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
 
 
-def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str]:
+def _save_secrets(
+    layout: Layout, network: Network, before: Network, kept: _Kept | None = None
+) -> list[str]:
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
-    generations.renew_revoked(network, before, old)
+    generations.renew_revoked(network, before, old, kept or {})
     vault = issue_secrets(network, os.urandom, old)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)

@@ -18,7 +18,8 @@ from entlink.runtime.config.keyring import (
     shared_keys,
 )
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import OPERATOR, Network
+from entlink.runtime.config.processors import processor_key
 
 _MARK_BYTES = 4
 _NOBODYS = os.urandom(32)
@@ -62,13 +63,20 @@ def complete_parts(network: Network, keyrings: Mapping[str, Keyring]) -> set[str
 def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str, int]:
     """The parts that lack only the secrets of links and applications added since their export.
 
-    Each comes with the version that added the first of those.
+    Each comes with the version that added the first of those. A secret that the file does not date,
+    such as a removed link's, counts from the first version after the export.
     """
-    found = {}
+    found, nodes = {}, {processor_key(name): node for name, node in network.nodes.items()}
+
+    def date(key: str) -> int:
+        operator = nodes[key].applications.get(OPERATOR) if key in nodes else None
+        return _since(network, key) or (operator.since if operator else 0)
+
     for part, keyring in needed(network, keyrings).items():
-        dates = [_since(network, key) for key in keyring.shared]
+        exported = keyrings[part].exported_at
+        dates = [max(date(key), 0 if has else exported + 1) for key, has in keyring.shared.items()]
         dates += [network.nodes[part].applications[app].since for app in keyring.token_digests]
-        later = [since for since in dates if since > keyrings[part].exported_at]
+        later = [since for since in dates if since > exported]
         if later and len(later) == len(_named(network, part) - _marks_in(keyring)):
             found[part] = min(later)
     return found

@@ -20,7 +20,7 @@ from entlink.runtime.config.keyring import (
     shared_keys,
 )
 from entlink.runtime.config.layout import HOLDS, Layout
-from entlink.runtime.config.network import Network, is_hardware
+from entlink.runtime.config.network import OPERATOR, Network, is_hardware
 from entlink.runtime.config.vault import (
     Vault,
     load_credentials,
@@ -64,7 +64,7 @@ def purge(layout: Layout, network: Network) -> Purged:
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
-    generations.drop_used_notes(layout, network)
+    generations.drop_used_notes(layout, network, apps & digests)
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
     for folder in ("", "secrets/", "credentials/*/"):
@@ -103,6 +103,12 @@ def _with_removed(network: Network, fresh: Keyring) -> dict[str, tuple[bytes, ..
     links = network.removed_links if network.takeover else ()
     derived = {removed_key(link): derived_for_removal(fresh, link) for link in links}
     return {key: each for key, each in derived.items() if each} | fresh.shared
+
+
+def life_of(network: Network, node: str) -> bytes:
+    """It changes when the node moves, and when a new node gets its name. A stop's hold has it."""
+    operator = network.nodes[node].applications.get(OPERATOR) if node in network.nodes else None
+    return f"{network.incarnation(node).number} {operator.since if operator else 0}".encode()
 
 
 def drop_stale_holds(layout: Layout, network: Network) -> None:

@@ -9,7 +9,7 @@ from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, vers
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout
-from entlink.runtime.config.network import OPERATOR, Arrival, Network
+from entlink.runtime.config.network import Arrival
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control
 
@@ -97,9 +97,10 @@ class Custody:
         before = (self.version if self.is_confirmed else versions.last_taken_on(layout)).network
         upkeep.drop_stale_holds(layout, network)
         for node in filter(network.nodes.__contains__, network.parts_on(self._host)):
-            if _life_of(network, node) != _life_of(before, node):
+            if (life := upkeep.life_of(network, node)) != upkeep.life_of(before, node):
                 holds = network.arrivals.get(node, Arrival()).holds
-                files.remove(layout.hold(node, hold) for hold in HOLDS if hold not in holds)
+                others = (layout.hold(node, hold) for hold in HOLDS if hold not in holds)
+                files.remove(path for path in others if not _was_made_in(life, path))
                 for hold in holds:
                     files.make_private_directory(layout.node_disk(node))  # for `entlink start`
                     files.write(layout.hold(node, hold), b"", files.PRIVATE)
@@ -122,7 +123,7 @@ class Custody:
         self.awaits = secret_marks.first_awaited(network, keyrings) if self.lacks else {}
 
 
-def _life_of(network: Network, node: str) -> tuple[int, int]:
-    """It changes when the node moves, and when a new node gets its name."""
-    operator = network.nodes[node].applications.get(OPERATOR) if node in network.nodes else None
-    return network.incarnation(node).number, operator.since if operator else 0
+def _was_made_in(life: bytes, hold: Path) -> bool:
+    with suppress(OSError):
+        return hold.read_bytes() == life
+    return False
