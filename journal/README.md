@@ -21,6 +21,11 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [How a node makes records durable](storage.md)
 - [One table for outcomes](stages.md)
 - [One seat at each end](seats.md)
+- [One writer for the disk](one-writer.md)
+- [A group's round is chosen before anybody gets its set](choosing-a-round.md)
+- [The usage of an end that is alone](usage-of-lone-ends.md)
+- [A version names its secrets](named-secrets.md)
+- [An application is its name and its generation](application-generations.md)
 - [Named states for the client's order](client-stages.md)
 - [A leaner client, at both sides of the socket](lean-client.md)
 - [What wakes an application, and what that costs](client-wake-ups.md)
@@ -69,6 +74,8 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [What a station spends on an order](station-cost.md)
 - [Keeping nature across a kill](nature-file.md)
 - [What the fixes of 0.3.0 cost together](cost-of-the-fixes.md)
+- [What the fixes to 0.4.0 cost together](cost-of-the-fixes-to-0.4.0.md)
+- [Bounding what waits for a worker](streams-between-workers.md)
 - [Watching 400 nodes without slowing them](monitoring.md)
 - [Hardware drivers as plug-ins](hardware-drivers.md)
 - [Placing nodes on hosts](placement.md)
@@ -109,6 +116,8 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The independent check of 0.4.0](checks-of-0.4.0.md)
 - [The suite's time, and two cores](suite-time.md)
 - [A review of the tests that changed after 0.3.0](changed-tests.md)
+- [Restoring the tests that gave way before 0.4.0](checks-restored.md)
+- [The audit's excuses need evidence from outside the service](evidence-for-excuses.md)
 - [The scripts of earlier bugs, on 0.4.0](bug-scripts-of-0.4.0.md)
 
 ## Designs that have been replaced

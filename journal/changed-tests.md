@@ -208,3 +208,89 @@ A new test of Ctrl-C in `receive_group` found [a bug](bugs/interrupted-receiver-
 |---|---|
 | The JSON recorder reads a tunable link's `fidelities`, and the silent holder's drill goes on answering pings (03341293). | A second reader found that no bound had changed. The seeds that had failed then passed. |
 | `test_every_target_can_be_read_from_a_report` supplies two new figures of `storm`. | Its assertion is the same, and each figure has a new test. Only its author checked this. |
+
+## Restoring the checks after 0.4.0
+
+This review was model-run, and its reviewer wrote none of the changes. This covers 37ab9283 to 7e967a84. "Forged" means hand-made records, and "reverted" means that the old allowance was put back.
+Of the 13 checks that had given way for 0.4.0, three are restored, one is restored in part, five are narrowed, and four have their old limit back only as an expected failure.
+
+### The 13 checks that had given way
+
+| Change | How it was checked | Verdict |
+|---|---|---|
+| 1. Risky orders that fail together | Reverted: 4 tests fail. A forged link that attempts nothing passed until 7e967a84, and is now caught. | Narrowed. It needs attempts and a slow order in front, but no bad luck. |
+| 2. Check 5.5 | Its three forgeries are caught in a real run of 35 s. | Restored. It is weak in short runs: 28 failures in 82 orders passed. Five split nodes on two cores broke it, mostly by refusals for `cpu`. |
+| 3. Slow disks | An excuse with no measurement fails 2 tests. Forged slow syncs or CPU waits beside quick answers excused 80% of refusals until 7e967a84, and are now caught. | Narrowed. It needs both a measurement and slow answers. |
+| 4. Outcomes that queue in a freeze | Reverted: 2 tests fail. | Narrowed to 0.05 ms. A slow CPU can still get 0.2 ms. |
+| 5. An heir's early `unconfirmed` | Reverted: 2 tests fail. | Narrowed as asked. |
+| 6. Resets during a move | Reverted: 3 tests fail. | Narrowed as asked. |
+| 7. Decay on real processes | A client that states half the decay fails all 5 tests, and one that ignores `deliver_by` fails 2. Five copies passed at once on one core. | Restored, with a link's first order. |
+| 8. Dropped seeds and mixes | Read only. All five seeds and both mixes are back. | Restored in part. Rare ones are still seeds, and not all have a small test of their cause. |
+| 9. test_large_orders.py | Refusing half of the orders fails the new floor. Refusing a fifth passes it, but fails the quicker workload. | The old workload is back. Its limit of 23 is an expected failure, and only 14 is enforced. |
+| 10. test_goodput.py | Refusing a tenth of the orders fails the twelve links. No fault was planted in the six alone. | The six are back. Their 0.983 is an expected failure, and 0.976 is enforced. Their goodput needs 0.917, not 0.92. |
+| 11. test_full_machine.py | Refusing 40% in one life is caught. Refusing 20% is not. | The flood of 50 is back. A tenth for each run is an expected failure, and a third is enforced. |
+| 12. test_room_for_others.py, test_workloads.py | Refusing 20% in one life is caught beside a resting flood, and in a crowd. Beside a patient order, 100% in one life and 9% in all are caught. | Each has a floor. That beside a patient order is only 0.1, and its old 0.8 is an expected failure. |
+| 13. Check 7.2 | A real split run judged 7 orders beside a paused worker. Both forgeries are caught. | Restored. |
+
+### Other changes
+
+| Change | How it was checked | Verdict |
+|---|---|---|
+| A leg's hold counts from its last pair. | Forged: a fulfilled leg is delivered after its hold has run out, and reset 1 µs later. 0.4.0 catches it, and this audit does not. | **Looser.** No check was found that a group is the application's for `hold_ms` after its delivery. |
+| An `unmatched` leg is served once the hub's client has reports of its set. | Read only. | Looser. It once needed both ends to have the pairs. |
+| A cut prolongs a restart's excuse for resets. | A forged reset 58 s after a restart passed beside 2% loss, a delay or a slow disk until 7e967a84. All three are now caught. | A new, narrow allowance that needs a recorded fault. |
+| Refusals for `cpu` need a measured load. | A node that spun on 16 idle cores excused 55 forged refusals until 7e967a84. They are now unverified, as in 0.4.0. | Stricter on idle CPUs, and looser on full ones. |
+| The bench records a stopped process as paused. | A real crashed child counted as a pause until 7e967a84, and no longer does. | A new allowance, on the kernel's word. |
+| An order with all its pairs does not stand still once it is `unconfirmed`. | `overdue` 400045261 was played in 60 lives. | Sound, but **the false alarm remains** in 5, such as life 111. There the answer comes only at the deadline. |
+| A drain excuses measured orders of over 5 s, and lets shorter ones finish. | Read, with its tests. Both seeds pass 60 lives. | A new allowance that needs a recorded drain. |
+| Joined freezes, a booking behind a short order, a refusal at a removal, a late probe, and a cancelled order's retention | Read. Each one's test also has the fault without the cause. The first four seeds pass 60 lives. | New, bounded allowances. |
+| Two lost disks excuse only later answers. A host's loss excuses only its present nodes. | Read only. | Stricter. |
+| The audit checks stored outcomes, in place of `operations_done_once`. | Its planted faults are caught with 12 other seeds. | Stricter. |
+| An open bug's script that cannot set up fails CI. | A planted exit 2 and a failed import fail. Exits 0 and 3 warn. | Stricter. |
+| Expected failures are strict. | Those of four files were played with 12 other seeds. | Stricter. One can pass by luck. |
+| The test of a killed host allows pairs in doubt that were never made. | Read only. | Slightly looser. The count must be exact. |
+| test_standing_refusals.py records the load that it pretends. | Read only. | As strict. |
+
+The rule for `unmatched` was [narrowed again](bugs/checks-of-groups-gave-way.md) afterwards.
+
+### Allowances that still rest on the product
+
+- CPUs that the service itself fills excuse refusals for `cpu`. Those were once counted as unverified. In the virtual cluster one full process is enough.
+- The nodes' own waits for a CPU count towards a slow disk, up to 20 ms.
+- A leg's hold is the one that the library chose, and the test of a killed host goes by the node's mark `in_doubt`.
+
+### Tests that can fail by chance
+
+Virtual runs repeat exactly, so these fail only after a change that alters their luck.
+
+| Test | Such changes after which it fails |
+|---|---|
+| test_open_seeds.py, `overdue` 400045261 (new) | 5 of 60 |
+| test_unforeseen.py, a slow spell in one direction (new, strict, one life) | 2 of 112 |
+| test_room_for_others.py, a patient order | By resampling 384 lives: 5% for the mean of five, 3.5% for that of 96, and 0.3% for the new count |
+| test_short_measured_orders.py, one more step, `disk_slow-a-30-1.5` (old) | 2 of 12 |
+
+No new test was seen to fail through a machine's speed. With all three open bugs' scripts on one core, two showed their bug and one said that it was too slow.
+But an uncaught refusal or timeout of a client in a script is exit 2, which now fails CI. So is a `rollbacks` drill that breaks another check and not 8.7.
+
+## Tests that the fixes to 0.4.0 changed
+
+The independent test of each fix also read the tests that it had changed. Faults were planted only where a row says so.
+
+| Change | Why | The second reading |
+|---|---|---|
+| test_budgets.py allows 260 to 850 more bytecodes an order. | Verdicts are synced at once, and orders record their applications' generations. | It is looser, by the measured cost. |
+| The tests of resting verdicts, patience and blocking syncs are gone. | So are those mechanisms. | Five checks of other things had gone with them. 546920f1 put them back. |
+| The check that no stored type has changed is skipped. | Format 5 gets its fixtures at its release. | It is looser until then. |
+| test_archive_copy.py demands exactly two parts from a busy node, and not at most one. | The faster copy is the fix. | It is exact, but checks no order's outcome. |
+| test_lost_hosts.py exports before a move to a third host. | That move had skipped its drain, and must now be refused first. | It is as strict. |
+| The flood of 2 × 8 in test_groups.py pools four seeds. | 0.4.0 missed its bar in 7 seeds of 24. | It was looser. The old seed and bar are back, and the bar for every life is an expected failure. |
+| G2 and G3 of checks/lost_hosts, and the audit's `unmatched`, allow for rounds that do not count. | A receiver now gets its set before the verdict. | Planted faults passed. [Both were narrowed](bugs/checks-of-groups-gave-way.md), and catch them. |
+| Raw clients in test_repeats.py and test_delayed_requests.py answer pings. | A late take-over or drain waits for a `pong`. | The first keeps its assertion. |
+| `test_a_repeat_of_an_unanswered_order_is_told_to_try_again` pauses for 5 s, and allows 1.5 s. | It had demanded a false `link_down`. | It is acceptable. No test covers a short pause. |
+| test_roll_call.py asks after 50 s and 90 s. | A farewell now lapses after a minute. | It follows the documented change. |
+| NetQASM's test of a vain wait has a partner that sleeps. | A partner that has ended now fails the wait at once. | It is as strict. |
+| The seeds of mended bugs must pass. | They were expected failures. | It is stricter. |
+
+Three bug scripts cannot set up after their fixes, and have successors that differ only in that step: those of
+[late qlink measurements](bugs/qlink-measures-below-minimum-fidelity.md), [a move without its drain](bugs/move-skips-drain-of-running-node.md) and [a retired secret](bugs/retired-secret-still-opens-removed-link.md). Only the first has had a second reading.

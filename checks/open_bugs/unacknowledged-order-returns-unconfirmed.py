@@ -17,4 +17,6 @@ print(drill.stdout)
 if "BROKEN 8.7" in drill.stdout:
     print("BUG")
     sys.exit(1)
+if "BROKEN" in drill.stdout:  # The drill has set up, and its other checks need a quick machine.
+    sys.exit(3)
 sys.exit(2 if drill.returncode else 0)

@@ -115,6 +115,11 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [One huge order crashed a node under wfq](wfq-huge-order.md)
 - [Two hopeless orders made the next refusal crash the lead](zero-confidence-crashes-lead.md)
 - [Orders with no confidence starved a key order](zero-confidence-starves-key-order.md)
+- [A brief drain failed admitted measured orders](drain-fails-short-measured-orders.md)
+- [An order that an outage had held up was refused for `cpu`](late-order-blames-cpu.md)
+- [Long holds together took the qubits of a set that waited for its start](long-holds-together-spoil-a-timed-set.md)
+- [A standing order's rest passed while its qubit was still held](rest-passes-while-qubit-is-held.md)
+- [Stale halves stopped a standing order for good](stale-halves-stop-a-standing-order.md)
 
 ## Holders and readers
 
@@ -195,6 +200,26 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [A standing order failed with no reason](unaccepted-standing-order-no-reason.md)
 - [An unanswered repeat called a fulfilled order failed](unanswered-repeat-says-failed.md)
 - [A receiver whose machine had died kept getting orders](vanished-receiver-takes-orders.md)
+- [A cancel by ID missed an order on another link](cancel-by-id-misses-order-on-another-link.md)
+- [`close` left reports unrecorded beside a sound node](close-reports-unrecorded-beside-a-sound-node.md)
+- [Closed connections stayed in memory whole](closed-connections-fill-memory.md)
+- [A repeat that was closed said `cancelled`, and its order was fulfilled](closing-during-a-parked-repeat.md)
+- [A `resume` that had been given up took an order from its holder](given-up-resume-ousts-living-holder.md)
+- [A late acknowledgement fulfilled the next order of its ID](late-ack-fulfils-next-order-of-that-id.md)
+- [A late reader of a standing order was never told of its first pairs](late-standing-reader-is-never-told-of-pairs.md)
+- [A take-over won after a long delay](late-take-over-wins-after-a-long-pause.md)
+- [An old order's object cancelled the next order of its ID](old-handle-cancels-next-order-of-that-id.md)
+- [An order's object could not be cancelled at its other end](order-object-is-unknown-at-its-other-end.md)
+- [An order that had been read in full waited for its deadline](order-read-in-full-fails-for-want-of-an-ack.md)
+- [A released partner counted for ever on a quiet network](released-partner-counts-for-ever.md)
+- [A standing order with a named start could not be repeated](repeat-with-named-start-is-refused.md)
+- [A repeated set with a named start was refused as `id_in_use`](repeated-named-start-is-id-in-use.md)
+- [Three small untruths of replaced and detached clients](replaced-and-detached-clients.md)
+- [A `cancel` or `ack` for one link changed an order on another](request-for-one-link-changes-another.md)
+- [Two clients that placed one ID at once were told that the link was down](simultaneous-repeat-is-told-link-down.md)
+- [A reader that saved in a slow thread lost its order](slow-saver-loses-its-order.md)
+- [A standing order that was read late failed at its deadline](standing-order-read-late-fails-at-its-deadline.md)
+- [`sync` confirmed a `resume` that was then dropped](sync-confirms-a-resume-that-is-dropped.md)
 
 ## Old disks, backups and restores
 
@@ -324,6 +349,13 @@ What nodes record and report about how an order ended.
 - [Pairs were voided, and then handed over](voided-pairs-are-handed-over.md)
 - [A receiver's first client was taken for a successor](late-first-reader-causes-doubt.md)
 - [Scattered losses overflowed the list of lost runs](scattered-losses-overflow-list.md)
+- [A cut-off receiver lost all but 1,024 outcomes](cut-off-receiver-loses-outcomes.md)
+- [A receiver that missed an offer never heard of the order](cut-off-receiver-never-hears-of-pairs.md)
+- [A requester that was cut off for long never heard of its pairs](cut-off-requester-never-hears-of-pairs.md)
+- [The ordinary path said `fulfilled` without reading the verdict](fast-path-says-fulfilled-unread.md)
+- [A guessed timetable made a fulfilled standing order `failed`](guessed-timetable-fails-fulfilled-order.md)
+- [A power cut lost a verdict that both nodes had had for a second](power-cut-loses-verdict-a-second-old.md)
+- [A returning receiver was still not told of some pairs](returning-receiver-is-still-not-told-of-pairs.md)
 
 ## Grants and held qubits
 
@@ -356,6 +388,8 @@ Handing stored pairs over, and the qubits that applications hold.
 - [A timed measurement lost to the end of its hold](timed-measurement-loses-to-reclaim.md)
 - [One kill of a station lost every later stored pair](unanswered-keep-loses-every-pair.md)
 - [A grant named the station's last run](grant-names-stations-last-run.md)
+- [A new calibration changed pairs that were already held](recalibration-spoils-held-pairs.md)
+- [A timed measurement lost qubits that were within their hold](timed-measurement-loses-held-qubits.md)
 
 ## The client library and its commands
 
@@ -470,6 +504,18 @@ A disk is full or damaged, or an end copies what it lacks.
 - [A full pipe on standard error stopped a node](unread-log-stops-node.md)
 - [One unreadable archive file stopped a node](unreadable-archive-stops-node.md)
 - [Two ends that start with unreadable archives never finish catching up](unreadable-archives-never-catch-up.md)
+- [A checkpoint's second try could have had no records](checkpoint-retry-reuses-iterator.md)
+- [Damage to synced frames was taken for a torn tail](damaged-log-is-not-logged.md)
+- [A node wrote on into a log that had been deleted](deleted-log-is-never-mended.md)
+- [A disk error dropped the rest of a batch of messages](disk-error-drops-batch.md)
+- [A conversion with no room kept the disk full](failed-conversion-keeps-disk-full.md)
+- [Results that were given up stayed on the disk](given-up-results-stay-on-disk.md)
+- [A stalled disk froze its node](hung-disk-freezes-node.md)
+- [A link stayed down after one of two archives could be read again](link-stays-down-after-one-archive-is-readable.md)
+- [A neighbour's stalled disk held up orders on other links](neighbours-hung-disk-stops-other-links.md)
+- [An order that only one disk had was acknowledged](order-on-one-disk-is-acknowledged.md)
+- [A stalled disk froze its node at the line that reported it](stalled-disk-still-freezes-node-by-its-log-line.md)
+- [An error on the sync thread wedged the node](sync-thread-dies-and-wedges-node.md)
 
 ## Overload
 
@@ -560,6 +606,51 @@ Setting up, editing, reloading, draining and moving.
 - [`systemctl reload` of one part would succeed though the part kept its old secrets](units-reload-by-signal.md)
 - [A restart could miss a new number of workers](restart-misses-new-workers.md)
 - [A copy of `data/` was not enough to go back to 0.3.0](copy-of-data-cannot-go-back.md)
+- [A link that was put back on the simulator stayed missing](back-to-simulator-leaves-link-missing.md)
+- [A clean stop moved parts if etcd was away](clean-stop-while-etcd-is-away-moves-parts.md)
+- [A running client knocked at a former standby](client-misses-take-over-after-new-standby.md)
+- [A removal that was deployed by a plain copy never became final](copied-folder-leaves-removal-pending.md)
+- [A plain drain made a waiting move go ahead](drain-makes-waiting-move-lose-pairs.md)
+- [An earlier network file kept a node down](earlier-file-keeps-moved-node-down.md)
+- [An edit just before an upgrade blocked it](edit-before-upgrade-blocks-it.md)
+- [Each of etcd's elections started the minute of rest afresh](etcd-election-restarts-the-minute-of-rest.md)
+- [An export that was ahead of its host's version kept a node down](export-ahead-of-version-keeps-node-down.md)
+- [An export gave a host another's secrets](export-hands-a-host-other-hosts-secrets.md)
+- [An edit that had failed took effect at a later export](failed-edit-takes-effect-at-later-export.md)
+- [A move that gave up left measured orders paused](failed-move-leaves-orders-paused.md)
+- [A full etcd stopped take-over unnoticed](full-etcd-stops-take-over-unnoticed.md)
+- [A host kept an edit that was made before its start](host-keeps-edit-made-before-its-start.md)
+- [An interrupted upgrade switched only some hosts](interrupted-upgrade-switches-some-hosts.md)
+- [A move soon after a deleted directory lost the archive](move-after-deleted-directory-loses-orders.md)
+- [A planned move put a drained node back in service](move-forgets-kept-drain-and-stop.md)
+- [A drained move lost the unsaved outcomes of an order that had ended](move-loses-unsaved-outcomes-of-ended-order.md)
+- [Moving two former neighbours together erased their removed link's orders](move-of-both-ends-erases-removed-links-orders.md)
+- [A move took a running node for lost, and skipped its drain](move-skips-drain-of-running-node.md)
+- [A new node inherited a stop on a host that had been off](namesake-stays-stopped-after-export.md)
+- [A new application read a removed namesake's outcomes](new-application-reads-removed-ones-outcomes.md)
+- [New clients were refused by a replaced node](new-client-is-answered-by-replaced-node.md)
+- [A link's new station got the former one's secrets](new-station-gets-former-ones-secrets.md)
+- [New standbys kept nodes from returning to their disks](nodes-never-return-after-new-standbys.md)
+- [An edit succeeded while a host that had lost etcd kept a revoked token](reload-succeeds-while-revoked-token-lives.md)
+- [A removed application's order ran on](removed-applications-order-runs-on.md)
+- [A new node inherited a removed one's stop](removed-node-comes-back-stopped.md)
+- [`takeover restore` failed after an empty etcd got a snapshot](restore-fails-after-empty-etcd-gets-snapshot.md)
+- [A link that was removed during a rotation kept its old secret](retired-secret-still-opens-removed-link.md)
+- [A node returned to its former host while a neighbour still copied from it](return-leaves-copying-neighbour-without-history.md)
+- [A rotation that 0.4.0 had begun kept the hosts' key](rotation-across-upgrade-keeps-hosts-key.md)
+- [A rotation left a former host its key](rotation-keeps-hosts-key.md)
+- [After `takeover setup`, a serving host lost its nodes](setup-takes-over-from-host-not-yet-restarted.md)
+- [A shortened lease kept lapsing](shorter-lease-keeps-lapsing.md)
+- [A slow copy left finished orders on one disk for minutes](slow-copy-leaves-orders-on-one-disk.md)
+- [A standby with a full disk took a node, and never ran it](standby-with-full-disk-takes-node-and-never-runs-it.md)
+- [A standby that had missed a rotation took a node over](standby-with-retired-secrets-takes-over.md)
+- [A standby without a new application's token cancelled its orders](standby-without-new-secrets-cancels-orders.md)
+- [Two moves of neighbours overlapped, and stranded their link](two-moves-at-once-strand-a-link.md)
+- [An application that an earlier file had removed kept its orders](undone-app-add-keeps-its-orders.md)
+- [An addition that was not exported yet kept a lost node down](unexported-addition-keeps-lost-node-down.md)
+- [An upgrade ended the hosts that had been started with a links file](upgrade-ends-hosts-started-with-links-file.md)
+- [After an upgrade, one missing token kept every part from its standby](upgrade-stops-take-over-of-unconcerned-parts.md)
+- [A wrong clock cut a host off from etcd](wrong-wall-clock-cuts-host-off-from-etcd.md)
 
 ## Processes and the machine
 
@@ -631,6 +722,27 @@ Status, metrics, logs, the dashboard and `explain`.
 - [A report had 5,000 pairs and 0 heralds a second](zero-heralds.md)
 - [Usage was called complete after both disks were rolled back](usage-complete-after-rollback.md)
 - [A refusal that no disk had was counted as a failure](unrecorded-refusal-billed-as-failed.md)
+- [Two backups without usage left it complete](backups-of-0.3.0-leave-usage-complete.md)
+- [A node that could not start again counted as planned work for good](failed-restart-stays-maintenance.md)
+- [With etcd, a node whose start had failed stayed in maintenance](failed-start-stays-maintenance-with-etcd.md)
+- [One garbled datagram made `status` blame the release](garbled-datagram-makes-status-blame-the-release.md)
+- [A late `drain` beat its undoing](late-drain-beats-its-undoing.md)
+- [One late greeting kept a serving link down in `status`](late-greeting-keeps-a-serving-link-down-in-status.md)
+- [A lost host counted as `unseen` after a restore](lost-host-counts-as-unseen-after-restore.md)
+- [A move erased the orders and usage of a neighbour that had left the network](move-erases-removed-neighbours-usage.md)
+- [A node that had moved and was stopped counted as down](moved-then-stopped-node-is-down.md)
+- [An old disk called a removed link's usage complete](old-disk-calls-removed-links-usage-complete.md)
+- [Refused orders filled the usage with empty rows](refused-orders-fill-usage.md)
+- [A restore replaced the usage of orders that came after it](restore-replaces-newer-usage.md)
+- [A restored end erased the usage of a neighbour that had been removed](restored-end-erases-removed-nodes-usage.md)
+- [A restored lead erased the usage of a follower that had been removed](restored-lead-erases-removed-followers-usage.md)
+- [Usage left out an order that a returning disk had archived](returning-disk-leaves-order-out-of-usage.md)
+- [A socket's errors were hidden or fatal](socket-errors-hidden-or-fatal.md)
+- [Usage took a spare qubit for one of a later grant](spare-qubit-counted-as-timed.md)
+- [`status` exited 0 with a lost host or etcd](status-is-well-with-lost-host.md)
+- [A network with every node stopped counted as healthy](stopped-network-counts-as-healthy.md)
+- [Usage dropped days out of turn, and called the hole complete](usage-drops-days-and-says-complete.md)
+- [`usage` billed from a replaced node](usage-from-replaced-node-says-complete.md)
 
 ## Hardware drivers
 
@@ -684,3 +796,74 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [One void stalled a standing order for good](one-void-stalls-standing-order.md)
 - [An heir was told `unconfirmed` before its node had looked for proof](heir-told-before-the-proof.md)
 - [An order failed on a removed link, and was then fulfilled](request-outlives-removal.md)
+- [Nine false alarms of the audit and the search](audit-false-alarms-traced.md)
+- [The checks of groups passed planted faults](checks-of-groups-gave-way.md)
+
+## Hubs
+
+- [A first `accept` stopped all of a client's orders beside a paused worker](accept-stalls-orders-on-other-workers.md)
+- [A backup stopped a whole hub beside one paused worker](backup-freezes-hub-beside-paused-worker.md)
+- [A burst of `accept`s ended a hub](burst-of-accepts-ends-hub.md)
+- [A first `accept` holds up a `resume` (open)](first-accept-holds-up-a-resume.md)
+- [A full lane never held up its client](full-lane-never-holds-up-its-client.md)
+- [A hub admitted orders for a receiver that had closed](hub-gives-orders-to-closed-receiver.md)
+- [A hub told an application about another's pair](hub-reveals-other-applications-pairs.md)
+- [A hub never mended its deleted directory](hubs-deleted-directory-is-never-mended.md)
+- [Connections ended a hub while one worker was paused](paused-worker-ends-hub.md)
+- [One application's new connections failed others' orders at a hub](reconnecting-application-fails-others-orders.md)
+- [Short connections ended a hub](reconnecting-client-ends-hub.md)
+- [Three requests with one `ref` ended a hub](repeated-ref-crashes-hub.md)
+- [A second upgrade deleted a hub's current ledger](second-upgrade-deletes-hubs-ledger.md)
+- [One worker stayed drained after the drain was undone](undone-drain-stays-at-one-worker.md)
+
+## Programs and connectors
+
+- [A program that had run was refused as busy](busy-answer-hides-that-a-program-ran.md)
+- [A busy partner kept the other end from its half](busy-partner-starves-other-ends-programs.md)
+- [An idle node forgot its programs' results](idle-node-forgets-programs-results.md)
+- [Two roles kept halves of different pairs](netqasm-ends-keep-different-pairs.md)
+- [The fixes to NetQASM broke applications that had run](netqasm-fixes-broke-careless-applications.md)
+- [`flush(block=False)` blocked](netqasm-flush-without-blocking-hangs.md)
+- [Files that `netqasm init` wrote were refused](netqasm-init-files-are-refused.md)
+- [`--logs` kept nothing if a role failed](netqasm-logs-are-lost-when-a-role-fails.md)
+- [A measurement in place left the wrong state](netqasm-measure-in-place-leaves-wrong-state.md)
+- [Gates for NV centres ran as other gates](netqasm-nv-gates-run-as-other-gates.md)
+- [Pairs that were made early filled their receiver's processor](netqasm-pairs-made-early-fail-the-hub.md)
+- [A receiving socket's minimum fidelity was ignored](netqasm-receivers-min-fidelity-ignored.md)
+- [A requester waited past `--timeout`](netqasm-requester-outwaits-its-timeout.md)
+- [A returned array became a memory address](netqasm-returned-array-loses-its-outcomes.md)
+- [A role waited for ever on a socket whose other role had ended](netqasm-role-waits-for-one-that-has-ended.md)
+- [A role with one qubit never got its pair](netqasm-role-with-one-qubit-gets-no-pair.md)
+- [`--seed` did not fix measurements in the processor](netqasm-seed-does-not-fix-measurements.md)
+- [A slow link held up a role's fast one](netqasm-slow-link-holds-up-fast-one.md)
+- [`get_qubit_state` crashed on a list](netqasm-state-of-several-qubits-crashes.md)
+- [One of two roles at a node never got its pairs](netqasm-two-roles-at-one-node-hang.md)
+- [One application's moves destroyed another's half](others-moves-destroy-a-held-half.md)
+- [A program behind a release was never refused](program-after-a-release-is-never-refused.md)
+- [A program ran without the earlier one that was given up](program-overtakes-one-that-was-given-up.md)
+- [The qlink adapter expired sound pairs when its node was busy](qlink-expires-sound-pairs-of-concurrent-requests.md)
+- [A fulfilled qlink request ended with an error](qlink-fulfilled-request-ends-with-an-error.md)
+- [The qlink adapter reported pairs that it had measured below their minimum](qlink-measures-below-minimum-fidelity.md)
+- [The qlink adapter raised on a void without pair IDs](qlink-raises-on-void-without-ids.md)
+- [The qlink adapter could not measure stored pairs on poor memories](qlink-refuses-to-measure-on-poor-memories.md)
+- [`QubitGone` could mean that none of a program ran](qubit-gone-hides-that-nothing-ran.md)
+- [A refused program destroyed a departed client's qubits](refused-program-destroys-stored-qubits.md)
+- [A refused program ran after its successor](refused-program-runs-after-its-successor.md)
+- [Programs waited for a paused worker that they did not need](release-blocks-programs-on-other-workers.md)
+- [One state gave two matrices](whole-state-changes-its-order-of-qubits.md)
+
+## Groups
+
+- [A cancelled leg went on, and was fulfilled](cancelled-leg-goes-on-and-is-fulfilled.md)
+- [A far sensor makes a group's chance too high](far-sensor-makes-groups-chance-false.md)
+- [The GHZ example claimed a fidelity of 1.000 ± 0.000](ghz-example-claims-an-exact-fidelity.md)
+- [An idle link refused a group's counter-offers](group-counter-offers-are-refused.md)
+- [A group had qubits that a restart had reset](group-has-qubits-that-a-restart-reset.md)
+- [A group succeeded although a receiver never got its set](group-succeeds-although-receiver-never-got-its-set.md)
+- [A hopeless group was told to try again](hopeless-group-called-overloaded.md)
+- [A JSON hub that followed 0.4.0's manual got no group](json-hub-of-last-release-gets-no-group.md)
+- [A large group raised `InvalidRequest`](large-group-raises-invalid-request.md)
+- [Legs of groups pushed a key order out of `receive`](legs-push-a-waiting-order-out-of-receive.md)
+- [`receive_group` returned decayed pairs](receive-group-returns-decayed-pairs.md)
+- [A sensor that followed 0.4.0's manual kept void sets](sensor-of-last-release-keeps-void-sets.md)
+- [Two hubs' groups blocked each other](two-hubs-groups-block-each-other.md)

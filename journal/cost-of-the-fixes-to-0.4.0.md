@@ -1,0 +1,45 @@
+# What the fixes to 0.4.0 cost together
+
+Each scenario ran three times at 37ab9283 and three times with the fixes, in turn, on a 32-core virtual machine that ran nothing else. The command was
+`python -m benchmarks.targets`. Every run was audited, and none had a violation. The cells have all three runs, in order.
+
+## Small networks
+
+These ran for 10 s on the seed 9101, at cb0f31ca. The host withheld under 1.5 s of CPU time in each pass.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| `overload` | share of capacity | 0.960, 0.959, 0.959 | 0.960, 0.959, 0.958 |
+| | kept, % | 98.6, 98.7, 98.8 | 98.7, 98.6, 98.6 |
+| `rough` | share of capacity | 0.952, 0.954, 0.950 | 0.955, 0.951, 0.954 |
+| `uneven` | share of capacity | 0.930, 0.931, 0.936 | 0.935, 0.930, 0.937 |
+| `fleeting` | orders, % | 93.0, 92.7, 91.2 | 93.0, 93.0, 92.9 |
+| `crowded` | share of capacity | 0.794, 0.791, 0.781 | 0.795, 0.792, 0.789 |
+| | modest orders, % | 94.3, 93.8, 93.4 | 94.8, 94.8, 95.0 |
+| `tunable` | sets a second on a good link | 70.7, 70.1, 69.5 | 70.6, 70.1, 70.5 |
+| `bright` | sensing orders, % | 99.9, 99.9, 99.5 | 100, 100, 100 |
+| `pulse` | orders, % | 99.4, 99.4, 99.2 | 99.3, 99.6, 99.6 |
+| all eight | CPU seconds, with the load and the audit | 312, 330, 356 | 359, 373, 378 |
+
+## Large networks
+
+These ran for 8 s on the seed 9102, at 4d7df619. The host withheld much CPU time, and more from the passes with the fixes, so small differences mean little.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| all five | CPU time withheld, s | 93, 17, 48 | 80, 302, 96 |
+| `tidewater` | possible stored orders, % | 97.1, 97.4, 97.1 | 97.3, 96.9, 97.2 |
+| | the service's cores | 3.72, 3.21, 3.15 | 3.56, 4.37, 3.85 |
+| | memory, GB | 3.66, 3.65, 3.66 | 3.77, 3.79, 3.80 |
+| | hand-over p50, ms | 0.61, 0.53, 0.52 | 0.52, 0.70, 0.57 |
+| `tidewater-serial` | possible stored orders, % | 99.4, 99.6, 99.6 | 99.7, 99.3, 99.6 |
+| | the service's cores | 4.06, 4.19, 4.10 | 4.19, 4.84, 4.65 |
+| `storm` | untouched links, against no faults | 1.000, 0.998, 1.003 | 0.999, 1.003, 1.001 |
+| `tidewater --load 10` | stored orders a second | 1,894, 2,142, 1,689 | 1,363, 1,809, 1,555 |
+| `exchange` | orders, % | 91.7, 100, 100 | 79.1, 36.4, 100 |
+
+## What follows
+
+Goodput is unchanged wherever CPU time is not the limit. An order costs 10 to 20% more CPU, nearly all of it because
+[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine so serves about a fifth fewer orders.
+[Groups](choosing-a-round.md) lose up to ten points of success where their sets are hard to gather.
