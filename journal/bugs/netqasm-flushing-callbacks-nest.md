@@ -6,6 +6,6 @@
 
 **Cause.** On the worker's thread, `NetqasmConnection.block` runs the later subroutines together with their callbacks.
 
-**Fix.** This bug is open. The later callbacks should wait until the present one has returned.
+**Fix.** The later callbacks wait until the present one has returned.
 
-**Test.** `test_callbacks_run_one_after_another` is an expected failure, and passes without the trigger.
+**Test.** `test_callbacks_run_one_after_another`.

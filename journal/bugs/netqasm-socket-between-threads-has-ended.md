@@ -6,6 +6,6 @@
 
 **Cause.** `SocketHub._has_ended` assumes that another role is behind an unknown name.
 
-**Fix.** This bug is open. For such a name, the hub could ask whether its socket is still connected.
+**Fix.** For such a name, the hub also asks whether its socket is still connected.
 
-**Test.** `test_two_threads_of_a_role_can_share_a_socket` is an expected failure, and passes without the trigger.
+**Test.** `test_two_threads_of_a_role_can_share_a_socket`.

@@ -6,6 +6,6 @@
 
 **Cause.** `_report_a_void_set` takes every outcome but `fulfilled` for a failure, and supplies a reason if there is none.
 
-**Fix.** This bug is open. Only `failed` should be reported so. An unconfirmed set should be said to be in doubt.
+**Fix.** Only `failed` is reported so. `group_outcome` says whether a round is unconfirmed.
 
-**Test.** `test_only_a_failed_round_is_said_not_to_have_counted` is an expected failure, and passes without the trigger.
+**Test.** `test_only_a_failed_round_is_said_not_to_have_counted`.

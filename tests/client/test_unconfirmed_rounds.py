@@ -2,19 +2,13 @@
 
 import pytest
 
-from entlink import Client, GroupFailed, NoOrder, Terms
+from entlink import Client, NoOrder, Terms
 from entlink.client.calls import groups
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import INCOMING, Script, stored
 
-TAKEN_FOR_FAILED = pytest.mark.xfail(
-    reason="any outcome but `fulfilled` raises", raises=GroupFailed, strict=True
-)
 
-
-@pytest.mark.parametrize(
-    "state", ["fulfilled", pytest.param("unconfirmed", marks=TAKEN_FOR_FAILED)]
-)
+@pytest.mark.parametrize("state", ["fulfilled", "unconfirmed"])
 def test_only_a_failed_round_is_said_not_to_have_counted(monkeypatch, state):
     script = Script()
     monkeypatch.setattr(groups, "now_ns", lambda: script.now)

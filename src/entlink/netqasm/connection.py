@@ -48,6 +48,8 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         self.executor: Executor = self._controller._executor
         self._posted: Queue[Callback | None] = Queue(MAX_POSTED)
         self._worker: Thread | None = None
+        self._callbacks: deque[Callback] = deque()
+        """The worker calls these in turn, so that one which flushes does not enclose the next."""
         for address in ("addr", "port", "dev"):  # These name another back end's hardware.
             options.pop(address, None)
         super().__init__(app_name, None, *arguments, **options)
@@ -75,8 +77,9 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
     def block(self) -> None:
         """Wait for the subroutines that were flushed without blocking."""
         if (worker := self._worker) is current_thread():  # A callback must run them itself.
-            while not self._posted.empty():
-                self._run_next()
+            while not self._posted.empty() and (run := self._posted.get()):
+                run()
+                self._posted.task_done()
         elif worker:
             self._posted.join()
             self._posted.put(None)
@@ -84,16 +87,14 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
             self._worker = None
             self._role.unfinished.discard(self.block)
 
-    def _run_next(self) -> bool:
-        if run := self._posted.get():
-            run()
-        self._posted.task_done()
-        return run is not None
-
     def _run_posted(self) -> None:
         try:
-            while self._run_next():
-                pass
+            while run := self._posted.get():
+                run()
+                while self._callbacks:
+                    self._callbacks.popleft()()
+                self._posted.task_done()
+            self._posted.task_done()
         except BaseException as error:
             NetqasmConnection.fail(self._role.name, error)
 
@@ -101,7 +102,9 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         self._controller.flavour = flavour
         deque(self._controller.handle_netqasm_message(0, messages.deserialize_host_msg(message)), 0)
         self.executor.run_collected()
-        if callback:
+        if callback and self._worker is current_thread():
+            self._callbacks.append(callback)
+        elif callback:
             callback()
 
     def _get_network_info(self) -> Any:

@@ -32,14 +32,15 @@ class SocketHub(_SocketHub):
             return within(timeout)
         far = socket.remote_app_name
         while True:
-            had_ended = self._has_ended(far)
+            had_ended = self._has_ended(socket)
             with suppress(TimeoutError):
                 return within(_LOOK_EVERY_S)
             if had_ended:
                 raise ApplicationError(f"it waits on a socket for {far}, which has ended")
 
-    def _has_ended(self, name: str) -> bool:
-        """A socket's name need not be a role's, and any other role may then be behind it."""
-        if role := self._roles.get(name):
+    def _has_ended(self, socket: Any) -> bool:
+        """A socket's name need not be a role's, and any role's thread may then be behind it."""
+        if role := self._roles.get(socket.remote_app_name):
             return role.has_ended
-        return sum(not role.has_ended for role in self._roles.values()) <= 1
+        running = sum(not role.has_ended for role in self._roles.values())
+        return running <= 1 and not self.is_connected(socket)

@@ -108,7 +108,7 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
 
 def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:
     for pairs, leg in list(trusted.items()):
-        if leg.outcome and trusted.pop(pairs, None) and not leg.outcome.fulfilled:
+        if leg.outcome and trusted.pop(pairs, None) and leg.outcome.state == "failed":
             raise RoundFailed(group_of(leg.name), leg.outcome.reason or Reason.DEADLINE, 0.0)
 
 

@@ -1,4 +1,4 @@
-"""Applications that the runner still gets wrong. Each has its file in journal/bugs."""
+"""Applications that use callbacks, threads, or all of their processor."""
 
 import pytest
 
@@ -16,8 +16,8 @@ def failing(*values, reason):
     ("action", "count"),
     [
         ("pass", 300),
-        failing("conn.flush()", 3, reason="nested callbacks end backwards"),
-        failing("conn.flush()", 300, reason="nested callbacks exhaust the stack"),
+        ("conn.flush()", 3),
+        ("conn.flush()", 300),
     ],
 )
 def test_callbacks_run_one_after_another(tmp_path, action, count):
@@ -40,7 +40,7 @@ def test_callbacks_run_one_after_another(tmp_path, action, count):
     assert run(write(tmp_path, alice=body))[0]["alice"] == [*range(count)]
 
 
-@pytest.mark.parametrize("timeout", [60, failing(None, reason="no other role is running")])
+@pytest.mark.parametrize("timeout", [60, None])
 def test_two_threads_of_a_role_can_share_a_socket(tmp_path, timeout):
     body = f"""
         import threading, time
@@ -73,7 +73,7 @@ def test_early_pairs_leave_a_role_the_qubits_that_it_declared(make_cluster, tmp_
         with NetQASMConnection("b", epr_sockets=[epr], max_qubits={declared}) as conn:
             line = Socket("b", "a")
             with contextlib.suppress(TimeoutError):
-                word = line.recv(timeout=3)
+                word = line.recv(timeout={1 if declared < 32 else 60})
             for qubit in [Qubit(conn) for _ in range(31)]:
                 qubit.measure()
             conn.flush()
