@@ -1,4 +1,4 @@
-# A renamed folder loses later orders (open)
+# A renamed folder loses later orders
 
 **Found by** an independent test of the latest fixes, on real processes. Release 0.4.0 does not have it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `Directory._take_lock` makes every missing parent again, so each node moves its ledger back to the old path. Both ends of a link do so, and neither can make up for the other.
 
-**Why it is open.** It was found too late for a fix. A node could make nothing above `data` again, and report disk trouble.
+**Fix.** A `Directory` notes which folder has its `data`, and makes itself again only while that same folder is in place. Otherwise the node has disk trouble, and refuses orders.
 
-**Test.** The test in tests/storage/test_renamed_folder.py is a strict expected failure.
+**Rejected.** The link count of the open lock also tells a rename from a deletion. But a hub whose own directory was moved aside would then stay down, although its next start reads the old path.
+
+**Cost.** Release 0.4.0 went on serving after a rename. Now the network must be restarted.
+
+**Test.** tests/storage/test_renamed_folder.py was a strict expected failure before the fix.

@@ -25,6 +25,7 @@ from entlink.system.paths import exists, matching
 DATABASE = "archive.db"
 LOCK = "lock"
 SET_ASIDE = "corrupt"
+_DATA = "data"
 _ONLY_IN_FORMAT_1 = (f"{DATABASE}-wal", "condemned")
 
 _flush = getattr(os, "fdatasync", os.fsync)
@@ -82,6 +83,11 @@ def _make_durably(path: Path) -> None:
         flush_path(folder.parent)
 
 
+def _network_folder(path: Path) -> Path:
+    """The folder that has the nodes' `data`, or the root for a directory that is elsewhere."""
+    return next((each.parent for each in path.parents if each.name == _DATA), Path(path.anchor))
+
+
 class RealFile:
     """Implements `File`."""
 
@@ -133,6 +139,7 @@ class Directory:
             elif path.stat().st_mode & 0o077:
                 with suppress(OSError):  # A volume may be another user's. The files are private.
                     path.chmod(0o700)
+            self._network = _network_folder(path).stat()
         except OSError as error:
             raise _failure("open", path, error) from error
         self._take_lock()
@@ -249,7 +256,7 @@ class Directory:
         lock = None
         try:
             if not exists(self._path):
-                _make_durably(self._path)
+                self._make_again()
             lock = _open_private(self._path / LOCK)
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             lock, self._lock = self._lock, lock
@@ -260,6 +267,12 @@ class Directory:
         finally:
             if lock is not None:
                 os.close(lock)
+
+    def _make_again(self) -> None:
+        """A network that has moved would never read what is written at its old path."""
+        if not _is_at(network := _network_folder(self._path), self._network):
+            raise DiskError(f"{network} was moved or deleted while in use")
+        _make_durably(self._path)
 
     def _close_files(self) -> None:
         for file in list(self._open_files):
