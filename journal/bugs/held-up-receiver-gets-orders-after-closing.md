@@ -1,4 +1,4 @@
-# A held-up receiver gets orders after closing (open)
+# A held-up receiver gets orders after closing
 
 **Found by** an independent test of the latest fixes, on real processes. Release 0.4.0 does not have it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `ClientListener._serve` ignores a hang-up while a full lane holds the client up.
 
-**Why it is open.** It was found too late for a fix. On a hang-up, the home could read what the kernel still has, and close the connection.
+**Fix.** A client that has hung up is freed from the limit of 1 MiB for each lane, so its home reads it to its end. Its application's limit of 16 MiB still holds it.
 
-**Test.** The test in tests/runtime/test_held_up_hang_ups.py is a strict expected failure.
+**Rejected.** Dropping the connection would lose its last words. Reading on without any limit would let an application fill the memory by connecting again and again.
+
+**What is left.** Past the application's limit, the client still gets orders until the lane empties. So it does if its hang-up waits behind more bytes than the node's kernel takes.
+
+**Tests.** tests/runtime/test_held_up_hang_ups.py has a test that was a strict expected failure before the fix, and one of the application's limit.

@@ -109,6 +109,8 @@ class _Connection:
     """A thread is answering its TLS greeting, so nothing is read or written meanwhile."""
     is_held_up: bool = False
     """What it has said has yet to be passed on, so nothing is read meanwhile."""
+    has_hung_up: bool = False
+    """The kernel has all that it will ever say. Only a hub's worker notes this."""
 
     @property
     def awaits_handshake(self) -> bool:

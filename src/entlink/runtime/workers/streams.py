@@ -13,7 +13,13 @@ from contextlib import suppress
 from select import EPOLLIN
 
 from entlink.node.workers.worker import WORKERS, Worker
-from entlink.runtime.io.listener import MAX_CONNECTIONS, ClientListener, _Connection, _Party
+from entlink.runtime.io.listener import (
+    _HUNG_UP,
+    MAX_CONNECTIONS,
+    ClientListener,
+    _Connection,
+    _Party,
+)
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.linux import now_ns
 
@@ -106,13 +112,23 @@ class WorkerStreams(ClientListener):
         if data:
             self._worker.client_data(connection.number, data, now_ns())
         else:
+            if events & _HUNG_UP:
+                self._note_hang_up(connection)
             super()._serve(connection, events)
+
+    def _note_hang_up(self, client: _Connection) -> None:
+        """It gets orders until it is read to its end, so only its application's limit holds it."""
+        client.has_hung_up = True
+        full = self._full_lanes.get(client)
+        if full and all(lane.party.unsent_bytes <= MAX_APPLICATION_BYTES for lane in full):
+            del self._full_lanes[client]
+            self._hold_up(client, False)
 
     def _limit_unsent(self, connection: _Connection) -> None:
         if connection.number not in self._dialled:
             super()._limit_unsent(connection)
         elif (client := self._dialled[connection.number]) and (
-            len(connection.unsent) > MAX_LANE_BYTES
+            (len(connection.unsent) > MAX_LANE_BYTES and not client.has_hung_up)
             or connection.party.unsent_bytes > MAX_APPLICATION_BYTES
         ):
             self._full_lanes.setdefault(client, set()).add(connection)
