@@ -1,4 +1,4 @@
-# A later take-over loses after a pause (open)
+# A later take-over loses after a pause
 
 **Found by** an independent test of the latest fixes, on real processes. Release 0.4.0 does not have it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `ClientConnection.made_from` stretches the delay by 38% with no lower bound, and so dates the request before its own connection.
 
-**Why it is open.** It was found too late for a fix. The date could be bounded by `made_at` and `clock.local_before`, as in `DrainWishes.may_be_late`.
+**Fix.** `made_from` stretches the delay no further back than `surely_made_after`: the making of the connection, and the pings that the client had answered. Drains had this bound already, and now share it.
 
-**Test.** `test_a_take_over_beats_one_that_was_confirmed_before_its_client_connected` in tests/virtual/test_misdated_requests.py is a strict expected failure.
+**Test.** `test_a_take_over_beats_one_that_was_confirmed_before_its_client_connected` in tests/virtual/test_misdated_requests.py was a strict expected failure before the fix.

@@ -6,6 +6,6 @@
 
 **Cause.** `DrainWishes.add` keeps only the latest possible date of a wish, which for an idle client is its arrival. Nothing doubts that date later.
 
-**Why it is open.** It was found too late for a fix. The node could keep the earliest date too, and refuse only a wish that is surely older.
+**Why it is open.** It was found too late for a fix. The node could keep the earliest date too, and refuse only a wish that is surely older. That was not tried, as it only moves the doubt: a delayed drain could then beat an idle client's later undoing.
 
 **Test.** `test_an_undoing_beats_an_older_drain_that_was_delayed_with_it` in tests/virtual/test_misdated_requests.py is a strict expected failure.

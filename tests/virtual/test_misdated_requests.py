@@ -1,4 +1,6 @@
-"""After a delay, a later request can lose to an earlier one. Each case is a known issue."""
+"""After a delay, a later request can lose to an earlier one. Marked cases are known issues."""
+
+import pytest
 
 from tests.support.disks import acknowledged
 from tests.support.open_bugs import fails_if
@@ -9,7 +11,7 @@ from tests.virtual.test_workers import HUB, how
 
 
 @ANY_NODE
-@fails_if("is_delayed", "a delayed take-over is dated before its own connection")
+@pytest.mark.parametrize("is_delayed", [False, True])
 def test_a_take_over_beats_one_that_was_confirmed_before_its_client_connected(workers, is_delayed):
     cluster = node_of(workers)
     order = acknowledged(cluster, HUB, "a", key(4000))

@@ -148,8 +148,13 @@ class ClientConnection(metaclass=Slotted):
 
     def made_from(self, request: Request, now: int) -> int:
         """As `made_by`, but with the longest delay that the same readings of its clock can mean."""
-        drift, delay_ns = self.clock.drift, now - self.made_by(request, now)
-        return now - int(delay_ns * (1 + drift) / (1 - 2 * drift))
+        drift, made_by = self.clock.drift, self.made_by(request, now)
+        stretched = now - int((now - made_by) * (1 + drift) / (1 - 2 * drift))
+        return max(stretched, min(self.surely_made_after(request), made_by))
+
+    def surely_made_after(self, request: Request) -> int:
+        """A request is no older than its connection, or than the pings answered before it."""
+        return max(self.made_at, self.clock.local_before(request.now))
 
     def has_room_for(self, old_pairs: int, now: int) -> bool:
         """A backlog goes in parts, each once a `pong` has shown that the last was read."""

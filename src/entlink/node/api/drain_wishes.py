@@ -42,7 +42,7 @@ class DrainWishes:
         made, clock = self._latest_at(request.peer), connection.clock
         if clock.is_shared or self._wishers.get(request.peer) == (connection.number, made):
             return False
-        return max(connection.made_at, clock.local_before(request.now)) < made
+        return connection.surely_made_after(request) < made
 
     def is_latest(self, connection: ClientConnection, request: Drain, arrived: int) -> bool:
         date = connection.made_from if self.may_be_late(connection, request) else connection.made_by
