@@ -838,6 +838,8 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A slow link held up a role's fast one](netqasm-slow-link-holds-up-fast-one.md)
 - [`get_qubit_state` crashed on a list](netqasm-state-of-several-qubits-crashes.md)
 - [One of two roles at a node never got its pairs](netqasm-two-roles-at-one-node-hang.md)
+- [A role waits for ever on a socket that an ended role has left open](netqasm-waits-for-ended-roles-open-socket.md)
+- [A NetQASM callback reads a later subroutine's measurement](netqasm-callback-reads-later-measurement.md)
 - [One application's moves destroyed another's half](others-moves-destroy-a-held-half.md)
 - [A program behind a release was never refused](program-after-a-release-is-never-refused.md)
 - [A program ran without the earlier one that was given up](program-overtakes-one-that-was-given-up.md)
@@ -866,4 +868,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Legs of groups pushed a key order out of `receive`](legs-push-a-waiting-order-out-of-receive.md)
 - [`receive_group` returned decayed pairs](receive-group-returns-decayed-pairs.md)
 - [A sensor that followed 0.4.0's manual kept void sets](sensor-of-last-release-keeps-void-sets.md)
+- [A sensor is not told of a void set if the hub is lost](sensor-is-not-told-of-void-set.md)
 - [Two hubs' groups blocked each other](two-hubs-groups-block-each-other.md)

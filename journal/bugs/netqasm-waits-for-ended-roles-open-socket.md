@@ -1,0 +1,11 @@
+# A role waits for ever on a socket that an ended role has left open
+
+**Found by.** An independent test of the fix to [sockets between threads](netqasm-socket-between-threads-has-ended.md).
+
+**How it showed.** The sockets were not named as their roles. Bob kept his in a global and ended without sending, and Alice's `recv` never failed. Release 0.4.0 waits too.
+
+**Cause.** `SocketHub._has_ended` takes an open socket for a live thread, but a socket closes only when nothing refers to it.
+
+**Fix.** This bug is open. The hub could note the thread that opened each socket.
+
+**Test.** `test_a_socket_with_a_name_of_its_own_ends_with_its_role` is an expected failure, and passes without the trigger.

@@ -1,0 +1,62 @@
+"""Callbacks that wait behind one which flushes, and sockets that outlive their role."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from entlink.netqasm.sockets import SocketHub
+from tests.netqasm.running import run, write
+
+
+def failing(*values, reason):
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    ("action", "store_array"),
+    [
+        ("pass", False),
+        ("conn.flush()", True),
+        failing("conn.flush()", False, reason="later subroutines have overwritten the register"),
+    ],
+)
+def test_a_callback_reads_its_own_subroutines_measurement(tmp_path, action, store_array):
+    body = f"""
+        import threading
+        seen, posted = [], threading.Event()
+        def first():
+            posted.wait()
+            {action}
+        with NetQASMConnection("alice") as conn:
+            Qubit(conn).measure()
+            conn.flush(block=False, callback=first)
+            for bit in (1, 0):
+                qubit = Qubit(conn)
+                if bit:
+                    qubit.X()
+                m = qubit.measure(store_array={store_array})
+                conn.flush(block=False, callback=lambda m=m: seen.append(int(m)))
+            posted.set()
+            conn.block()
+        return seen
+    """
+    assert run(write(tmp_path, alice=body))[0]["alice"] == [1, 0]
+
+
+@pytest.mark.parametrize("is_closed", [True, failing(False, reason="an open socket seems alive")])
+def test_a_socket_with_a_name_of_its_own_ends_with_its_role(is_closed):
+    def socket(near, far):
+        keys = {"key": (near, far, 0), "remote_key": (far, near, 0)}
+        return SimpleNamespace(
+            app_name=near, remote_app_name=far, id=0, use_callbacks=False, **keys
+        )
+
+    hub = SocketHub([SimpleNamespace(name=name, has_ended=name == "b") for name in "ab"])
+    hers, his = socket("Alice", "Bob"), socket("Bob", "Alice")
+    with pytest.raises(TimeoutError):
+        hub.connect(hers, timeout=0)
+    hub.connect(his)
+    if is_closed:
+        hub.disconnect(his)
+    assert hub._has_ended(hers)
