@@ -220,6 +220,13 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [A reader that saved in a slow thread lost its order](slow-saver-loses-its-order.md)
 - [A standing order that was read late failed at its deadline](standing-order-read-late-fails-at-its-deadline.md)
 - [`sync` confirmed a `resume` that was then dropped](sync-confirms-a-resume-that-is-dropped.md)
+- [A 0.4.0 node cannot say whether it has taken a removal on](answering-node-of-last-release-counts-as-silent.md)
+- [A held-up receiver gets orders after closing](held-up-receiver-gets-orders-after-closing.md)
+- [An idle client's older take-over beats a later one (open)](idle-clients-older-take-over-beats-a-later-one.md)
+- [A later take-over loses after a pause](later-take-over-loses-after-a-pause.md)
+- [A renamed folder loses later orders](renamed-folder-loses-later-orders.md)
+- [A sensor is told that an unconfirmed round did not count](unconfirmed-round-is-called-void.md)
+- [An undoing is refused behind an older drain (open)](undoing-is-refused-behind-an-older-drain.md)
 
 ## Old disks, backups and restores
 
@@ -651,6 +658,19 @@ Setting up, editing, reloading, draining and moving.
 - [An upgrade ended the hosts that had been started with a links file](upgrade-ends-hosts-started-with-links-file.md)
 - [After an upgrade, one missing token kept every part from its standby](upgrade-stops-take-over-of-unconcerned-parts.md)
 - [A wrong clock cut a host off from etcd](wrong-wall-clock-cuts-host-off-from-etcd.md)
+- [An order that its client had left blocked every drained move](closed-clients-order-blocks-move.md)
+- [An `app add` before the upgrade's restart blocked every reload](edit-before-restart-blocks-revocation.md)
+- [A host that was paused during `upgrade --force` is stuck](host-left-out-of-upgrade-is-stuck.md)
+- [A host's start dropped a fresh stop](host-start-drops-a-fresh-stop.md)
+- [A move counted on the copy of a former neighbour that had just been lost](move-counts-on-lost-former-neighbours-copy.md)
+- [A move that had happened said that nothing was changed](move-that-happened-says-nothing-changed.md)
+- [A namesake that is added before the upgrade reads the former outcomes](namesake-added-before-upgrade-reads-outcomes.md)
+- [An old removal at another node cancelled an application's orders](old-removal-elsewhere-cancels-orders.md)
+- [A removed link's copy keeps a node from returning (open)](removed-links-copy-keeps-node-from-returning.md)
+- [A stopped node moved without the last copy of a removed link](stopped-node-moves-without-its-last-copy.md)
+- [A link that came and went kept a lost node down](undone-link-keeps-lost-node-down.md)
+- [A removal that was undone cancelled the orders](undone-removal-cancels-orders.md)
+- [A new node that awaited its export kept the processors down](unexported-node-keeps-processors-down.md)
 
 ## Processes and the machine
 
@@ -743,6 +763,7 @@ Status, metrics, logs, the dashboard and `explain`.
 - [A network with every node stopped counted as healthy](stopped-network-counts-as-healthy.md)
 - [Usage dropped days out of turn, and called the hole complete](usage-drops-days-and-says-complete.md)
 - [`usage` billed from a replaced node](usage-from-replaced-node-says-complete.md)
+- [A stopped node counted as down where it had once been tried](redeployed-then-stopped-node-is-down.md)
 
 ## Hardware drivers
 
@@ -853,6 +874,9 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A refused program ran after its successor](refused-program-runs-after-its-successor.md)
 - [Programs waited for a paused worker that they did not need](release-blocks-programs-on-other-workers.md)
 - [One state gave two matrices](whole-state-changes-its-order-of-qubits.md)
+- [Early pairs take the qubits that a role has declared](netqasm-early-pairs-take-declared-qubits.md)
+- [NetQASM callbacks that flush run inside each other](netqasm-flushing-callbacks-nest.md)
+- [A socket between a role's threads is said to have ended](netqasm-socket-between-threads-has-ended.md)
 
 ## Groups
 

@@ -6,6 +6,6 @@
 
 **Cause.** A callback's flush runs all later subroutines before any of their callbacks, and each subroutine uses the same register again.
 
-**Fix.** This bug is open. Each waiting callback should see the registers as its subroutine left them.
+**Fix.** Three ways to serve a blocking flush in a callback each gave a wrong result: it ran too early, it enclosed later callbacks, or it overwrote their registers. Such a flush now fails its role, by name, if later subroutines wait. The tests demand that error, and their former results from a flush that does not block.
 
-**Test.** `test_a_callback_reads_its_own_subroutines_measurement` is an expected failure, and passes without the trigger.
+**Test.** `test_a_callback_reads_its_own_subroutines_measurement`.

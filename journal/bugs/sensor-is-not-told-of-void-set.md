@@ -6,6 +6,6 @@
 
 **Cause.** The leg ends as `unconfirmed`, and `_report_a_void_set` forgets such a leg in silence.
 
-**Fix.** This bug is open. The call should raise an error which says that the round may not have counted. `test_only_a_failed_round_is_said_not_to_have_counted` expects the silence, and would have to allow that error.
+**Fix.** The call raises an error which says that the set may be void. One test now demands the exact error for each of the three outcomes, in place of the one that expected the silence.
 
-**Test.** `test_a_sensor_is_warned_of_a_set_that_may_be_void` is an expected failure, and passes without the trigger.
+**Test.** `test_a_sensor_is_warned_of_a_set_that_may_be_void`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only `failed` is reported so. `group_outcome` says whether a round is unconfirmed.
 
-**Test.** `test_only_a_failed_round_is_said_not_to_have_counted`.
+**Test.** `test_a_sensor_is_warned_of_a_set_that_may_be_void`.

@@ -4,16 +4,16 @@ import pytest
 
 from entlink import Client, EntlinkError, NoOrder, Terms
 from entlink.client.calls import groups
+from entlink.client.groups.handing import RoundFailed
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import INCOMING, Script, stored
 
-SILENT = pytest.mark.xfail(
-    reason="an unconfirmed leg is forgotten in silence", raises=AssertionError, strict=True
+
+@pytest.mark.parametrize(
+    ("state", "error"),
+    [("fulfilled", NoOrder), ("failed", RoundFailed), ("unconfirmed", EntlinkError)],
 )
-
-
-@pytest.mark.parametrize("state", ["failed", pytest.param("unconfirmed", marks=SILENT)])
-def test_a_sensor_is_warned_of_a_set_that_may_be_void(monkeypatch, state):
+def test_a_sensor_is_warned_of_a_set_that_may_be_void(monkeypatch, state, error):
     script = Script()
     monkeypatch.setattr(groups, "now_ns", lambda: script.now)
     monkeypatch.setattr(groups, "after", lambda seconds: script.now)
@@ -29,4 +29,4 @@ def test_a_sensor_is_warned_of_a_set_that_may_be_void(monkeypatch, state):
     script.say(wire.Ended(INCOMING, state))
     with pytest.raises(EntlinkError) as told:
         next(groups.receive_group(sensor, timeout_s=0))
-    assert not isinstance(told.value, NoOrder)
+    assert type(told.value) is error

@@ -17,8 +17,8 @@ def failing(*values, reason):
     ("action", "store_array"),
     [
         ("pass", False),
-        ("conn.flush()", True),
-        failing("conn.flush()", False, reason="later subroutines have overwritten the register"),
+        ("conn.flush(False)", True),
+        ("conn.flush(False)", False),
     ],
 )
 def test_a_callback_reads_its_own_subroutines_measurement(tmp_path, action, store_array):

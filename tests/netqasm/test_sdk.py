@@ -201,7 +201,7 @@ def test_a_callbacks_flush_follows_what_was_posted_before_it(tmp_path):
         bits, posted = [], threading.Event()
         with NetQASMConnection("alice") as conn:
             qubit = Qubit(conn)
-            measure = lambda: (posted.wait(), bits.append(qubit.measure()), conn.flush())
+            measure = lambda: (posted.wait(), bits.append(qubit.measure()), conn.flush(False))
             conn.flush(block=False, callback=measure)
             qubit.X()
             conn.flush(block=False)
@@ -210,6 +210,8 @@ def test_a_callbacks_flush_follows_what_was_posted_before_it(tmp_path):
         return bits
     """
     assert run(write(tmp_path, alice=body))[0]["alice"] == [1]
+    blocking = body.replace("flush(False)", "flush()")
+    assert "a callback cannot wait" in failure(write(tmp_path, alice=blocking))
 
 
 def test_a_careless_application_runs_too(tmp_path):

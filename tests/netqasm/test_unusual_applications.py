@@ -16,8 +16,8 @@ def failing(*values, reason):
     ("action", "count"),
     [
         ("pass", 300),
-        ("conn.flush()", 3),
-        ("conn.flush()", 300),
+        ("conn.flush(False)", 3),
+        ("conn.flush(False)", 300),
     ],
 )
 def test_callbacks_run_one_after_another(tmp_path, action, count):

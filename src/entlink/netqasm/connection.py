@@ -48,8 +48,6 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         self.executor: Executor = self._controller._executor
         self._posted: Queue[Callback | None] = Queue(MAX_POSTED)
         self._worker: Thread | None = None
-        self._callbacks: deque[Callback] = deque()
-        """The worker calls these in turn, so that one which flushes does not enclose the next."""
         for address in ("addr", "port", "dev"):  # These name another back end's hardware.
             options.pop(address, None)
         super().__init__(app_name, None, *arguments, **options)
@@ -76,10 +74,11 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
 
     def block(self) -> None:
         """Wait for the subroutines that were flushed without blocking."""
-        if (worker := self._worker) is current_thread():  # A callback must run them itself.
-            while not self._posted.empty() and (run := self._posted.get()):
-                run()
-                self._posted.task_done()
+        if (worker := self._worker) is current_thread():
+            if not self._posted.empty():
+                raise ApplicationError(
+                    "a callback cannot wait for later subroutines: flush with `block=False` in it"
+                )
         elif worker:
             self._posted.join()
             self._posted.put(None)
@@ -91,8 +90,6 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         try:
             while run := self._posted.get():
                 run()
-                while self._callbacks:
-                    self._callbacks.popleft()()
                 self._posted.task_done()
             self._posted.task_done()
         except BaseException as error:
@@ -102,9 +99,7 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         self._controller.flavour = flavour
         deque(self._controller.handle_netqasm_message(0, messages.deserialize_host_msg(message)), 0)
         self.executor.run_collected()
-        if callback and self._worker is current_thread():
-            self._callbacks.append(callback)
-        elif callback:
+        if callback:
             callback()
 
     def _get_network_info(self) -> Any:

@@ -8,7 +8,7 @@ from functools import partial
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.questions import look_up
 from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
-from entlink.client.errors import InvalidRequest, NoOrder
+from entlink.client.errors import EntlinkError, InvalidRequest, NoOrder
 from entlink.client.groups.gathering import Gathering
 from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
 from entlink.client.leg import Leg
@@ -108,7 +108,12 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
 
 def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:
     for pairs, leg in list(trusted.items()):
-        if leg.outcome and trusted.pop(pairs, None) and leg.outcome.state == "failed":
+        if leg.outcome and trusted.pop(pairs, None) and not leg.outcome.fulfilled:
+            if leg.outcome.state == "unconfirmed":
+                raise EntlinkError(
+                    f"an earlier set of {group_of(leg.name)} may be void, as its hub was lost "
+                    "before its verdict: pass `provisional=True`, and ask `group_outcome`"
+                )
             raise RoundFailed(group_of(leg.name), leg.outcome.reason or Reason.DEADLINE, 0.0)
 
 
