@@ -285,12 +285,13 @@ The independent test of each fix also read the tests that it had changed. Faults
 | test_archive_copy.py demands exactly two parts from a busy node, and not at most one. | The faster copy is the fix. | It is exact, but checks no order's outcome. |
 | test_lost_hosts.py exports before a move to a third host. | That move had skipped its drain, and must now be refused first. | It is as strict. |
 | The flood of 2 × 8 in test_groups.py pools four seeds. | 0.4.0 missed its bar in 7 seeds of 24. | It was looser. The old seed and bar are back, and the bar for every life is an expected failure. |
-| G2 and G3 of checks/lost_hosts, and the audit's `unmatched`, allow for rounds that do not count. | A receiver now gets its set before the verdict. | Planted faults passed. [Both were narrowed](bugs/checks-of-groups-gave-way.md), and catch them. |
+| G2 and G3 of checks/lost_hosts, and the audit's `unmatched`, allow for rounds that do not count. | A receiver now gets its set before the verdict. | Planted faults passed. [Both were narrowed](bugs/checks-of-groups-gave-way.md), and catch them. A third reading found `unmatched` still looser for legs that are not chosen. |
 | Raw clients in test_repeats.py and test_delayed_requests.py answer pings. | A late take-over or drain waits for a `pong`. | The first keeps its assertion. |
 | `test_a_repeat_of_an_unanswered_order_is_told_to_try_again` pauses for 5 s, and allows 1.5 s. | It had demanded a false `link_down`. | It is acceptable. No test covers a short pause. |
 | test_roll_call.py asks after 50 s and 90 s. | A farewell now lapses after a minute. | It follows the documented change. |
 | NetQASM's test of a vain wait has a partner that sleeps. | A partner that has ended now fails the wait at once. | It is as strict. |
+| `test_a_standby_takes_a_node_only_once…` exports to the node's host first. | It had demanded an outage for a secret that no host had. | It is as strict for its bug. |
 | The seeds of mended bugs must pass. | They were expected failures. | It is stricter. |
 
-Three bug scripts cannot set up after their fixes, and have successors that differ only in that step: those of
-[late qlink measurements](bugs/qlink-measures-below-minimum-fidelity.md), [a move without its drain](bugs/move-skips-drain-of-running-node.md) and [a retired secret](bugs/retired-secret-still-opens-removed-link.md). Only the first has had a second reading.
+Four bug scripts cannot set up after their fixes, and have successors that differ only in that step: those of
+[late qlink measurements](bugs/qlink-measures-below-minimum-fidelity.md), [a move without its drain](bugs/move-skips-drain-of-running-node.md), [an edit before a restart](bugs/edit-before-restart-blocks-revocation.md) and [a retired secret](bugs/retired-secret-still-opens-removed-link.md). Only the first has had a second reading.
