@@ -662,6 +662,7 @@ Setting up, editing, reloading, draining and moving.
 - [An `app add` before the upgrade's restart blocked every reload](edit-before-restart-blocks-revocation.md)
 - [A host that was paused during `upgrade --force` is stuck](host-left-out-of-upgrade-is-stuck.md)
 - [A host's start dropped a fresh stop](host-start-drops-a-fresh-stop.md)
+- [`entlink stop` fails on a full disk](stop-fails-on-full-disk.md)
 - [A move counted on the copy of a former neighbour that had just been lost](move-counts-on-lost-former-neighbours-copy.md)
 - [A move that had happened said that nothing was changed](move-that-happened-says-nothing-changed.md)
 - [A namesake that is added before the upgrade reads the former outcomes](namesake-added-before-upgrade-reads-outcomes.md)

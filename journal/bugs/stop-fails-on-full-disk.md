@@ -1,0 +1,11 @@
+# `entlink stop` fails on a full disk
+
+**Found by.** An independent test of the fix to [fresh stops](host-start-drops-a-fresh-stop.md).
+
+**How it showed.** The command said "No space left on device", and the node ran on. Release 0.4.0 stops it.
+
+**Cause.** A stop's hold now names the node's life. The empty file had needed no block.
+
+**Fix.** This bug is open. The command could fall back to an empty hold.
+
+**Test.** `test_a_node_can_be_stopped_on_a_full_disk` is an expected failure, and passes without the trigger.
