@@ -8,7 +8,7 @@
 
 **Fix.** A group's legs count as one hold, and a group with a long hold asks for that quote before it books. A client could then have taken the reserve by keeping every round's set, so a node withholds a further set of a group if that would do so.
 
-An offer still ignores the receiver's `max_open`, since a quote names no receiver. The tester also saw an offer of one long round refused at 0.975 for 0.998. On the virtual cluster, all 410 offers to 400 random groups were admitted, so that is not reproduced.
+An offer still ignores the receiver's `max_open`, since a quote names no receiver. That test also saw an offer of one long round refused at 0.975 for 0.998. On the virtual cluster, all 410 offers to 400 random groups were admitted, so that is not reproduced.
 
 **Cost.** A one-by-one order went 30 bytecodes past its budget.
 

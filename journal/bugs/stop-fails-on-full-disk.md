@@ -6,6 +6,6 @@
 
 **Cause.** A stop's hold now names the node's life. The empty file had needed no block.
 
-**Fix.** This bug is open. The command could fall back to an empty hold.
+**Fix.** The command writes an empty hold first, and adds the life if there is room.
 
-**Test.** `test_a_node_can_be_stopped_on_a_full_disk` is an expected failure, and passes without the trigger.
+**Test.** `test_a_node_can_be_stopped_on_a_full_disk`.

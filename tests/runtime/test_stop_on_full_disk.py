@@ -9,10 +9,8 @@ from entlink.runtime.setup import create_network
 from tests.support.cluster import FAST
 from tests.support.commands import command
 
-NEEDS_ROOM = pytest.mark.xfail(reason="the hold has content", raises=AssertionError, strict=True)
 
-
-@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=NEEDS_ROOM)])
+@pytest.mark.parametrize("is_full", [False, True])
 def test_a_node_can_be_stopped_on_a_full_disk(tmp_path, monkeypatch, is_full):
     layout = create_network(tmp_path / "net", {("a", "b"): FAST}, {"a": ["alice"], "b": ["bob"]})
     layout.node_disk("a").mkdir(parents=True, exist_ok=True)

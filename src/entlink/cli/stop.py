@@ -4,6 +4,7 @@ That holds across restarts of `entlink up`, of its systemd unit and of the machi
 """
 
 import argparse
+from contextlib import suppress
 
 from entlink.cli import steering
 from entlink.runtime.config import files, upkeep
@@ -18,7 +19,9 @@ def run(args: argparse.Namespace) -> int:
     layout = steering.own_layout(args)
     life = upkeep.life_of(load_network(layout), args.node)
     with steering.alone(layout, args), steering.drained(layout, args):
-        files.write(layout.hold(args.node, "stopped"), life, files.PRIVATE)
+        files.write(hold := layout.hold(args.node, "stopped"), b"", files.PRIVATE)
+        with suppress(OSError):  # A full disk has room only for the empty file.
+            files.write(hold, life, files.PRIVATE)
         steering.end(layout, args.node, args.timeout)
     print(f"{args.node} stays stopped until `entlink start {args.node}`.")
     return 0
