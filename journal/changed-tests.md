@@ -291,6 +291,7 @@ The independent test of each fix also read the tests that it had changed. Faults
 | test_roll_call.py asks after 50 s and 90 s. | A farewell now lapses after a minute. | It follows the documented change. |
 | NetQASM's test of a vain wait has a partner that sleeps. | A partner that has ended now fails the wait at once. | It is as strict. |
 | `test_a_standby_takes_a_node_only_once…` exports to the node's host first. | It had demanded an outage for a secret that no host had. | It is as strict for its bug. |
+| The test of an interrupted upgrade waits for all four hosts to restart. | It had waited for an empty list of hosts, so its order raced the restart and failed now and then. Stale reports were a wrong first guess. | Nobody else has read this change. |
 | The seeds of mended bugs must pass. | They were expected failures. | It is stricter. |
 
 Four bug scripts cannot set up after their fixes, and have successors that differ only in that step: those of

@@ -96,6 +96,7 @@ class Site:
             reports = self.board.notices().reports
             return all(host in reports and condition(reports[host]) for host in self.running)
 
+        assert self.running, "no host runs, so this would wait for nothing"
         eventually(holds)
 
     def report(self, node):

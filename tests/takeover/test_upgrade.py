@@ -75,6 +75,9 @@ def test_all_hosts_come_back_from_an_interrupted_switch_although_their_options_a
 ):
     announce, interruptions = Board.announce, [KeyboardInterrupt]
 
+    def runs():
+        return {report.run for report in site.board.notices().reports.values()}
+
     def announce_and_interrupt(board, upgrade, _for_s=0):
         announce(board, upgrade, 3600)
         if upgrade and upgrade.switches and interruptions:
@@ -82,11 +85,11 @@ def test_all_hosts_come_back_from_an_interrupted_switch_although_their_options_a
 
     with ExitStack() as stack:
         ups = run_up(site, tmp_path, stack, "--app", "alice")
-        runs = {report.run for report in site.board.notices().reports.values()}
+        earlier = runs()
         site.said(capsys, "app", "remove", "alice", "c", status=0)
         monkeypatch.setattr(Board, "announce", announce_and_interrupt)
         site.said(capsys, "upgrade", status=130)
         assert site.board.notices().upgrade.switches
-        site.await_reports(lambda report: report.run not in runs)
+        eventually(lambda: len(runs() - earlier) == len(HOSTS))
         await_link(site.first, "a", "b")
         assert [up.poll() for up in ups] == [None] * 4

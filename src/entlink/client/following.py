@@ -40,7 +40,7 @@ class _Street:
     def __init__(self) -> None:
         self.doors = WeakValueDictionary[tuple[str, int], "_Door"]()
         self.sessions: set[Session] = set()
-        self._turn, self._first_turn = asyncio.Lock(), asyncio.Lock()
+        self._turn = asyncio.Lock()
         self._now_s = asyncio.get_running_loop().time
         self._knocked_at_s = self._hurried_until_s = -math.inf
 
