@@ -14,9 +14,6 @@ import sys
 import time
 from pathlib import Path
 
-from entlink._native import use_compact_heap, use_huge_pages
-from entlink.runtime.compact import gather, load_compactly
-
 PROCESSES_A_CPU, UNTIMED_ORDERS, TIMED_ORDERS, SETTING_UP_S = 10, 3, 21, 6
 spent_ns = 0
 
@@ -34,7 +31,6 @@ def timed(method):
 
 def measure(start_at):
     """Returns the microseconds for an order. The code is loaded as the launcher loads it."""
-    load_compactly()
     from entlink.lab.virtual.node import NodeProcess
     from entlink.lab.virtual.rehearsal import rehearse
     from entlink.node.node import Node
@@ -43,7 +39,6 @@ def measure(start_at):
     for name in "_read_datagrams", "_read_stream", "_synced":
         setattr(NodeProcess, name, timed(getattr(NodeProcess, name)))
     Node.advance, take_turn = timed(Node.advance), NodeProcess._take_turn
-    gather()
     rehearse()
     NodeProcess._take_turn = lambda process: os.sched_yield() or take_turn(process)
     heap.prepare_to_share()
@@ -72,9 +67,7 @@ def run_link(seed, start_at):
             cluster.run(0.5)
         return spent_ns - before
 
-    use_compact_heap(True)
     cluster = Cluster([Link("a", "b", 20, 20, 10, 100_000, 1e-4, 0.98, 689.2)], seed=seed)
-    use_huge_pages()
     gc.disable()
     time.sleep(max(start_at - time.time(), 0))
     return [place(orders) for orders in (UNTIMED_ORDERS, TIMED_ORDERS, UNTIMED_ORDERS)][1]

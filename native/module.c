@@ -80,8 +80,7 @@ PyMODINIT_FUNC PyInit__native(void) {
         (port_type = add_type(module, &port_spec)) && add_type(module, &successes_spec) &&
         add_type(module, &poller_spec) && ADD_NUMBER(KEEPALIVE_NS) && ADD_NUMBER(MAX_RETRY_NS) &&
         ADD_NUMBER(MAX_BACKLOG_BYTES) && ADD_NUMBER(MAX_DATAGRAMS_PER_TURN) &&
-        ADD_NUMBER(WINDOW_DATAGRAMS) && PyModule_AddFunctions(module, heap_functions) == 0 &&
-        PyModule_AddFunctions(module, page_functions) == 0)
+        ADD_NUMBER(WINDOW_DATAGRAMS))
         return module;
     Py_XDECREF(module);
     return NULL;

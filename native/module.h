@@ -21,7 +21,6 @@ typedef struct {
 } BoundsObject;
 
 extern PyType_Spec bounds_spec, budget_spec, channel_spec, channel_set_spec, poller_spec, port_spec;
-extern PyMethodDef heap_functions[], page_functions[];
 extern PyType_Spec successes_spec;
 extern PyTypeObject *bounds_type, *budget_type, *channel_type, *channel_set_type, *port_type;
 

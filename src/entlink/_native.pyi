@@ -17,21 +17,6 @@ _Owner = TypeVar("_Owner")
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 
-def use_compact_heap(is_on: bool, /) -> bool:
-    """Say whether new objects are to go in the compact heap. Returns whether they did before."""
-
-def use_annex() -> None:
-    """Put new objects in the heap's annex, until the next call of `use_compact_heap`."""
-
-def use_huge_pages() -> int:
-    """Move the compact heap to huge pages, if the kernel has any. Returns its size in bytes."""
-
-def move_to_file(start: int, size: int, file: int, offset: int, /) -> bool:
-    """Replace this memory with a private mapping of a copy. Returns whether that was done."""
-
-def drop_equal_copies(start: int, originals: memoryview, pagemap: int, /) -> int:
-    """Drop the private pages of such a mapping that equal the file's. Returns their bytes."""
-
 class Successes:
     """When one simulated link's attempts succeed, and its stored pairs that nobody has claimed.
 

@@ -8,10 +8,8 @@ import argparse
 import signal
 import sys
 import time
-from importlib import import_module
 
 from entlink.cli.options import add_directory, layout_of
-from entlink.runtime.compact import gather, load_compactly
 from entlink.runtime.config.network import check_name
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
@@ -33,8 +31,5 @@ def run(args: argparse.Namespace) -> int:
         print(f"Waiting for `entlink start {args.name}`.", file=sys.stderr)
         while exists(hold):
             time.sleep(HOLD_POLL_S)
-    load_compactly()
-    import_module("entlink.runtime.workers.start")
-    gather()
     run_part(layout, args.name, PartOptions())
     return 0

@@ -93,7 +93,7 @@ class FileRelay(logging.Handler):
     """Has a thread write each line to `file`, so that a stalled disk cannot stop the event loop.
 
     The caller waits briefly, so a sound disk has the line before a kill. The thread ends when no
-    line waits, because forking and sharing pages need a process with no other thread awake.
+    line waits, because only a process with one thread can fork safely.
     """
 
     def __init__(self, file: logging.Handler) -> None:

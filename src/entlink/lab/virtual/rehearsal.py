@@ -5,7 +5,6 @@ to get there by itself. Forked after this, it serves its first orders as fast as
 """
 
 import logging
-from contextlib import AbstractContextManager, nullcontext
 
 from msgspec.structs import replace
 
@@ -26,18 +25,15 @@ _ORDERS = (
 )
 
 
-def rehearse(
-    rounds: int = _ROUNDS, around_orders: AbstractContextManager[None] | None = None
-) -> Cluster:
+def rehearse() -> Cluster:
     logging.disable()
     try:
         cluster = Cluster([_LINK], timing=_TIMING)
         both_ways = (*_ORDERS, *(replace(order, node="b", peer="a") for order in _ORDERS))
-        with around_orders or nullcontext():
-            for row, order in enumerate(both_ways * rounds):
-                application = cluster.app(order.node)
-                application.post(application.player.submit, row, replace(order, at_s=cluster.now_s))
-                cluster.run(_GAP_S)
+        for row, order in enumerate(both_ways * _ROUNDS):
+            application = cluster.app(order.node)
+            application.post(application.player.submit, row, replace(order, at_s=cluster.now_s))
+            cluster.run(_GAP_S)
         cluster.close()
         return cluster
     finally:

@@ -5,8 +5,8 @@ import os
 import signal
 from collections.abc import Callable
 from queue import SimpleQueue
-from threading import Thread, get_native_id
-from typing import Any, Generic, TypeVar
+from threading import Thread
+from typing import Generic, TypeVar
 
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.linux import now_ns
@@ -38,8 +38,7 @@ class SideThread(Generic[Result]):
         """Returns whether there is one. At a limit on tasks, the caller must do its jobs itself."""
         if not self._has_thread:
             try:
-                thread = Thread(target=self._work, name=self._name, daemon=True)
-                thread.start()
+                Thread(target=self._work, name=self._name, daemon=True).start()
             except RuntimeError as error:
                 if not self._has_complained:
                     log.warning(
@@ -48,7 +47,6 @@ class SideThread(Generic[Result]):
                 self._has_complained = True
             else:
                 self._has_thread = True
-                _by_task[thread.native_id] = self
         return self._has_thread
 
     def submit(self, job: Callable[[], Result]) -> None:
@@ -73,17 +71,3 @@ class SideThread(Generic[Result]):
             except BaseException as error:
                 self._error = error
             os.eventfd_write(self._finished, 1)
-
-
-_by_task: dict[int | None, SideThread[Any]] = {}
-
-
-def is_only_thread_awake() -> bool:
-    """Whether every other thread of this process sleeps until this one gives it a job."""
-    for task in {*map(int, os.listdir("/proc/self/task"))} - {get_native_id()}:
-        if task not in _by_task or _by_task[task].is_busy:
-            return False
-        with open(f"/proc/self/task/{task}/stat", "rb", buffering=0) as stat:
-            if b") S " not in stat.read():  # The read frees the GIL, so no thread waits for that.
-                return False
-    return True

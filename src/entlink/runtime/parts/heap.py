@@ -9,8 +9,6 @@ from typing import Any
 
 import msgspec
 
-from entlink._native import use_huge_pages
-from entlink.runtime.parts import pages
 from entlink.system.libc import libc
 
 TUNABLES = "glibc.malloc.tcache_count=0"
@@ -25,6 +23,8 @@ _MOST_HOLE_BYTES = 2 << 20
 _WHOLE_BYTES = 15 << 10
 """So much free memory in one piece is no hole. It is nearly a whole pool of Python's allocator."""
 
+_clear_method_cache = getattr(sys, "_clear_internal_caches", None) or sys._clear_type_cache
+
 
 def environment() -> dict[str, str]:
     """What glibc reads only as a program starts. The operator's own settings come last, and win."""
@@ -35,13 +35,12 @@ def environment() -> dict[str, str]:
 def prepare_to_share() -> None:
     """Before forking: remove the children's needless reasons to write to, and so copy, a page."""
     forget_plans()  # To look for their caches is to write to every module.
-    pages.clear_method_cache()  # What only it holds must be freed before the holes are filled.
+    _clear_method_cache()  # What only it holds must be freed before the holes are filled.
     gc.collect()
     gc.freeze()  # A collection writes to all that it visits.
     _fill_all_holes()
     _replace_cached_keys()
     _fill_all_holes()
-    pages.share()
 
 
 def _fill_all_holes() -> None:
@@ -81,8 +80,7 @@ def forget_plans() -> None:
 def give_back() -> None:
     """Otherwise a process keeps the most that it ever used, which creeps up for hours."""
     forget_plans()
-    pages.clear_method_cache()  # It keeps thousands of names that C code makes for one look-up.
+    _clear_method_cache()  # It keeps thousands of names that C code makes for one look-up.
     gc.collect()  # Only a full collection empties CPython's free lists.
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
-    use_huge_pages()  # The heap may have grown, or the kernel may have had none at the start.

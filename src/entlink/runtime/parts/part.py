@@ -14,7 +14,6 @@ from typing import Protocol
 
 import msgspec
 
-from entlink._native import use_compact_heap
 from entlink.model.incarnations import Replaced
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND
@@ -28,7 +27,7 @@ from entlink.runtime.io.impairment import Impairment
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.logs import start_logging
-from entlink.runtime.parts import control, heap, locks, pages
+from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import FaultSchedule, PartOptions, PartStatus
 from entlink.runtime.parts.desk import Caller, Desk, DeskAnswer, Question
 from entlink.system.paths import exists
@@ -116,7 +115,6 @@ class _Part:
         self._reload_error: str | None = None
         self._timeline = Timeline((), 0)
         self._host: CoreHost | None = None
-        self._is_starting_node = not is_hardware(name)
 
     def run(self, process: str, make_host: Callable[[Loop], CoreHost]) -> None:
         try:
@@ -161,7 +159,6 @@ class _Part:
         return start_node(loop, layout, name, self._options, is_supervised=bool(self._supervisor))
 
     def _serve(self, process: str, make_host: Callable[[Loop], CoreHost]) -> None:
-        use_compact_heap(True)
         loop = Loop()
         loop.watch_signals(control.SIGNALS, self._signals.update)
         log_file = self._layout.log(process) if self._options.log_to_file else None
@@ -180,7 +177,6 @@ class _Part:
 
         phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)
         collect_at = NEVER if is_hardware(self._name) else linux.now_ns() + phase_ns
-        is_settled = False
         signals, wait, turn = self._signals, loop.wait, host.turn
         while not signals & control.STOP:
             self._obey(host)
@@ -190,7 +186,6 @@ class _Part:
                 wake_at = turn()
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
                     heap.give_back()
-                    is_settled = is_settled or pages.share_again() > 0
                     collect_at = max(collect_at, linux.now_ns()) + GC_EVERY_NS
                 wait(wake_at)
         host.stop()
@@ -210,14 +205,9 @@ class _Part:
             self._reload_error = self._reload(host)
         if control.READ_SCHEDULE in signals:
             self._read_schedule(host)
-        if signals & {control.RELOAD, control.READ_SCHEDULE} and not is_hardware(self._name):
-            pages.share_again()
         if control.REPORT in signals:
             error, self._reload_error = self._reload_error or host.new_trouble(), None
-            unready = host.unready_links()
-            if self._is_starting_node and not unready:
-                self._is_starting_node = not pages.share_again()
-            self._report(PartStatus(unready[:MAX_REPORTED_LINKS], error))
+            self._report(PartStatus(host.unready_links()[:MAX_REPORTED_LINKS], error))
 
     def _answer(self, host: CoreHost, question: Question, caller: Caller) -> None:
         if question.what == "stop":

@@ -1,10 +1,8 @@
-"""Starts the launcher, which is imported late so that the nodes' code is loaded compactly."""
+"""Starts the launcher."""
 
 import sys
-from importlib import import_module
 
-from entlink.runtime.compact import load_compactly
+from entlink.runtime.supervision.launcher import main
 
 if __name__ == "__main__":
-    load_compactly()
-    import_module("entlink.runtime.supervision.launcher").main(*map(int, sys.argv[1:]))
+    main(*map(int, sys.argv[1:]))

@@ -11,14 +11,13 @@ import signal
 from multiprocessing.connection import Connection
 
 from entlink.model.time import NEVER
-from entlink.runtime import compact, linux
+from entlink.runtime import linux
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control, heap, locks
 from entlink.runtime.parts.control import STOP_GRACE_S, WardenOptions
 from entlink.runtime.parts.desk import Desk, DeskAnswer
-from entlink.runtime.supervision import scout
 from entlink.runtime.supervision.fleet import Fleet
 from entlink.runtime.supervision.wardship import Wardship, layout_for
 
@@ -65,9 +64,7 @@ class Launcher:
     def serve(self) -> None:
         warden = self._warden
         if len(warden.held_parts if warden else self._fleet.parts) >= REHEARSES_FOR_PARTS:
-            _rehearse()
-        else:
-            compact.gather()
+            importlib.import_module(REHEARSAL).rehearse()
         heap.prepare_to_share()
         while self._grace_s is None:
             self._loop.wait(min(self._fleet.tend(), warden.tend() if warden else NEVER))
@@ -118,16 +115,6 @@ class Launcher:
                 self._fleet.reload()
         except NetworkError as error:
             log.error("kept the old configuration: %s", error)
-
-
-def _rehearse() -> None:
-    """Find out which code a node runs and when, lay it out for that, and have it specialised."""
-    rehearse = importlib.import_module(REHEARSAL).rehearse
-    of_orders, of_a_start = set[int](), scout.code_of_a_start()
-    with compact.noting(of_a_start):
-        rehearse(rounds=2, around_orders=compact.noting(of_orders))
-    compact.gather(of_orders, of_a_start)
-    rehearse()
 
 
 def main(fd: int, owner_pid: int) -> None:
