@@ -10,9 +10,6 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - Seen at times: a follower's flood of quotes cost a modest application 10 to 60% of its orders.
 - Seen once: after the policy was changed to `wfq`, a key order stood still for 12 s. That policy promises no pace.
 
-**The machine**
-- A full copy-on-write disk may give the station SIGBUS, which would count as a kill. We had no such file system to try.
-
 **Clients**
 - qlink's `_number("")` would raise on a void without pair IDs.
 - `_only_watches` could yield to a living earlier receiver, if the disk lacks the successor's note. One try did not show it.

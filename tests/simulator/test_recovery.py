@@ -3,6 +3,7 @@
 import math
 import multiprocessing
 import os
+import resource
 import shutil
 import signal
 import time
@@ -282,6 +283,24 @@ def test_sigkill_leaves_the_last_snapshot_or_the_one_in_progress(tmp_path):
         store = NatureStore.open(tmp_path, link_config())
         assert store.load() in (snapshot(saved.value), snapshot(saved.value + 1))
         store.close()
+
+
+def save_with_no_room(directory):
+    store = NatureStore.open(directory, link_config())
+    os.truncate(directory / "a:b.nature", 0)  # As on a copy-on-write disk, no block is reserved.
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+    try:
+        store.save(snapshot(1))
+    except OSError as error:
+        os._exit(error.filename != str(directory / "a:b.nature"))
+    os._exit(2)
+
+
+def test_a_disk_that_has_no_room_for_a_snapshot_is_named(tmp_path):
+    writer = multiprocessing.get_context("fork").Process(target=save_with_no_room, args=[tmp_path])
+    writer.start()
+    writer.join()
+    assert writer.exitcode == 0
 
 
 def test_a_file_in_use_or_of_another_version_is_refused(tmp_path):

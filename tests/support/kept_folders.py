@@ -1,6 +1,5 @@
 """Fits a network's folder from `tests/fixtures` to this machine, and to this day."""
 
-import mmap
 import re
 import shutil
 
@@ -47,8 +46,8 @@ def rebooted_a_year_later(nature):
 def set_link_clocks(folder, when):
     """`when` is one of the two functions above."""
     for path in folder.rglob("*.nature"):
-        with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-            store = NatureStore(memory, on_disk=True)
+        with path.open("r+b") as file:
+            store = NatureStore(file)
             when(nature := store.load())
             store.save(nature)
 

@@ -1,17 +1,17 @@
 """The part of nature that outlives the simulator's process.
 
-The file is a header and two slots, mapped into memory so that saving takes no system call. Each
-snapshot overwrites the older slot and carries a checksum, so a kill at any instant leaves either
-it or the one before.
+The file is a header and two slots. Each snapshot overwrites the older slot and carries a checksum,
+so a kill at any instant leaves either it or the one before. The file is not mapped into memory, as
+a write that the disk refuses would then end the process with SIGBUS.
 """
 
 import fcntl
-import mmap
 import os
 import struct
 import zlib
+from io import BytesIO
 from pathlib import Path
-from typing import Self
+from typing import BinaryIO, Self
 
 import msgspec
 from msgspec import Struct
@@ -74,17 +74,17 @@ _DECODER = msgspec.msgpack.Decoder(NatureSnapshot)
 
 
 class NatureStore:
-    def __init__(self, memory: mmap.mmap, *, on_disk: bool) -> None:
-        self._memory = memory
-        self._on_disk = on_disk
-        self._slots = _slots(len(memory))
+    def __init__(self, file: BinaryIO, path: Path | None = None) -> None:
+        self._file = file
+        self._path = path
+        self._slots = _slots(file.seek(0, os.SEEK_END))
         self._generation = 0
         self._older = 0
 
     @classmethod
     def in_memory(cls, config: StationConfig) -> Self:
         """A store that lasts as long as the object does, even if it is closed."""
-        return cls(mmap.mmap(-1, _size(config), flags=mmap.MAP_PRIVATE), on_disk=False)
+        return cls(BytesIO(bytes(_size(config))))
 
     @classmethod
     def open(cls, directory: Path, config: StationConfig) -> Self:
@@ -103,15 +103,15 @@ class NatureStore:
                 raise StoreError(f"{path} is not a nature file of this version; move it away")
             _grow(fd, _size(config))
             os.pwrite(fd, _HEADER, 0)
-            memory = mmap.mmap(fd, 0)
-            memory.madvise(mmap.MADV_RANDOM)  # Most of a slot is never used, and need not be read.
-            return cls(memory, on_disk=True)
-        finally:
-            os.close(fd)  # the map has its own duplicate, which keeps the lock
+        except BaseException:
+            os.close(fd)
+            raise
+        return cls(os.fdopen(fd, "r+b"), path)
 
     def load(self) -> NatureSnapshot | None:
         """The newest whole snapshot. Call this before the first `save`."""
-        self._generation, newer, frame = _newest(self._memory)
+        self._file.seek(0)
+        self._generation, newer, frame = _newest(self._file.read())
         self._older = 1 - newer
         return _DECODER.decode(frame[_CHECKSUM.size + _PREFIX.size :]) if frame else None
 
@@ -122,13 +122,19 @@ class NatureStore:
         slot = self._slots[self._older]
         if len(frame) > len(slot):
             raise StoreError(f"a snapshot of {len(frame)} bytes exceeds its slot of {len(slot)}")
-        self._memory[slot.start : slot.start + len(frame)] = frame
+        try:
+            self._file.seek(slot.start)
+            self._file.write(frame)
+            self._file.flush()
+        except OSError as error:
+            error.filename = str(self._path)
+            raise
         self._generation += 1
         self._older = 1 - self._older
 
     def close(self) -> None:
-        if self._on_disk:
-            self._memory.close()
+        if self._path:
+            self._file.close()
 
 
 def _size(config: StationConfig) -> int:
@@ -143,7 +149,7 @@ def _slots(size: int) -> tuple[range, range]:
     return range(len(_HEADER), middle), range(middle, size)
 
 
-def _newest(data: bytes | mmap.mmap) -> tuple[int, int, bytes]:
+def _newest(data: bytes) -> tuple[int, int, bytes]:
     """The generation, slot and frame of the newest whole snapshot. The frame is empty if none."""
     newest = (0, 1, b"")
     for index, slot in enumerate(_slots(len(data))):
@@ -157,7 +163,7 @@ def _newest(data: bytes | mmap.mmap) -> tuple[int, int, bytes]:
 
 
 def _grow(fd: int, size: int) -> None:
-    """Reserve the blocks now: a full disk would otherwise show as SIGBUS in the middle of a run."""
+    """Reserve the blocks now: a disk that fills later would otherwise stop the station."""
     old_size = os.fstat(fd).st_size
     if old_size < size:
         # Growing moves the second slot, so the newest snapshot goes to the first.
