@@ -3,14 +3,14 @@
 **The problem.** A new application [read the outcomes of a removed one](bugs/new-application-reads-removed-ones-outcomes.md) with the
 same name, and a removal [could be missed altogether](bugs/removed-applications-order-runs-on.md).
 
-Only the last option was built. The others were ruled out on paper.
+The last option was built first. The others were ruled out on paper.
 
 | Option | Why not |
 |---|---|
 | A node erases an application's outcomes when it sees the removal. | A node that was down sees nothing, and a backup brings them back. |
 | A node notes the removal on its own disk. | A moved node gets the orders from its neighbours, without the note. |
 | The file counts each name's removals, as it does for links. | That table grows with every application that ever passed. |
-| The file has one counter, each added application takes the next number, and each order's record keeps its two applications' numbers. | This was chosen. |
+| The file has one counter, each added application takes the next number, and each order's record keeps its two applications' numbers. | Orders still carry such numbers, but the numbers have [left the network file](#the-present-design). |
 
 Applications from `init` and from earlier releases have generation 0, and so do old records. An order whose number is above the
 node's counter belongs to an application that the node has yet to hear of, and is not cancelled.
@@ -20,24 +20,29 @@ an `app` that no client can have. That costs about 165 bytecodes for a stored or
 
 ## Replacing tokens
 
-The manual has an operator remove an application and add it again before the reload, which keeps its orders. So `app remove` leaves
-the number in a note, and `app add` takes it from there unless the removal has taken effect. The question is how it knows.
+The manual has an operator remove an application and add it again before the reload, which keeps its orders. The same two commands with a reload between them make a stranger.
+In the first two designs an application had one number, so `app add` had to choose for good between the old number and a new one.
 
 | Option | Result |
 |---|---|
-| Every export and reload deletes the notes. | This was built first. It [missed a plain copy](bugs/copied-folder-leaves-removal-pending.md), and it lost orders after an export that nobody had reloaded, or that had failed. |
-| `app add --keep-orders` | The manual's two commands would lose the orders. |
-| Each host records the removals that it has run with. | A node that moves leaves the record behind, and the file would then mean two things. |
-| `app add` asks each node whether it still has the application. | This was chosen. It costs one round of questions, and only if there is a note. |
+| Every export and reload makes the removal final (760019ba). | It [missed a plain copy](bugs/copied-folder-leaves-removal-pending.md), and it lost orders after an export that nobody had reloaded, or that had failed. |
+| `app add` asks each node, and guesses from the exports for a silent one (cca2f53a, 27feb6c3). | Two rounds of patches left three ways to lose orders and two to leak outcomes. The first folder is in the very same state whether a silent node has reloaded or not, so no guess can be right. 0.4.0 could not read the numbers in `network.json` either, which blocked revocations. |
+| `app add --keep-orders` | It was not built. The manual's two commands would lose the orders. |
+| Each node records removals in its ledger, and tells its peers. | It was not built. A node that is stopped during both reloads sees no removal, so the folders would need a record too. It also needs a stored type, a message and a rule for merging. |
+| An application has two numbers, and whoever takes a removal on records that. | This was chosen. |
 
-A reload or a node's start in the first folder still deletes the notes. Two cases end the orders with no `entlink reload`:
+## The present design
 
-- **The node starts between the two commands.** A start reads the files by the same function as a reload. The node then refuses the
-  token and cancels the orders, as it did in 0.4.0, and their other ends are told. No later command can take an outcome back.
-- **The removal was exported, and the node is silent at `app add`.** The first folder is then in the very same state whether the
-  node has reloaded and died, or has died first. In the first case the old number would give a stranger the outcomes. In the second,
-  the node's next start takes on the exported files, which is a reload. So the application is a new one. The same goes for a node
-  that runs, but that the first folder cannot reach: there the orders are lost although nothing has reloaded.
+Every new token has a new generation, so `app add` chooses nothing. An application owns the orders from its `first` generation to its present one, and only a removal that was taken on raises `first`.
+So no party guesses, and what several parties know combines by taking the highest.
 
-**What is left.** If a removal is deployed by a plain copy, and every node that has taken it on is silent at `app add`, the namesake
-keeps the number. The first folder cannot tell that from a replacement of tokens while the nodes are down. The commands now say to export.
+- A node's start and a reload each leave an empty file in their folder's `removals/`. A later export or plain copy can only add to those. This covers silent nodes, and stopped nodes on a host that reloads.
+- `app add` asks the nodes which edit they have read last, and writes what it learns into `generations.json`. This covers nodes that move later, and hosts that were off. With etcd every removal counts as taken on.
+- The numbers are in no file that 0.4.0 reads, and an earlier `network.json` cannot take them back. A name that 0.4.0's nodes get for the first time keeps `first` at 0, since their orders carry no generation.
+
+That replaced the notes of `app remove` with their marks of exports, the second copy of the numbers, the renewal of applications without a token, and the stripping of numbers from etcd's versions.
+The cost is a row for each name that was ever removed from a node, as for links. The first design had avoided that table, but without it a name's first use cannot be told from its second while 0.4.0 runs.
+Without etcd, an `app add` of a new application also takes one round of questions, or 2 s if a node is silent.
+
+**What no design can do.** The only folder that has taken a removal on may be lost before anyone has heard from its nodes. What is left is then the same as after a replacement of tokens, so the application keeps its orders.
+The lost host had the outcomes, so only a backup can leak them. A node that still runs 0.4.0 tells no namesakes apart.

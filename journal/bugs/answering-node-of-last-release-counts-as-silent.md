@@ -6,6 +6,6 @@
 
 **Cause.** A report of 0.4.0 names no applications.
 
-**Fix.** This is open. `app add` now [refuses](edit-before-restart-blocks-revocation.md), but the exported removal still cancels the orders at the restart. Keeping the generation would give a namesake the outcomes if the node had reloaded.
+**Fix.** At first `app add` refused, and the exported removal still cancelled the orders. In [the present design](../application-generations.md) an export decides nothing, and `entlink reload` marks the removal in the host's folder, whichever release its nodes run.
 
-**Test.** `test_an_export_alone_makes_no_removal_final_at_a_node_of_the_last_release` in tests/runtime/test_generations.py is an expected failure.
+**Test.** `test_an_export_alone_makes_no_removal_final_at_a_node_of_the_last_release` in tests/runtime/test_generations.py.

@@ -6,6 +6,6 @@
 
 **Cause.** The first folder guessed from its own exports and reloads whether a removal had taken effect. The guess was wrong the other way too: a failed export, a refused move, or an export with no reload lost the orders of an application whose tokens were being replaced.
 
-**Fix.** `app add` asks the nodes whether they still have the application. [The design](../application-generations.md) says what happens if one is silent.
+**Fix.** At first `app add` asked the nodes, and guessed for silent ones. In [the present design](../application-generations.md) the host marks the removal itself.
 
-**Test.** `test_only_its_hosts_reload_makes_a_removal_final_at_a_running_node` in tests/runtime/test_generations.py.
+**Test.** `test_only_its_hosts_reload_makes_a_removal_final_at_a_running_node` and `test_only_its_hosts_reload_makes_a_removal_final_at_a_silent_node` in tests/runtime/test_generations.py.

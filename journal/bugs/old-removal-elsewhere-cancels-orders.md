@@ -6,6 +6,6 @@
 
 **Cause.** The other node's note stayed, and its answer counted for every later removal.
 
-**Fix.** Each `app remove` numbers its notes. A node's answer counts only for its own removal and earlier ones.
+**Fix.** Each removal has a number. A node's answer counts only for the removals up to the last number that it has read.
 
-**Test.** `test_an_earlier_removal_elsewhere_says_nothing_of_a_silent_node` in tests/runtime/test_generations.py.
+**Test.** `test_a_removal_that_has_reached_one_node_is_final_at_a_silent_one` in tests/runtime/test_generations.py.

@@ -6,6 +6,6 @@
 
 **Cause.** The note was deleted as soon as the file named the application, so no node was asked.
 
-**Fix.** A note stays until the application has a token again, and `app add` goes by the nodes' answers here too. Any other edit that issues the missing token asks nobody, and still makes the application a new one.
+**Fix.** At first the note was kept for longer, but any other edit that issued the missing token still made the application a new one. In [the present design](../application-generations.md) a new token alone never does that.
 
-**Test.** `test_the_nodes_decide_on_a_removal_whose_file_was_put_back` in tests/runtime/test_generations.py.
+**Test.** `test_an_earlier_file_neither_undoes_a_removal_nor_makes_it_final` in tests/runtime/test_generations.py.

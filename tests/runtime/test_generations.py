@@ -1,5 +1,6 @@
 """An application keeps its orders until its removal takes effect, and no namesake gets them."""
 
+import random
 import shutil
 
 import pytest
@@ -7,10 +8,11 @@ from msgspec.structs import replace
 
 from entlink.cli.reload import reload_here
 from entlink.monitor.sweep import sweep
-from entlink.runtime.config import changes
+from entlink.runtime.config import changes, files
 from entlink.runtime.config.export import export_host
+from entlink.runtime.config.keyring import as_written
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
@@ -25,12 +27,22 @@ def layout(tmp_path):
     return create_network(tmp_path / "net", {("a", "b"): FAST}, {"a": ["alice"], "b": ["alice"]})
 
 
-def generation(layout, app="alice"):
-    return load_network(layout).nodes["b"].applications[app].generation
+def start(layout, app="alice"):
+    """The application, as node b has it once it starts from that folder."""
+    return read_node_settings(layout, "b").config(as_written).applications.get(app)
+
+
+def inherits(present, former):
+    return present.first_generation <= former.generation <= present.generation
 
 
 def export(layout):
     return export_host(layout, HOST, layout.directory.parent / "host")
+
+
+def elsewhere(layout):
+    """The folder of a new host, to which the nodes move."""
+    return export_host(layout, HOST, layout.directory.parent / "new host")
 
 
 def copy(layout):
@@ -40,13 +52,13 @@ def copy(layout):
 
 WITHOUT_EFFECT = {
     "nothing": lambda layout: None,
+    "an export": export,
     "a failed export": lambda layout: command(layout, "export", "10.9.9.9", layout.directory / "o"),
     "a refused move": lambda layout: command(layout, "move", "b", "--to", HOST),
 }
 TAKING_EFFECT = {
     "a reload": reload_here,
-    "an export for a node that is down": export,
-    "the node's start": lambda layout: read_node_settings(layout, "b"),
+    "the node's start": start,
 }
 
 
@@ -55,17 +67,19 @@ def test_an_application_that_is_added_again_is_new_once_its_removal_has_taken_ef
     layout, between
 ):
     changes.add_application(layout, "carol")
-    first = generation(layout, "carol")
+    former = start(layout, "carol")
     changes.add_application(layout, "carol", weight=2)
     changes.remove_application(layout, "carol")
     (WITHOUT_EFFECT | TAKING_EFFECT)[between](layout)
     assert command(layout, "app", "add", "carol") == 0
-    assert generation(layout, "carol") == first + (between in TAKING_EFFECT)
-    assert not layout.removal_notes()
+    for folder in (elsewhere(layout), layout):
+        assert inherits(start(folder, "carol"), former) == (between in WITHOUT_EFFECT)
 
 
 @pytest.mark.parametrize("deploy", [export, copy])
-def test_only_its_hosts_reload_makes_a_removal_final_at_a_running_node(layout, deploy):
+def test_only_its_hosts_reload_makes_a_removal_final_at_a_running_node(layout, deploy, monkeypatch):
+    monkeypatch.setattr("entlink.cli.app.DEFAULT_TIMEOUT_S", PATIENCE_S)
+    former = start(layout)
     with Supervisor(host := deploy(layout), HOST) as supervisor:
         supervisor.wait_ready()
         for reloads in (False, True):
@@ -73,94 +87,157 @@ def test_only_its_hosts_reload_makes_a_removal_final_at_a_running_node(layout, d
             deploy(layout)
             assert not reloads or command(host, "reload") == 0
             assert command(layout, "app", "add", "alice") == 0
-            assert generation(layout) == reloads
+            assert inherits(start(elsewhere(layout)), former) != reloads
 
 
-def test_a_removal_that_has_reached_one_node_is_final_at_a_silent_one(layout):
+@pytest.mark.parametrize("take_on", [None, reload_here, start])
+@pytest.mark.parametrize("deploy", [export, copy])
+def test_only_its_hosts_reload_makes_a_removal_final_at_a_silent_node(layout, deploy, take_on):
+    former = start(layout)
     changes.remove_application(layout, "alice")
-    changes.add_application(layout, "alice", still_have_it=lambda _: {"a": False})
-    assert generation(layout) == 1
+    host = deploy(layout)
+    if take_on:
+        take_on(host)
+    assert command(layout, "app", "add", "alice") == 0
+    assert inherits(start(deploy(layout)), former) == (take_on is None)
 
 
-@pytest.mark.parametrize("take_on", [reload_here, export, changes.follow_moves])
+@pytest.mark.parametrize(
+    ("answers", "keeps"), [({"a": 2}, False), ({"a": 1}, True), ({"a": 2, "b": 1}, True)]
+)
+def test_a_removal_that_has_reached_one_node_is_final_at_a_silent_one(layout, answers, keeps):
+    former = start(layout)
+    changes.remove_application(layout, "alice", ["a"])
+    changes.remove_application(layout, "alice", ["b"])
+    changes.add_application(layout, "alice", ["b"], ask=lambda _: answers)
+    assert inherits(start(layout), former) == keeps
+
+
+@pytest.mark.parametrize("take_on", [reload_here, start])
 def test_an_earlier_file_takes_no_generation_back(layout, take_on):
     earlier = layout.network_file.read_bytes()
     changes.remove_application(layout, "alice")
     reload_here(layout)
     changes.add_application(layout, "alice")
     changes.add_application(layout, "carol")
+    alice, carol = start(layout), start(layout, "carol")
     layout.network_file.write_bytes(earlier)
     take_on(layout)
-    assert (generation(layout), load_network(layout).last_generation) == (1, 2)
     changes.add_application(layout, "carol")
-    assert generation(layout, "carol") == 3
+    assert start(layout) == alice and not inherits(start(layout, "carol"), carol)
 
 
-def test_an_earlier_file_does_not_bring_a_removed_application_back(layout):
-    earlier = layout.network_file.read_bytes()
-    changes.remove_application(layout, "alice")
-    reload_here(layout)
-    layout.network_file.write_bytes(earlier)
-    changes.add_application(layout, "alice")
-    assert generation(layout) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="the first folder cannot tell what a silent node has read")
-@pytest.mark.parametrize(("deploy", "reloads"), [(copy, True), (export, False)])
-def test_only_its_hosts_reload_makes_a_removal_final_at_a_silent_node(layout, deploy, reloads):
-    changes.remove_application(layout, "alice")
-    host = deploy(layout)
-    if reloads:
-        reload_here(host)
-    assert command(layout, "app", "add", "alice") == 0
-    assert generation(layout) == reloads
-
-
-def test_an_earlier_removal_elsewhere_says_nothing_of_a_silent_node(layout):
-    changes.remove_application(layout, "alice", ["a"])
-    changes.remove_application(layout, "alice", ["b"])
-    changes.add_application(layout, "alice", ["b"], still_have_it=lambda _: {"a": False})
-    assert generation(layout) == 0
-
-
+@pytest.mark.parametrize("then", [None, reload_here, changes.add_processors])
 @pytest.mark.parametrize("has_taken_effect", [False, True])
-def test_the_nodes_decide_on_a_removal_whose_file_was_put_back(layout, has_taken_effect):
-    changes.add_application(layout, "carol")
-    earlier = layout.network_file.read_bytes()
-    changes.remove_application(layout, "carol")
+def test_an_earlier_file_neither_undoes_a_removal_nor_makes_it_final(
+    layout, has_taken_effect, then
+):
+    former, earlier = start(layout), layout.network_file.read_bytes()
+    changes.remove_application(layout, "alice")
+    if has_taken_effect:
+        reload_here(export(layout))
     layout.network_file.write_bytes(earlier)
-    changes.add_application(layout, "carol", still_have_it=lambda _: {"b": not has_taken_effect})
-    assert generation(layout, "carol") == 1 + has_taken_effect
-    assert not layout.removal_notes()
+    if then:
+        then(layout)
+    changes.add_application(layout, "alice")
+    assert inherits(start(export(layout)), former) != has_taken_effect
+
+
+@pytest.mark.parametrize("deploy", [export, copy])
+def test_a_removal_by_hand_counts_too(layout, deploy):
+    former, network = start(layout), load_network(layout)
+    del network.nodes["b"].applications["alice"]
+    save_network(layout, network)
+    reload_here(deploy(layout))
+    changes.add_application(layout, "alice")
+    assert not inherits(start(deploy(layout)), former)
+
+
+def test_the_applications_of_a_node_that_is_added_again_are_new(layout):
+    former = start(layout)
+    changes.remove_node(layout, "b")
+    changes.add_links(layout, {("a", "b"): FAST})
+    changes.add_application(layout, "alice")
+    assert not inherits(start(layout), former)
+
+
+def test_a_node_that_cannot_write_remembers_a_removal_while_it_runs(layout, monkeypatch):
+    def refuse(*_):
+        raise OSError("no space")
+
+    former = start(layout)
+    changes.remove_application(layout, "alice")
+    host = export(layout)
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "write_all", refuse)
+        running = read_node_settings(host, "b")
+    changes.add_application(layout, "alice")
+    read_node_settings(export(layout), "b", running)
+    assert not inherits(start(host), former)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_an_application_has_just_the_orders_since_its_node_last_lacked_it(layout, seed):
+    rng, host = random.Random(seed), (deploy := (export, copy)[seed % 2])(layout)
+    own, others, is_named, is_deployed = [], [], True, True
+    for step in rng.choices(["edit", "deploy", "reload", "start"], [3, 3, 1, 2], k=40):
+        if step == "edit":
+            (changes.remove_application if is_named else changes.add_application)(layout, "alice")
+            is_named = not is_named
+        elif step == "deploy":
+            deploy(layout)
+            is_deployed = is_named
+        else:
+            if step == "reload":
+                reload_here(host)
+            elif present := start(host):
+                own.append(present)
+                assert all(inherits(present, each) for each in own)
+                assert not any(inherits(present, each) for each in others)
+            if not is_deployed:
+                own, others = [], others + own
+    assert len(host.removal_marks("b")) <= 1
 
 
 @pytest.fixture
 def last_release(layout, monkeypatch):
     """The nodes answer as 0.4.0 does."""
 
-    def sweep_without_applications(*args):
-        return {node: replace(each, applications=[]) for node, each in sweep(*args).items()}
+    def sweep_without_generations(*args):
+        return {node: replace(each, last_generation=None) for node, each in sweep(*args).items()}
 
-    monkeypatch.setattr("entlink.cli.app.sweep", sweep_without_applications)
+    monkeypatch.setattr("entlink.cli.app.sweep", sweep_without_generations)
     monkeypatch.setattr("entlink.cli.app.DEFAULT_TIMEOUT_S", PATIENCE_S)
     with Supervisor(export(layout), HOST) as supervisor:
         supervisor.wait_ready()
         yield
 
 
-def test_no_file_gets_generations_that_a_running_node_cannot_read(layout, last_release, capsys):
-    before = layout.network_file.read_bytes()
-    assert command(layout, "app", "add", "carol") == 2
-    assert "still runs an earlier release" in capsys.readouterr().err
-    assert layout.network_file.read_bytes() == before
-    assert not layout.credential("a", "carol").exists()
-    assert command(layout, "app", "remove", "alice") == command(layout, "app", "add", "alice") == 0
-    assert generation(layout) == 0
+def test_no_file_gets_generations_that_a_running_node_cannot_read(layout, last_release):
+    assert command(layout, "app", "add", "carol") == 0
+    for path in (layout.network_file, layout.secrets("b")):
+        assert b"generation" not in path.read_bytes()
+    assert start(layout, "carol").first_generation == 0
 
 
-@pytest.mark.xfail(strict=True, reason="0.4.0 does not say which applications it runs with")
 def test_an_export_alone_makes_no_removal_final_at_a_node_of_the_last_release(layout, last_release):
     changes.remove_application(layout, "alice")
     export(layout)
     assert command(layout, "app", "add", "alice") == 0
-    assert generation(layout) == 0
+    assert start(layout).first_generation == 0
+
+
+def test_a_node_of_the_last_release_gets_no_namesake(layout, last_release, capsys):
+    changes.remove_application(layout, "alice")
+    reload_here(layout)
+    assert command(layout, "app", "add", "alice") == 2
+    assert "still runs an earlier release" in capsys.readouterr().err
+    assert start(layout) is None and not layout.credential("b", "alice").exists()
+
+
+def test_a_name_that_the_last_release_removed_inherits_nothing_after_the_upgrade(layout):
+    former = start(layout)
+    changes.remove_application(layout, "alice")
+    layout.generations.unlink()
+    changes.add_application(layout, "alice", ask=lambda _: {"a": 0})
+    assert not inherits(start(layout), former)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from entlink.runtime.config import changes, publishing
+from entlink.runtime.config import changes, generations, publishing
 from entlink.runtime.config.board import Board, HostReport, Version
 from entlink.runtime.config.hosts_keys import read_keys
 from entlink.runtime.config.network import Takeover
@@ -62,18 +62,18 @@ def test_a_rotation_that_began_before_the_upgrade_replaces_the_hosts_key(first):
     assert accepted != old
 
 
-@pytest.mark.xfail(strict=True, reason="0.4.0 stores a namesake's orders like the former one's")
 def test_a_namesake_that_is_added_before_the_upgrade_is_a_new_application(first):
-    def generation():
-        return board_of(first).latest().network.nodes["a"].applications["carol"].generation
+    def span():
+        return generations.load(first).nodes["a"]["carol"]
 
     changes.add_application(first, "carol")
-    former = generation()
+    former = span()
+    assert former.first == 0, "the orders that 0.4.0 takes for her have no generation"
     changes.remove_application(first, "carol")
     changes.add_application(first, "carol")
     start_hosts(first, reads_marks=True)
     publishing.name_secrets(first)
-    assert generation() != former
+    assert span().first > former.generation
 
 
 @pytest.mark.xfail(strict=True, reason="a host without a lease is taken to restart upgraded")

@@ -1,6 +1,7 @@
 """A node keeps nothing for an application that it no longer has."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
@@ -125,6 +126,21 @@ def test_a_namesake_reaches_none_of_their_orders_and_keeps_its_own(node, fault):
     cluster.run(2)
     told = {(each["type"], each.get("state")) for each in namesake.events if "order" in each}
     assert told == {("status", "unknown")}
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_new_token_keeps_the_orders_and_the_qubits(node):
+    cluster = Cluster([link()], ["app", "old"], seed=1, processor=PERFECT)
+    order = cluster.app("a", "old").order("b", key(500, 60_000))
+    Programmer(cluster, node, "old").run(op("new", "q"), op("x", "q"))
+    cluster.run(0.5)
+    config = cluster.nodes[node].config
+    apps = config.applications | {"old": replace(config.applications["old"], generation=2)}
+    cluster.nodes[node].reload(replace(config, applications=apps, last_generation=2))
+    assert Programmer(cluster, node, "old", "next").run(op("measure", "q")) == [1]
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(1)
+    assert cluster.app(node, "old").ask(wire.LookUp, order=order.name).state == "fulfilled"
 
 
 def test_a_namesake_finds_none_of_their_qubits():

@@ -11,7 +11,6 @@ import argparse
 from functools import partial
 
 from entlink.cli import numbers
-from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.monitor.columns import columns
@@ -43,30 +42,19 @@ def run(args: argparse.Namespace) -> int:
     if args.action == "list":
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
-        ask = partial(_still_have, layout, args.name)
-        check = partial(_check_upgraded, layout)
-        changed = changes.add_application(layout, args.name, args.nodes, args.weight, ask, check)
-        announce(layout, changed)
+        ask = partial(_last_edits, layout)
+        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight, ask))
     else:
         announce(layout, changes.remove_application(layout, args.name, args.nodes))
     return 0
 
 
-def _still_have(layout: Layout, app: str, nodes: list[str]) -> dict[str, bool]:
+def _last_edits(layout: Layout, nodes: list[str]) -> dict[str, int | None]:
     return {
-        node: app in reading.applications
+        node: reading.last_generation
         for node, reading in sweep(layout, nodes, DEFAULT_TIMEOUT_S).items()
-        if isinstance(reading, Report) and reading.applications
+        if isinstance(reading, Report)
     }
-
-
-def _check_upgraded(layout: Layout, nodes: list[str]) -> None:
-    for node, reading in sweep(layout, nodes, DEFAULT_TIMEOUT_S).items():
-        if isinstance(reading, Report) and not reading.applications:
-            raise CommandError(
-                f"nothing was added, as {node} still runs an earlier release, which could not read "
-                "the network file then. Restart all hosts with this release first"
-            )
 
 
 def _listing(network: Network) -> list[str]:

@@ -57,7 +57,10 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     network, problems = load_network(layout), []
     running, moved = locks.running(layout), []
     try:
-        generations.make_removals_final(layout)
+        generations.take_on_for_all(layout)
+    except (NetworkError, OSError) as error:
+        problems.append(f"cannot record which applications are removed: {error}")
+    try:
         moved = changes.follow_addresses(layout)
     except (NetworkError, OSError) as error:
         if not running:
@@ -65,7 +68,7 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
         problems.append(f"cannot rewrite the credentials of a node that has moved: {error}")
     if moved:
         print(f"The credentials of {', '.join(moved)} now have the new address: hand them out.")
-    if not running:
+    if not (running or problems):
         return False
     supervisors = [*filter(locks.is_supervisor, running)]
     answers = _ask_all(layout, dict.fromkeys(supervisors, Question("reload")), timeout_s)

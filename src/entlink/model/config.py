@@ -72,7 +72,9 @@ class ApplicationConfig(Struct, frozen=True):
     weight: float = 1.0
     operator: bool = False
     generation: int = 0
-    """A later application of the same name has a higher one."""
+    """Its new orders carry this. It rises whenever the name is added again."""
+    first_generation: int = 0
+    """Orders that carry a lower one are a removed namesake's."""
 
     @property
     def usable_weight(self) -> float:

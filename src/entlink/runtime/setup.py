@@ -204,19 +204,13 @@ def new_node(host: str, port: int, tls: bool) -> NodeEntry:
     return NodeEntry(host, port, tls or not addresses.is_loopback(host), applications)
 
 
-def add_application(
-    network: Network, node: str, app: str, weight: float, generation: int = 0
-) -> None:
-    """One that the node has already keeps its generation."""
+def add_application(network: Network, node: str, app: str, weight: float) -> None:
     if app == OPERATOR:
         raise NetworkError(f"the application name {OPERATOR!r} is reserved")
     if not 0 < weight < math.inf:
         raise NetworkError(f"the weight of {app!r} must be a positive number, not {weight}")
     check_unmistakable("application", app, network.node(node).applications)
-    known = (applications := network.node(node).applications).get(app)
-    applications[app] = ApplicationEntry(
-        weight, generation=known.generation if known else generation
-    )
+    network.node(node).applications[app] = ApplicationEntry(weight)
 
 
 def default_links_per_station(links: int) -> int:

@@ -154,7 +154,7 @@ class Cluster:
         config = replace(config, links=tuple(links), removed_links=tuple(removed))
         new = last.last_generation + 1
         applications = {
-            name: last.applications.get(name) or replace(app, generation=new)
+            name: last.applications.get(name) or replace(app, generation=new, first_generation=new)
             for name, app in config.applications.items()
             if name not in without
         }

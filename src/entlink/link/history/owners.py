@@ -9,7 +9,7 @@ from entlink.wire.records import REQUESTER
 
 
 class Owners:
-    """An application is its name and its generation, and the order's record has both."""
+    """An application is a name and a span of generations. An order's record has one of those."""
 
     def __init__(self) -> None:
         self._applications: Mapping[str, ApplicationConfig] = {}
@@ -22,7 +22,11 @@ class Owners:
         """A namesake's order gets an `app` that no client can have, so none can reach it."""
         name, generation = _owner_of(order)
         present = self._applications.get(name)
-        is_namesakes = present and generation not in (present.generation, None)
+        is_namesakes = (
+            present
+            and generation is not None
+            and not present.first_generation <= generation <= present.generation
+        )
         order.app = f"{name}.{generation}" if is_namesakes else name
         return order
 
@@ -30,7 +34,7 @@ class Owners:
         """An application that is newer than this node's files is not."""
         name, generation = _owner_of(order)
         if present := self._applications.get(name):
-            return generation is not None and generation < present.generation
+            return generation is not None and generation < present.first_generation
         return (generation or 0) <= self._last_generation
 
 

@@ -177,5 +177,5 @@ class Console:
             dict(self._clients.waits.buckets),
             self._clients.waits.sum_ms,
             [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
-            applications=[*self._clients.config.applications] if request.fresh else [],
+            last_generation=self._clients.config.last_generation if request.fresh else None,
         )

@@ -106,7 +106,8 @@ class Programs:
 
     def _clear_for(self, app: str, now: int) -> bool:
         """Free the qubits of a removed namesake. Returns whether nothing of it is left."""
-        account, generation = self._accounts[app], self._clients.config.applications[app].generation
+        account = self._accounts[app]
+        generation = self._clients.config.applications[app].first_generation
         if account.generation != generation:
             self._reclaim(app, account.idle_qubits(), now)
             if not (account.waiting or account.started):

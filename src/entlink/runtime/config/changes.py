@@ -8,18 +8,13 @@ one has left, so a secret that was revoked is never taken up again.
 
 import contextlib
 import copy
-import itertools
 import os
-import statistics
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
 
-from entlink.model.config import is_drained
 from entlink.model.names import ends_of, link_name, links_at
-from entlink.model.physics import Calibration
 from entlink.model.processor import ProcessorSettings
 from entlink.runtime import setup
 from entlink.runtime.config import (
@@ -27,12 +22,10 @@ from entlink.runtime.config import (
     files,
     generations,
     incarnations,
-    placement,
     publishing,
-    standbys,
+    topology,
     upkeep,
 )
-from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
@@ -41,13 +34,12 @@ from entlink.runtime.config.network import (
     OPERATOR,
     PROCESSOR_PREFIX,
     STATION_PREFIX,
-    HardwareEntry,
     LinkEntry,
     Network,
     check_network,
-    check_unmistakable,
 )
 from entlink.runtime.config.network_file import load_network, save_network
+from entlink.runtime.config.topology import Links
 from entlink.runtime.config.vault import (
     issue_secrets,
     load_keyrings,
@@ -56,10 +48,6 @@ from entlink.runtime.config.vault import (
 )
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
-
-Links = Mapping[tuple[str, str], Calibration]
-_Kept = Mapping[tuple[str, str], int]
-"""The generations that stay, by node and application."""
 
 
 class Drivers(NamedTuple):
@@ -72,7 +60,7 @@ class Drivers(NamedTuple):
 def add_links(layout: Layout, links: Links, host: str | None = None) -> list[str]:
     """A node that is new goes on `host`, or else on a host that has none of its neighbours."""
     with _editing(layout) as (network, left):
-        _add_links(network, links, host)
+        topology.add_links(network, links, host)
         return _save(layout, network, left)
 
 
@@ -92,14 +80,14 @@ def match_links(
             known.calibration = calibration
         else:
             new[ends] = calibration
-    _add_links(network, new, host)
+    topology.add_links(network, new, host)
     for link in network.links.keys() - {link_name(*ends) for ends in links}:
-        _remove_link(network, link)
+        topology.remove_link(network, link)
     for node in network.nodes.keys() - {end for ends in links for end in ends}:
         del network.nodes[node]
     common = set.intersection(*({*node.applications} for node in before.nodes.values()))
     for app in sorted(common - {OPERATOR}):
-        _add_application(network, app, network.nodes.keys() - before.nodes.keys(), None, {})
+        topology.add_application(network, app, network.nodes.keys() - before.nodes.keys(), None)
     check_network(network)
     if not approve(before, network):  # It may wait for a person, so nothing is locked yet.
         return None
@@ -114,7 +102,7 @@ def remove_link(layout: Layout, link: str) -> list[str]:
     """Its nodes stay, and so does its station if that has other links."""
     with _editing(layout) as (network, left):
         if link_name(*ends_of(link)) not in left.links:
-            _remove_link(network, network.link_named(link))
+            topology.remove_link(network, network.link_named(link))
         return _save(layout, network, left)
 
 
@@ -124,21 +112,23 @@ def use_drivers(layout: Layout, link: str, drivers: Drivers) -> list[str]:
         link = network.link_named(link)
         old = network.links[link]
         host, driver, options = network.stations[old.station].host, drivers.devices, drivers.options
-        station = _new_hardware(network, STATION_PREFIX, host, drivers.station, options)
+        station = topology.new_hardware(network, STATION_PREFIX, host, drivers.station, options)
         devices = {
-            end: _new_hardware(network, DEVICE_PREFIX, network.nodes[end].host, driver, options)
+            end: topology.new_hardware(
+                network, DEVICE_PREFIX, network.nodes[end].host, driver, options
+            )
             for end in ends_of(link)
             if driver
         }
         network.links[link] = LinkEntry(station, old.calibration, devices, old.founders)
-        _remove_unused(network, old)
+        topology.remove_unused(network, old)
         return _save(layout, network, left)
 
 
 def add_processors(layout: Layout) -> list[str]:
     """Give a network the part that simulates its nodes' processors, if it lacks that."""
     with _editing(layout) as (network, left):
-        _add_processors(network)
+        topology.add_processors(network)
         return _save(layout, network, left)
 
 
@@ -167,12 +157,12 @@ def use_processor(layout: Layout, node: str, driver: str, options: dict[str, Any
     with _editing(layout) as (network, left):
         entry = network.node(node)
         if driver != DEFAULT_DRIVER:
-            part = _new_hardware(network, PROCESSOR_PREFIX, entry.host, driver, options)
+            part = topology.new_hardware(network, PROCESSOR_PREFIX, entry.host, driver, options)
         elif options:
             raise NetworkError(f"the driver {driver!r} has no option {min(options)!r}")
         else:
             part = ""
-            _add_processors(network)
+            topology.add_processors(network)
         entry.processor_part = part
         return _save(layout, network, left)
 
@@ -186,7 +176,7 @@ def remove_node(layout: Layout, node: str) -> list[str]:
         if len(network.nodes) == 1:
             raise NetworkError(f"{node} is the network's last node")
         for link in links_at(node, network.links):
-            _remove_link(network, link)
+            topology.remove_link(network, link)
         del network.nodes[node]
         return _save(layout, network, left)
 
@@ -196,23 +186,19 @@ def add_application(
     app: str,
     nodes: Iterable[str] = (),
     weight: float | None = None,
-    still_have_it: Callable[[list[str]], Mapping[str, bool]] = lambda _: {},
-    check_upgraded: Callable[[list[str]], None] = lambda _: None,
+    ask: Callable[[list[str]], Mapping[str, int | None]] = lambda _: {},
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too.
 
-    `still_have_it` asks the nodes from which it has been removed, and leaves out the silent ones.
-    `check_upgraded` raises if one of the nodes could not read a file with generations.
+    `ask` gives the last edit that each of these nodes has read, and leaves out the silent ones.
     """
     with _editing(layout) as (network, left):
-        kept = generations.kept(
-            layout, app, still_have_it(generations.nodes_with_note(layout, app))
-        )
-        had_generations = bool(network.last_generation)
-        _add_application(network, app, nodes or network.nodes, weight, kept)
-        if network.last_generation and not (had_generations or network.takeover):
-            check_upgraded([*network.nodes])
-        return _save(layout, network, left, {(node, app): n for node, n in kept.items()})
+        nodes = list(nodes or network.nodes)
+        new = [node for node in nodes if app not in network.node(node).applications]
+        topology.add_application(network, app, nodes, weight)
+        if new and not network.secret_marks:  # Otherwise every removal has taken effect.
+            generations.hear_nodes(layout, network, app, new, ask([*network.nodes]))
+        return _save(layout, network, left)
 
 
 def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
@@ -222,14 +208,10 @@ def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> l
         nodes = nodes or [name for name, node in network.nodes.items() if app in node.applications]
         if not nodes and all(app != each for _, each in left.applications):
             raise NetworkError(f"no node has the application {app!r}")
-        removed = {}
         for node in nodes:
-            if had := network.node(node).applications.pop(app, None):
-                removed[node] = had.generation
-            elif (node, app) not in left.applications:
+            had = network.node(node).applications.pop(app, None)
+            if not had and (node, app) not in left.applications:
                 raise NetworkError(f"{node} has no application {app!r}")
-        if not network.takeover:  # With etcd, it takes effect at once.
-            generations.note_removal(layout, app, removed)
         return _save(layout, network, left)
 
 
@@ -264,7 +246,7 @@ def move_parts(
         have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network)}
         earlier = incarnations.present_stays(network, hosts.keys() & have_run)
         for part, host in hosts.items():
-            _move(network, part, host)
+            topology.move(network, part, host)
         _save_secrets(layout, network, network)  # a node that needs TLS there gets a certificate
         incarnations.renumber(layout, network, earlier)
         _save(layout, network, left)
@@ -290,7 +272,7 @@ def vouch_for(layout: Layout, links: Iterable[str]) -> None:
 def drain_link(layout: Layout, link: str, draining: bool, at_least: int) -> int:
     """Drain a link or undo that. Returns the count of both. `at_least` is the ends' own count."""
     with _editing(layout) as (network, left):
-        count = _count_drain(network, network.link_named(link), draining, at_least)
+        count = topology.count_drain(network, network.link_named(link), draining, at_least)
         _save(layout, network, left)
     return count
 
@@ -299,8 +281,7 @@ def follow_moves(layout: Layout) -> None:
     """Renumber the exported parts whose hosts were edited by hand, before any process starts."""
     if exists(layout.whereabouts):
         with files.locked(layout.directory):
-            incarnations.renumber(layout, network := load_network(layout), {})
-            generations.never_go_back(layout, network)
+            incarnations.renumber(layout, load_network(layout), {})
 
 
 def follow_addresses(layout: Layout) -> list[str]:
@@ -367,111 +348,28 @@ def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
     return left
 
 
-def _add_links(network: Network, links: Links, host: str | None) -> None:
-    fixed = {name: node.host for name, node in network.nodes.items()}
-    hosts = [host] if host else list(fixed.values())
-    placed = placement.place((link_name(*ends) for ends in links), hosts, fixed)
-    for ends, calibration in links.items():
-        _add_link(network, ends, calibration, placed)
+# If it is added again, it serves.
 
 
-def _add_link(
-    network: Network, ends: tuple[str, str], calibration: Calibration, placed: Mapping[str, str]
-) -> None:
-    name = link_name(*ends)
-    if name in network.links:
-        raise NetworkError(f"the network already has the link {name}")
-    known = [network.nodes[end] for end in ends if end in network.nodes]
-    neighbour = known[0] if known else next(iter(network.nodes.values()))
-    for end in ends:
-        if end not in network.nodes:
-            check_unmistakable("node", end, network.nodes)
-            at = _new_endpoint(network, placed[end])
-            network.nodes[end] = setup.new_node(at.host, at.port, neighbour.tls)
-            network.nodes[end].processor = neighbour.processor
-    station = _station_with_room(network, network.nodes[ends_of(name)[0]].host)
-    network.links[name] = LinkEntry(station, calibration)
-
-
-def _move(network: Network, part: str, host: str) -> None:
-    """The part keeps its port, unless another part has it there."""
-    entry, machine = network.parts[part], addresses.machine(host)
-    others = (other for name, other in network.parts.items() if name != part)
-    if any((addresses.machine(at.host), at.port) == (machine, entry.port) for at in others):
-        entry.port = _new_endpoint(network, host).port
-    entry.host = host
-    if part in network.nodes and not addresses.is_loopback(host):
-        network.nodes[part].tls = True
-
-
-def _remove_link(network: Network, link: str) -> None:
-    _remove_unused(network, network.links.pop(link))
-    network.removals[link] = network.removals.get(link, 0) + 1
-    _count_drain(network, link, False)  # If it is added again, it serves.
-
-
-def _count_drain(network: Network, link: str, draining: bool, at_least: int = 0) -> int:
-    count = max(network.drains.get(link, 0), at_least)
-    if count := count + (is_drained(count) != draining):
-        network.drains[link] = count
-    return count
-
-
-def _remove_unused(network: Network, former: LinkEntry) -> None:
-    if all(entry.station != former.station for entry in network.links.values()):
-        del network.stations[former.station]
-    for device in former.devices.values():
-        if all(device not in entry.devices.values() for entry in network.links.values()):
-            del network.devices[device]
-
-
-def _add_processors(network: Network) -> None:
-    if not network.simulated_processors:
-        host = next(iter(network.nodes.values())).host
-        _new_hardware(network, PROCESSOR_PREFIX, host, DEFAULT_DRIVER, {})
-
-
-def _add_application(
-    network: Network, app: str, nodes: Iterable[str], weight: float | None, kept: Mapping[str, int]
-) -> None:
-    weights = {
-        name: node.applications[app].weight
-        for name, node in network.nodes.items()
-        if app in node.applications
-    }
-    usual = statistics.mode(weights.values() or [1.0])
-    new = network.last_generation + 1
-    for node in nodes:
-        chosen = weights.get(node, usual) if weight is None else weight
-        setup.add_application(network, node, app, chosen, kept.get(node, new))
-        given = network.nodes[node].applications[app].generation
-        network.last_generation = max(network.last_generation, given)
-
-
-def _save(
-    layout: Layout, network: Network, left: upkeep.Purged, kept: _Kept | None = None
-) -> list[str]:
+def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     check_network(network)
     before = load_network(layout)
     incarnations.note_founders(network, before)
-    changed = left.changed + _save_secrets(layout, network, before, kept)
+    changed = left.changed + _save_secrets(layout, network, before)
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
         incarnations.renumber(layout, network, {})  # which records parts that come or go
-        generations.never_go_back(layout, network)
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
 
 
-def _save_secrets(
-    layout: Layout, network: Network, before: Network, kept: _Kept | None = None
-) -> list[str]:
+def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str]:
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
-    generations.renew_revoked(network, before, old, kept or {})
     vault = issue_secrets(network, os.urandom, old)
+    generations.note_tokens(layout, network, old, vault.tokens)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)
@@ -486,41 +384,3 @@ def _given_id(layout: Layout) -> str:
 
 def _joined(old: Keyring, new: Keyring) -> Keyring:
     return Keyring(old.shared | new.shared, old.token_digests | new.token_digests, new.identities)
-
-
-def _station_with_room(network: Network, host: str) -> str:
-    load = Counter(link.station for link in network.links.values())
-    here = [
-        name
-        for name, station in network.stations.items()
-        if (station.host, station.driver) == (host, DEFAULT_DRIVER)
-    ]
-    emptiest = min(here, key=load.__getitem__, default=None)
-    if emptiest and load[emptiest] < setup.default_links_per_station(len(network.links) + 1):
-        return emptiest
-    return _new_hardware(network, STATION_PREFIX, host, DEFAULT_DRIVER, {})
-
-
-def _new_hardware(
-    network: Network, prefix: str, host: str, driver: str, options: dict[str, Any]
-) -> str:
-    others = network.devices if prefix == DEVICE_PREFIX else network.processors
-    entries = network.stations if prefix == STATION_PREFIX else others
-    names = (f"{prefix}{number}" for number in itertools.count())
-    name = next(name for name in names if name not in entries)
-    entries[name] = HardwareEntry(host, _new_endpoint(network, host).port, driver, options)
-    return name
-
-
-def _new_endpoint(network: Network, host: str) -> Endpoint:
-    if network.takeover:
-        return Endpoint(host, next(standbys.spare_ports(network, [host])))
-    endpoints, machine = network.parts.values(), addresses.machine(host)
-    taken = {endpoint.port for endpoint in endpoints if addresses.machine(endpoint.host) == machine}
-    ports: Iterable[int] = range(min(endpoint.port for endpoint in endpoints), 65536)
-    if addresses.is_loopback(host):
-        ports = addresses.free_ports(host)
-    for port in ports:
-        if port not in taken:
-            return Endpoint(host, port)
-    raise NetworkError(f"no port is left on {host}")

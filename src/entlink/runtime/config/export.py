@@ -11,6 +11,7 @@ from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
@@ -33,9 +34,10 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
         else:
             upkeep.follow_addresses(layout, network)
         _check_secrets(layout, network)
+        if not layout.is_exported:  # An application may have been removed by hand.
+            generations.note_tokens(layout, network, readable_keyrings(layout, network.nodes), {})
         for host, directory in directories.items():
             _export_secrets(layout, network, host, directory)
-            generations.note_export(layout)
             data = published or layout.network_file.read_bytes()
             files.write(Layout(directory).network_file, data, files.PUBLIC)
 
@@ -65,7 +67,7 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
         network.placed_on(host)
     parts = network.parts_held_by(host)
     incarnations.note_export(layout, network, parts)
-    private = [*filter(exists, (layout.hosts_key, *layout.etcd_tls_files))]
+    private = [*filter(exists, (layout.generations, layout.hosts_key, *layout.etcd_tls_files))]
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(exists, credentials)

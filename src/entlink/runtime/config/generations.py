@@ -1,132 +1,184 @@
-"""Numbers each application that is added, so that it inherits nothing from a removed namesake.
+"""Tells an application whose tokens were replaced from a later one of the same name.
 
-An application that is added again before its removal has taken effect keeps its number, and so its
-orders. That is how its tokens are replaced. A note in the folder has the number until then.
+The first folder numbers each edit that gives or revokes tokens, and exports those numbers in
+`generations.json`. An order carries the number of its application's token, its *generation*. An
+application has the orders from its `first` generation to its present one.
+
+Only a removal that is *taken on* raises `first`. Whoever takes one on leaves a mark in the folder
+that it runs from, and no copy of other files undoes that. The first folder adds the removals that
+it knows of to `generations.json`, for nodes that were away or later move.
 """
 
-from collections.abc import Container, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from typing import NamedTuple
 
-from msgspec.structs import replace
+import msgspec
+from msgspec import Raw, Struct
 
 from entlink.runtime.config import files
-from entlink.runtime.config.keyring import Keyring
+from entlink.runtime.config.keyring import Keyring, load_keyring
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network
-from entlink.runtime.config.network_file import save_network
+from entlink.runtime.config.network import Count, Network
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.config.vault import readable_keyrings
+from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
 
-class _Note(files.Versioned):
-    generation: int
-    is_exported: bool = False
-    removal: int = 0
-    """The notes of one command share it, and a later command's have a higher one."""
+class Span(Struct, omit_defaults=True, forbid_unknown_fields=True):
+    generation: Count = 0
+    """The edit that last gave the application a token, or revoked it."""
+    first: Count = 0
+    is_revoked: bool = False
 
 
-class _Given(files.Versioned):
-    """The numbers that the network file has had."""
-
-    last: int = 0
-    present: dict[str, int] = {}  # noqa: RUF012 (msgspec copies defaults)
-    """By `node/application`."""
+class Generations(files.Versioned):
+    last: Count = 0
+    nodes: dict[str, dict[str, Span]] = {}  # noqa: RUF012 (msgspec copies defaults)
+    """By node and application. One that no edit has concerned is left out."""
 
 
-def never_go_back(layout: Layout, network: Network) -> None:
-    """Raise the numbers of a file that was put back. With etcd, its versions see to that."""
-    if layout.is_exported or network.takeover:
-        return
-    known = files.read(layout.generations, _Given) if exists(layout.generations) else _Given()
-    given = _Given(max(known.last, network.last_generation))
-    is_raised, network.last_generation = given.last > network.last_generation, given.last
-    for name, node in network.nodes.items():
-        for app, entry in node.applications.items():
-            if number := max(entry.generation, known.present.get(key := f"{name}/{app}", 0)):
-                is_raised |= number > entry.generation
-                given.present[key] = number
-                node.applications[app] = replace(entry, generation=number)
-    if is_raised:
-        save_network(layout, network)
-    if given != known:
-        files.write_private({layout.generations: given})
+class _Unparsed(files.Versioned):
+    last: Count = 0
+    nodes: dict[str, Raw] = {}  # noqa: RUF012
 
 
-def renew_revoked(
+class AtNode(NamedTuple):
+    last: int
+    spans: dict[str, Span]
+
+
+def load(layout: Layout) -> Generations:
+    path = layout.generations
+    return files.read(path, Generations) if exists(path) else Generations()
+
+
+def load_for(layout: Layout, node: str) -> AtNode:
+    """Call it before reading the network file, which then has every removal up to `last`."""
+    path = layout.generations
+    whole = files.read(path, _Unparsed) if exists(path) else _Unparsed()
+    try:
+        spans = msgspec.json.decode(whole.nodes.get(node, b"{}"), type=dict[str, Span])
+    except msgspec.DecodeError as error:
+        raise NetworkError(f"{path}: entry {node!r}: {error}") from error
+    return AtNode(whole.last, spans)
+
+
+def note_tokens(
+    layout: Layout,
     network: Network,
-    before: Network,
     keyrings: Mapping[str, Keyring],
-    kept: Mapping[tuple[str, str], int],
+    issued: Mapping[str, Collection[str]],
 ) -> None:
-    """An application that the file has named without a token is a new one, unless it is `kept`."""
-    new = network.last_generation + 1
-    for name in network.nodes.keys() & before.nodes.keys():
-        apps, named = network.nodes[name].applications, before.nodes[name].applications
-        for app in (apps.keys() & named.keys()) - keyrings[name].token_digests.keys():
-            apps[app] = replace(apps[app], generation=kept.get((name, app), new))
-            network.last_generation = max(network.last_generation, apps[app].generation)
+    """Number what has changed. Call before saving the `issued` tokens, or erasing revoked ones."""
+    table = load(layout)
+    number = table.last + 1
+    for node in sorted({*table.nodes, *keyrings, *issued}):
+        named = network.nodes[node].applications if node in network.nodes else {}
+        held, new = keyrings.get(node, Keyring()).token_digests, issued.get(node, ())
+        for app in sorted({*table.nodes.get(node, ()), *held, *new}):
+            known = table.nodes.get(node, {}).get(app)
+            span, is_revoked = known or Span(), not (app in new or (app in named and app in held))
+            if app not in new and is_revoked == span.is_revoked:
+                continue
+            # With etcd a removal takes effect at once. Hosts of 0.4.0 give orders no generation.
+            is_new_for_sure = app in new and network.takeover and (known or network.secret_marks)
+            if is_new_for_sure or node not in network.nodes:
+                span.first = number
+            elif app in new:
+                span.first = max(span.first, min(_marks(layout, node).get(app, 0), number))
+            table.last, span.generation, span.is_revoked = number, number, is_revoked
+            table.nodes.setdefault(node, {})[app] = span
+    if table.last == number:
+        files.write_private({layout.generations: table})
 
 
-def note_removal(layout: Layout, app: str, by_node: Mapping[str, int]) -> None:
-    removal = 1 + max((note.removal for note in _notes(layout, app).values()), default=0)
-    files.write_private(
-        {layout.removal_note(node, app): _Note(n, removal=removal) for node, n in by_node.items()}
-    )
+def hear_nodes(
+    layout: Layout,
+    network: Network,
+    app: str,
+    nodes: Iterable[str],
+    answers: Mapping[str, int | None],
+) -> None:
+    """Mark the removals of `app` from `nodes` that have been taken on, before it is added there.
 
-
-def note_export(layout: Layout) -> None:
-    """From now on the removals may take effect where this folder cannot see it."""
-    notes = {path: files.read(path, _Note) for path in layout.removal_notes()}
-    files.write_private(
-        {
-            path: replace(note, is_exported=True)
-            for path, note in notes.items()
-            if not note.is_exported
-        }
-    )
-
-
-def nodes_with_note(layout: Layout, app: str) -> list[str]:
-    return [path.parent.name for path in layout.removal_notes() if path.stem == app]
-
-
-def _notes(layout: Layout, app: str) -> dict[str, _Note]:
-    nodes = nodes_with_note(layout, app)
-    return {node: files.read(layout.removal_note(node, app), _Note) for node in nodes}
-
-
-def kept(layout: Layout, app: str, still_has_it: Mapping[str, bool]) -> dict[str, int]:
-    """The application's number at each node where its removal has yet to take effect.
-
-    `still_has_it` has the nodes' own answers. A silent node will start with its host's files, which
-    are taken to have the removal once that has been exported, or a node has it or a later one.
+    `answers` has the last edit that each running node has read, or None from one of 0.4.0. The
+    others speak for a node that is silent.
     """
-    notes = _notes(layout, app)
-    reached = [note.removal for node, note in notes.items() if not still_has_it.get(node, True)]
-    latest = max(reached, default=-1)
-    return {
-        node: note.generation
-        for node, note in notes.items()
-        if still_has_it.get(node, not note.is_exported and note.removal > latest)
-    }
+    table = load(layout)
+    furthest = max((last for last in answers.values() if last is not None), default=None)
+    for node in nodes:
+        known, last = table.nodes.get(node, {}).get(app), answers.get(node, furthest)
+        removal = known.generation if known else 0
+        if last is not None and last >= removal:
+            _save_marks(layout, node, _marks(layout, node) | {app: removal + 1})
+        is_final = known and (network.takeover or known.first or app in _marks(layout, node))
+        if is_final and last is None and node in answers:
+            raise NetworkError(
+                f"nothing was added, as {node} still runs an earlier release, which would give it "
+                f"the outcomes of the removed {app!r}. Upgrade first, or use another name"
+            )
 
 
-def make_removals_final(layout: Layout) -> None:
-    """Call before the folder's files are reloaded."""
+def take_on(
+    layout: Layout, network: Network, node: str, usable: Keyring, read: AtNode, old: AtNode | None
+) -> AtNode:
+    """The generations that a node is about to run with. `old` are those that it runs with now."""
+    keyring, apps = load_keyring(layout, node), network.nodes[node].applications
+
+    def is_namesakes(app: str) -> bool:
+        """With etcd, a host hears of an application before it gets its token and generation."""
+        held = {*keyring.token_digests.get(app, ())}
+        is_later = apps[app].since > keyring.exported_at
+        return bool(is_later and held and held.isdisjoint(usable.token_digests[app]))
+
+    present, marks = [app for app in apps if not is_namesakes(app)], _marks(layout, node)
+    for app, span in old.spans.items() if old else ():
+        marks[app] = max(marks.get(app, 0), span.first)
+    spans = _taken_on(read.spans, keyring.token_digests, present, marks)
+    with suppress(OSError):  # A reload does this too, and says if it cannot.
+        _save_marks(layout, node, _news(spans, read.spans))
+    return AtNode(read.last, spans)
+
+
+def take_on_for_all(layout: Layout) -> None:
+    """A reload counts for the folder's stopped nodes too."""
     with files.locked(layout.directory):
-        files.remove(layout.removal_notes())
+        table, network = load(layout), load_network(layout)
+        here = [name for name, node in network.nodes.items() if layout.is_for(node.host)]
+        for node, keyring in readable_keyrings(layout, here).items():
+            read, present = table.nodes.get(node, {}), network.nodes[node].applications
+            spans = _taken_on(read, keyring.token_digests, present, _marks(layout, node))
+            _save_marks(layout, node, _news(spans, read))
 
 
-def drop_used_notes(
-    layout: Layout, network: Network, with_token: Container[tuple[str, str]]
-) -> None:
-    """A note is of no more use once its application is back with a token, or its node is gone."""
-    files.remove(
-        path
-        for path in layout.removal_notes()
-        if path.parent.name not in network.nodes or (path.parent.name, path.stem) in with_token
-    )
+def _taken_on(
+    read: Mapping[str, Span],
+    with_token: Iterable[str],
+    present: Collection[str],
+    marks: Mapping[str, int],
+) -> dict[str, Span]:
+    """One that is present has its own generation, even if files that were half copied lacked it."""
+    spans = {}
+    for app in {*read, *with_token, *marks}:
+        span = read.get(app, Span())
+        first = min(max(span.first, marks.get(app, 0)), span.generation)
+        spans[app] = Span(span.generation, first if app in present else span.generation + 1)
+    return spans
 
 
-def note_read(layout: Layout, network: Network, node: str) -> None:
-    """A node is about to run without the applications that `network` lacks."""
-    present = network.nodes[node].applications
-    files.remove(path for path in layout.removal_notes(node) if path.stem not in present)
+def _news(spans: Mapping[str, Span], read: Mapping[str, Span]) -> dict[str, int]:
+    return {app: s.first for app, s in spans.items() if s.first > read.get(app, Span()).first}
+
+
+def _marks(layout: Layout, node: str) -> dict[str, int]:
+    found = sorted((int(path.suffix[1:]), path.stem) for path in layout.removal_marks(node))
+    return {app: first for first, app in found}
+
+
+def _save_marks(layout: Layout, node: str, firsts: Mapping[str, int]) -> None:
+    had = {*layout.removal_marks(node)}
+    wanted = {layout.removal_mark(node, app, first) for app, first in firsts.items()}
+    files.write_all(dict.fromkeys(wanted - had, b""), files.PRIVATE)
+    files.remove(had - wanted)

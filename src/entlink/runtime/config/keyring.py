@@ -141,10 +141,7 @@ def node_config(
         links.append(end)
     applications = {
         app: ApplicationConfig(
-            _required(name, keyring.token_digests, app),
-            entry.weight,
-            entry.operator,
-            entry.generation,
+            _required(name, keyring.token_digests, app), entry.weight, entry.operator
         )
         for app, entry in network.node(name).applications.items()
     }
@@ -159,7 +156,6 @@ def node_config(
         removed_links=removed,
         processor=processor,
         incarnation=network.incarnation(name).number,
-        last_generation=network.last_generation,
     )
 
 

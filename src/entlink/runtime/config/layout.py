@@ -92,15 +92,16 @@ class Layout:
 
     @property
     def generations(self) -> Path:
-        """In the first folder: the applications' numbers, in case an earlier file is put back."""
+        """The numbers that tell applications from removed ones of the same name."""
         return self.directory / "generations.json"
 
-    def removal_note(self, node: str, app: str) -> Path:
-        """It exists from an application's removal until that is seen to take effect."""
-        return self.directory / "removals" / node / f"{app}.json"
+    def removal_mark(self, node: str, app: str, first: int) -> Path:
+        """It exists once the generations before `first` are known to be removed for good."""
+        return self.directory / "removals" / node / f"{app}.{first}"
 
-    def removal_notes(self, node: str = "*") -> list[Path]:
-        return matching(self.directory, f"removals/{node}/*.json")
+    def removal_marks(self, node: str) -> list[Path]:
+        found = matching(self.directory / "removals" / node, "*")
+        return [path for path in found if path.suffix[1:].isdecimal()]
 
     def parts_with_secrets(self) -> set[str]:
         return {path.stem for path in matching(self.directory, "secrets/*.json")}

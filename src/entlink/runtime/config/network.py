@@ -47,8 +47,6 @@ class ApplicationEntry(Struct, frozen=True, omit_defaults=True, forbid_unknown_f
     operator: bool = False
     since: Count = 0
     """With take-over, it is the version of the file that gave the application its token."""
-    generation: Count = 0
-    """It tells the application from removed ones of the same name."""
 
 
 class PartEntry(Endpoint, kw_only=True, omit_defaults=True):
@@ -164,8 +162,6 @@ class NetworkSettings(files.Versioned, kw_only=True):
     """How often each link has been drained, or that undone. It is drained while this is odd."""
     incarnations: dict[str, Count] = {}  # noqa: RUF012
     """Of each part that has changed hosts. A number outlasts its part, as the name may return."""
-    last_generation: Count = 0
-    """The highest that any application has been given."""
     takeover: Takeover | None = None
     """The remaining fields are used only with this."""
     hosts: dict[str, HostEntry] = {}  # noqa: RUF012

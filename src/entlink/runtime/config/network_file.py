@@ -29,7 +29,7 @@ _SUCCESSORS = {"share": "entlink"}
 """Of the policies that an earlier release may have written, and that are gone."""
 _LEFT_OUT_IF_EMPTY = (
     *("devices", "processors", "id", "removals", "drains", "incarnations"),
-    *("last_generation", "retired_keys", "secret_marks"),
+    *("retired_keys", "secret_marks"),
 )
 
 

@@ -151,8 +151,6 @@ def _successor(layout: Layout, latest: Network | None, is_upgraded: bool) -> Net
         _number_moves(network, latest, incarnations.parts_that_may_have_run(layout, network))
         incarnations.note_founders(network, latest)
         _date_secrets(network, latest)
-    if not is_upgraded:
-        _drop_generations(network)
     standbys.settle(network)
     check_network(network)
     if encode_network(network) != draft:
@@ -189,20 +187,5 @@ def _date_secrets(network: Network, latest: Network) -> None:
     for name, node in network.nodes.items():
         apps = latest.nodes[name].applications if name in latest.nodes else {}
         for app, entry in node.applications.items():
-            if known_app := apps.get(app):
-                since, least = known_app.since, known_app.generation
-            else:  # It may have been added by hand.
-                since, least = number, latest.last_generation + 1
-            generation = max(entry.generation, least)
-            network.last_generation = max(network.last_generation, generation)
-            node.applications[app] = msgspec.structs.replace(
-                entry, generation=generation, since=since
-            )
-
-
-def _drop_generations(network: Network) -> None:
-    """The orders that 0.4.0 takes all belong to generation 0."""
-    network.last_generation = 0
-    for node in network.nodes.values():
-        for app, entry in node.applications.items():
-            node.applications[app] = msgspec.structs.replace(entry, generation=0)
+            since = apps[app].since if app in apps else number
+            node.applications[app] = msgspec.structs.replace(entry, since=since)

@@ -4,7 +4,6 @@ Each step looks only at the folder as it is now, and so finishes whatever was in
 caller holds the folder's lock.
 """
 
-from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,7 +14,6 @@ from entlink.runtime.config.keyring import (
     Identity,
     Keyring,
     derived_for_removal,
-    load_keyring,
     removed_key,
     shared_keys,
 )
@@ -26,10 +24,10 @@ from entlink.runtime.config.vault import (
     load_credentials,
     load_keyrings,
     load_rotation,
+    readable_keyrings,
     save_credentials,
     save_keyrings,
 )
-from entlink.runtime.errors import NetworkError
 from entlink.system.paths import matching
 
 
@@ -60,11 +58,11 @@ def purge(layout: Layout, network: Network) -> Purged:
     credentials = {(each.node, each.app) for each in load_credentials(layout)} - apps
     digests = {(part, app) for part, keyring in old.items() for app in keyring.token_digests}
 
+    generations.note_tokens(layout, network, old | readable_keyrings(layout, parts), {})
     _purge_rotation(layout, network, {key for _, key in keys}, apps)
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
-    generations.drop_used_notes(layout, network, apps & digests)
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
     for folder in ("", "secrets/", "credentials/*/"):
@@ -123,12 +121,8 @@ def follow_addresses(layout: Layout, network: Network) -> list[str]:
     Returns the nodes whose credentials were rewritten.
     """
     incarnations.renumber(layout, network, incarnations.stays_by_credentials(layout, network))
-    generations.never_go_back(layout, network)
-    vault = Vault({}, {})
-    for node, entry in network.nodes.items():
-        with suppress(NetworkError):  # It is another machine's, or will complain itself.
-            if any(map(layout.is_for, entry.hosts)):
-                vault.keyrings[node] = load_keyring(layout, node)
+    own = (node for node, entry in network.nodes.items() if any(map(layout.is_for, entry.hosts)))
+    vault = Vault(readable_keyrings(layout, own), {})
     here = vault.keyrings.keys()
     renamed = {node for node in here if _rename_host(layout, network, node, vault.keyrings[node])}
     for each in load_credentials(layout):

@@ -3,7 +3,7 @@
 import base64
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from enum import StrEnum
 
@@ -24,6 +24,7 @@ from entlink.runtime.config.keyring import (
 )
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
 SECRET_BYTES = 32
@@ -93,6 +94,15 @@ def issue_secrets(
 
 def load_keyrings(layout: Layout, network: Network) -> dict[str, Keyring]:
     return {part: load_keyring(layout, part) for part in network.parts}
+
+
+def readable_keyrings(layout: Layout, parts: Iterable[str]) -> dict[str, Keyring]:
+    """A part whose own cannot be read is another machine's, or will complain itself."""
+    keyrings = {}
+    for part in parts:
+        with suppress(NetworkError):
+            keyrings[part] = load_keyring(layout, part)
+    return keyrings
 
 
 def save_keyrings(

@@ -22,11 +22,15 @@ from entlink.runtime.parts.control import Baton
 from entlink.system.clock import clock_name
 from entlink.system.paths import exists
 
+_EVERY_EDIT = 1 << 31
+"""With etcd, a host hears of an edit without waiting for an export."""
+
 
 class NodeSettings(NamedTuple):
     name: str
     network: Network
     keyring: Keyring
+    generations: generations.AtNode
     address: Endpoint
     """Where it listens, which changes only with a restart."""
     tls: ssl.SSLContext | None
@@ -38,8 +42,14 @@ class NodeSettings(NamedTuple):
 
     def config(self, locate: Locate) -> NodeConfig:
         config = node_config(self.network, self.name, self.keyring, locate, self.baton.unused_since)
+        for app in config.applications.keys() & self.generations.spans:
+            span = self.generations.spans[app]
+            config.applications[app] = replace(
+                config.applications[app], generation=span.generation, first_generation=span.first
+            )
         return replace(
             config,
+            last_generation=_EVERY_EDIT if self.network.takeover else self.generations.last,
             max_clients=max_clients(),
             starts_drained=self.starts_drained,
             clock=clock_name(),
@@ -53,6 +63,7 @@ class NodeSettings(NamedTuple):
 
 def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = None) -> NodeSettings:
     """`old` is what the process runs with already."""
+    read = generations.load_for(layout, name)
     network = load_neighbourhood(layout, name)
     entry = network.node(name)
     check_is_current(layout, network, name, old.network if old else None)
@@ -63,8 +74,8 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     node_config(network, name, keyring)  # raises if a secret is missing
-    with suppress(OSError):  # A reload does this too, and says if it cannot.
-        generations.note_read(layout, network, name)
+    before = old.generations if old else None
+    numbers = generations.take_on(layout, network, name, keyring, read, before)
     if old is None:
         with suppress(OSError):  # Only the monitor reads it.
             layout.last_host(name).write_text(entry.host)
@@ -72,4 +83,4 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
     at_start = (old.cpus, old.workers, old.baton) if old else (1, 1, Baton())
-    return NodeSettings(name, network, keyring, address, tls, drained, *at_start)
+    return NodeSettings(name, network, keyring, numbers, address, tls, drained, *at_start)

@@ -134,8 +134,8 @@ class Report(BaseEvent):
     removed_links: list[LinkReport] = []
     """Those that still have orders, usage, refusals or failures."""
     workers: int = 1
-    applications: list[str] = []
-    """The names of those that it runs with. Only a `fresh` report has them."""
+    last_generation: int | None = None
+    """The last edit of applications that it has read. Only a `fresh` report has it."""
 
 
 class Usage(BaseEvent):
