@@ -7,6 +7,8 @@ import pytest
 from entlink.lab.usage_check import disagreements
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.link.history import catch_up
+from entlink.link.history.catch_up import CatchUp
 from entlink.link.usage.meter import Meter
 from tests.support.virtual import ONE_PAIR, key, link
 from tests.virtual.test_archive_copy import end_of, filed
@@ -184,3 +186,70 @@ def test_a_row_has_the_orders_of_both_histories_that_have_added_to_it(are_empty)
     filed(cluster)
     restart(cluster, a=backup)
     assert total(cluster, "a").fulfilled == 5
+
+
+def break_off_next_catch_up(monkeypatch, node, after_messages):
+    receive, heard = CatchUp.receive, []
+
+    def receive_some(self, message):
+        if self._book.leads == (node == "a") and self is (heard or [self])[0]:
+            heard.append(self)
+            if len(heard) > after_messages:
+                return
+        receive(self, message)
+
+    monkeypatch.setattr(CatchUp, "receive", receive_some)
+
+
+@pytest.mark.parametrize("seed", [*range(40), 73, 101, 321, 494])
+def test_each_order_counts_once_whichever_history_archived_it(monkeypatch, seed):
+    rng, cluster = Random(seed), Cluster([link()], seed=seed)
+
+    def serve():
+        filing.update(order.name for order in rng.sample(orders, rng.randrange(5)))
+        for _ in range(rng.randrange(3)):
+            restart(cluster, b=checkpointed(cluster, "b"))
+        cluster.run(2)
+        filing.clear()
+
+    monkeypatch.setattr(catch_up, "_PAIRS_A_MESSAGE", 1)
+    with monkeypatch.context() as patch:
+        lead = type(end_of(cluster, "a").role)
+        file, filing = lead._file, set()
+        patch.setattr(lead, "_file", lambda s, o, now: o.name in filing and file(s, o, now))
+        orders = fulfil(cluster, 5)
+        cluster.run(3)
+        old = {node: checkpointed(cluster, node) for node in "ab"}
+        serve()
+        back, other = rng.sample("ab", 2)
+        disks = {back: checkpointed(cluster, back)}
+        restart(cluster, **old)
+        serve()
+        if rng.random() < 0.5:
+            disks[other] = checkpointed(cluster, other)
+        break_off_next_catch_up(patch, rng.choice("ab"), rng.randrange(1, 8))
+        restart(cluster, **disks)
+        again = rng.choice(("a", "b", "ab"))
+        restart(cluster, **{node: checkpointed(cluster, node) for node in again})
+    restart(cluster, b=checkpointed(cluster, "b"))
+    filed(cluster)
+    assert [total(cluster, node).fulfilled for node in "ab"] == [5, 5]
+
+
+def test_an_order_that_has_expired_in_one_history_counts_although_the_others_row_prevails(
+    monkeypatch,
+):
+    cluster = Cluster([link()], retention_s=5)
+    with monkeypatch.context() as patch:
+        patch.setattr(type(end_of(cluster, "a").role), "_file", lambda *_: None)
+        (order,) = fulfil(cluster)
+        cluster.run(3)
+        old = {node: checkpointed(cluster, node) for node in "ab"}
+        for _ in range(4):
+            restart(cluster, b=checkpointed(cluster, "b"))
+        of_first_history = checkpointed(cluster, "a")
+    restart(cluster, **old)
+    cluster.run_until(lambda: not end_of(cluster, "b").book.has(order.name), within_s=300)
+    restart(cluster, a=of_first_history)
+    filed(cluster)
+    assert [total(cluster, node).fulfilled for node in "ab"] == [1, 1]

@@ -70,6 +70,9 @@ class Counted(Struct, frozen=True, array_like=True, order=True):
     total: Amount
 
 
+UNCOUNTED = Counted(0, ORDERS, NOTHING, NOTHING)
+
+
 class SheetLabel(Struct, frozen=True, array_like=True):
     version: int
     """The highest of the sheet's rows."""
@@ -102,6 +105,8 @@ class UsageIndex(Struct, frozen=True, array_like=True, tag=72):
     """Both ends restarted at the end of each. It is a gap if both came back with old disks."""
     dropped: tuple[Gap, ...] = ()
     """The days whose sheets have made room for later ones."""
+    is_mixed: bool = False
+    """Since its last epoch, the end may have taken rows from another history than its own."""
 
 
 class SetAside(Struct, frozen=True, array_like=True, tag=73):

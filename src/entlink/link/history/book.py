@@ -261,6 +261,7 @@ class Book(metaclass=Slotted):
                     self.lacks = replace(self.lacks, uncopied=None)
                 if cold or entry.after_loss:
                     self._descend(nonce, self._ancestry)
+                self.meter.is_mixed = False
                 for record in (order.record for order in self.open.values()):
                     record.counted = self.meter.reaffirm(record, number << STAMP_BITS)
                     self.meter.note(record)

@@ -236,9 +236,8 @@ class CatchUp:
         for entry in filed:
             if entry.record.opened <= expired_through and not book.has(entry.name):
                 continue
+            self._usage.compare(entry.record, is_open=False)
             kept = self.left.give_way(entry.record)
-            if entry.name in book.open:
-                self._keep(self._usage.compare(entry.record))
             if self._gives_way_to(entry.record) and (
                 entry.name in book.open or book.filed(entry.name) != entry
             ):
@@ -251,11 +250,11 @@ class CatchUp:
         book = self._book
         for entry in known:
             name, record = entry.name, entry.record
+            self._usage.compare(record, is_open=True)
             if self._they_are_left and book.find(name):  # The peer takes this end's copy.
                 continue
             self.their_revisions.setdefault(name, record.revision)
             kept = self.left.give_way(record)
-            self._keep(self._usage.compare(record))
             is_wanted, mine = self._gives_way_to(record), book.find(name)
             if mine is None:
                 self._take_unknown(record)
@@ -272,6 +271,9 @@ class CatchUp:
         order = self._book.open.get(forgotten.name)
         if order and order.record.ended and order.record.verdict:
             self._save(Untold(order.record))
+            if row := self._usage.row_for_forgotten(order.record):
+                self._save(row)
+                self._channel.send(row)
         self._save(forgotten)
 
     def _keep(self, entries: Iterable[OrderOpened | SavedOutcomes]) -> None:

@@ -9,18 +9,19 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from entlink.link.history import rules
 from entlink.link.history.book import Book
 from entlink.link.history.entries import Entry
 from entlink.link.usage.amounts import furthest, minus
 from entlink.link.usage.gaps import fused, joined
 from entlink.model.time import NEVER
-from entlink.wire.records import STAMP_BITS, OrderOpened, Record
+from entlink.wire.records import OrderOpened, Record
 from entlink.wire.usage import (
     EVER,
     HOUR_S,
     NOTHING,
+    UNCOUNTED,
     Amount,
+    Counted,
     Gap,
     SetAside,
     Sheet,
@@ -53,18 +54,16 @@ class UsageExchange:
         """This end was given every order up to this stamp, either open or within its usage."""
         self._were_open = set(book.open)  # A catch-up may drop an order for the peer's copy.
         self.unsent_days: deque[int] = deque()
-        self._own_sheets: dict[int, Sheet | None] | None = None
-        """If the ends have different histories, this end's sheets from before the merge."""
-        self._doubted: list[Record] = []
-        """How this end's records must be corrected if the peer's rows prevail."""
+        self._disputed: dict[str, tuple[Record, Amount]] = {}
+        """By name, an order's later copy, and how much of it any row that is later still holds."""
 
     def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
         self._theirs, mine = theirs, self.summary.digests
         if theirs.set_aside:
             self._settle(theirs.set_aside)
             mine = self._meter.digests()
-        if not is_one_history:
-            self._own_sheets = {day: self._meter.sheet(day) for day in mine}
+        if not (is_one_history or self._meter.is_mixed):
+            self._pin_open_orders()
         self.unsent_days += sorted(day for day in mine if mine[day] != theirs.digests.get(day))
 
     def next_sheets(self) -> list[Sheet]:
@@ -89,28 +88,45 @@ class UsageExchange:
             return replace(record, hour=None)
         return record
 
-    def compare(self, theirs: Record) -> list[OrderOpened]:
-        """Call before two copies of an order are merged. Returns what both ends must save.
-
-        One copy may say that its row lacks the order, which the other's row holds. In one history
-        the later word is right. If two have used the same epochs, the row that prevails decides.
-        """
-        before = self._own_sheets
-        if before is None or not (order := self._book.find(theirs.ticket.name)):
-            return []
-        if doubted := _as_if_outranked(order.record, theirs, self._theirs.stamp):
-            self._doubted.append(doubted)
-        doubted = _as_if_outranked(theirs, order.record, self.summary.stamp)
-        if doubted and not self._meter.has_overtaken(doubted, before):
-            return [OrderOpened(doubted)]
-        return []
+    def compare(self, theirs: Record, *, is_open: bool) -> None:
+        """Call before this end's copy of an order is merged with the peer's, or gives way to it."""
+        name, book = theirs.ticket.name, self._book
+        if not (self._meter.is_mixed and (is_open or name in book.open)):
+            return
+        if (order := book.find(name)) is None or order.record.opened != theirs.opened:
+            return
+        copies = (order.record, name in book.open), (theirs, is_open)
+        (earlier, _), (later, is_pinned) = sorted(copies, key=lambda copy: _count_of(copy[0]))
+        if _count_of(earlier).amount != _count_of(later).amount:
+            amount = _count_of(earlier if is_pinned else later).amount
+            self._disputed.setdefault(name, (replace(later), amount))
 
     def corrections(self) -> list[OrderOpened]:
-        """Call after each message that may have brought rows. Both ends must save the result."""
-        before = self._own_sheets or {}
-        due = [record for record in self._doubted if self._meter.has_overtaken(record, before)]
-        self._doubted = [record for record in self._doubted if record not in due]
-        return list(map(OrderOpened, due))
+        """Call after each message that may have brought rows. Both ends must save the result.
+
+        An order must say what its row holds of it. An open copy has its own history's last row, so
+        any later row is the other history's.
+        """
+        due = []
+        for name, (later, amount) in list(self._disputed.items()):
+            order, right, row = self._book.find(name), _count_of(later), self._meter.held(later)
+            if row and (row.version, row.total) > (right.version, right.total):
+                right = replace(row, amount=amount)
+                del self._disputed[name]
+            if order is None or order.record.opened != later.opened:
+                continue
+            counted = _count_of(order.record)
+            if counted < right and (name in self._book.open or counted.amount != right.amount):
+                due.append(OrderOpened(replace(order.record, counted=right)))
+        return due
+
+    def row_for_forgotten(self, record: Record) -> UsageRows | None:
+        """The peer has counted this open order and dropped it, but perhaps in a row that lost."""
+        meter = self._meter
+        is_own_row = meter.is_mixed and record.counted and meter.held(record) == record.counted
+        if is_own_row and (use := meter.set_aside(record)):
+            return UsageRows([(use.key, (1, minus(use.amount, use.held)))])
+        return None
 
     def finish(self, *, have_both_restarted: bool, are_disks_old: bool) -> None:
         """Call once the peer's sheets and open orders are here."""
@@ -118,6 +134,13 @@ class UsageExchange:
             self._save(index)
         if self._book.removed.count:
             self._leave_settled_orders()
+
+    def _pin_open_orders(self) -> None:
+        """Two histories meet, so note this one's rows where no broken-off catch-up loses them."""
+        for record in [order.record for order in self._book.open.values()]:
+            if (held := self._meter.held(record)) and held.version > _count_of(record).version:
+                self._save(OrderOpened(replace(record, counted=held)))
+        self._save(UsageIndex({}, (), is_mixed=True))
 
     def _settle(self, theirs: list[SetAside]) -> None:
         """Give each order that the peer has forgotten a row, before the ends' rows are merged."""
@@ -169,15 +192,8 @@ class UsageExchange:
         return min(start_s, now_s), max(start_s, now_s)
 
 
-def _as_if_outranked(record: Record, other: Record, other_stamp: int) -> Record | None:
-    """The record as it must be if the other copy's row prevails, if that makes a difference."""
-    later, earlier = record.counted, other.counted
-    if not (later and earlier and earlier < later and record.opened == other.opened):
-        return None
-    is_lacking = any(earlier.amount) and not (any(later.amount) or rules.was_refused(record))
-    if is_lacking and later.version >> STAMP_BITS <= other_stamp >> STAMP_BITS:
-        return replace(record, counted=replace(later, amount=earlier.amount))
-    return None
+def _count_of(record: Record) -> Counted:
+    return record.counted or UNCOUNTED
 
 
 def _as_it_stands(order: SetAside, book: Book) -> SetAside:

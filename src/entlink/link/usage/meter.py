@@ -17,6 +17,7 @@ import logging
 from collections.abc import Iterable, Iterator
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from entlink.link.order import LinkOrder
 from entlink.link.usage import sheets
@@ -32,7 +33,7 @@ from entlink.wire.usage import (
     HOUR_S,
     HOURS_A_DAY,
     NOTHING,
-    ORDERS,
+    UNCOUNTED,
     Amount,
     Counted,
     Gap,
@@ -48,7 +49,6 @@ from entlink.wire.usage import (
 
 KEPT_DAYS = 128
 """A link keeps the days on which it last admitted orders. No clock decides which those are."""
-_UNCOUNTED = Counted(0, ORDERS, NOTHING, NOTHING)
 _EMPTY: RowValue = 0, NOTHING
 
 _log = logging.getLogger("entlink.link")
@@ -63,6 +63,8 @@ class Meter(metaclass=Slotted):
         self.restarts: tuple[Gap, ...] = ()
         self.dropped: tuple[Gap, ...] = ()
         self.aside: dict[RowKey, SetAside] = {}
+        self.is_mixed = False
+        """Whether a row may be from another history than the open orders that count in it."""
         self.is_untidy = False
         """Whether the meter has had a new row or sheet since the last `tidy`."""
         self._unreadable: set[int] = set()  # These days' sheets wait for the next catch-up.
@@ -91,12 +93,17 @@ class Meter(metaclass=Slotted):
 
         A lost disk may have archived the order. If that disk returns, this count outranks its own.
         """
-        before = record.counted or _UNCOUNTED
-        if record.hour is None or before.version >= stamp:
+        if (record.counted or UNCOUNTED).version >= stamp or not (held := self.held(record)):
             return record.counted
-        if (value := self._value(_key_of(record, record.hour, record.part))) is None:
-            return record.counted
-        return Counted(max(stamp, value[0]), record.part, before.amount, value[1])
+        return replace(held, version=max(stamp, held.version))
+
+    def held(self, record: Record) -> Counted | None:
+        """The record's own amount, beside its row as that is now. None if that cannot be read."""
+        if record.hour is None:
+            return None
+        value = self._value(_key_of(record, record.hour, record.part))
+        amount = (record.counted or UNCOUNTED).amount
+        return value and Counted(value[0], record.part, amount, value[1])
 
     def note(self, record: Record) -> None:
         """Take the row that a record carries."""
@@ -109,7 +116,7 @@ class Meter(metaclass=Slotted):
         """What this end knows of an open order's use."""
         if record.hour is None:
             return None
-        key, held = _key_of(record, record.hour, -record.opened), record.counted or _UNCOUNTED
+        key, held = _key_of(record, record.hour, -record.opened), record.counted or UNCOUNTED
         shared = _key_of(record, record.hour, record.part)
         return SetAside(key, amount_of(record, True), shared, self.version(shared), held.amount)
 
@@ -128,17 +135,6 @@ class Meter(metaclass=Slotted):
         if record.hour is None:
             return False
         return self.version(_key_of(record, record.hour, record.part)) > stamp
-
-    def has_overtaken(self, record: Record, before: dict[int, Sheet | None]) -> bool:
-        """Whether the order's row is now greater than it was in these sheets."""
-        if record.hour is None:
-            return False
-        key, sheet = (
-            _key_of(record, record.hour, record.part),
-            before.get(record.hour // HOURS_A_DAY),
-        )
-        rows = sheets.rows_of(sheet) if sheet else {}
-        return (self._value(key) or _EMPTY) > rows.get(key, _EMPTY)
 
     def increase(self, key: RowKey, amount: Amount, stamp: int) -> Row | None:
         """Add to one of this end's own rows. Returns it, or None if it cannot be read."""
@@ -162,8 +158,9 @@ class Meter(metaclass=Slotted):
             case UsageRows(rows):
                 for row in rows:
                     self.put(*row)
-            case UsageIndex(labels, gaps, restarts, dropped):
+            case UsageIndex(labels, gaps, restarts, dropped, is_mixed):
                 self.labels |= labels
+                self.is_mixed |= is_mixed
                 self.gaps = joined(self.gaps, gaps)
                 self.restarts = joined(self.restarts, restarts)
                 self.dropped = fused(self.dropped, dropped)
@@ -177,7 +174,7 @@ class Meter(metaclass=Slotted):
 
     def snapshot(self) -> Iterator[UsageRows | UsageIndex | SetAside]:
         if self.labels or self.gaps:
-            yield UsageIndex(self.labels, self.gaps, self.restarts, self.dropped)
+            yield UsageIndex(self.labels, self.gaps, self.restarts, self.dropped, self.is_mixed)
         yield from self.aside.values()
         if self.recent:
             yield UsageRows(list(self.recent.items()))
