@@ -230,3 +230,40 @@ def test_a_link_that_needs_new_test_pairs_after_its_rest_says_so_until_it_has_th
     cluster.run(3)
     (report,) = cluster.inspect("a").links
     assert (report.state, report.retests) == ("idle", False)
+
+
+def add_again(cluster, nodes):
+    for node in nodes:
+        cluster.reload(node, without=["a:b"])
+    cluster.run(1)
+    for node in nodes:
+        cluster.reload(node)
+    cluster.run(2)
+
+
+@either_end
+@pytest.mark.parametrize("peer_is", ["prompt", "late", "down"])
+def test_a_link_that_is_removed_and_added_again_serves(node, peer_is):
+    cluster, peer = Cluster([link()], seed=1), other(node)
+    drain(cluster, node)
+    cluster.run(1)
+    if peer_is == "down":
+        cluster.inject("kill", peer, for_s=5)
+        cluster.run(0.1)
+    for nodes in [node, peer] if peer_is == "late" else ["ab"]:
+        add_again(cluster, nodes)
+    cluster.run(12)
+    assert refusals(cluster) == {None}
+
+
+@either_end
+@pytest.mark.parametrize("fault", ["kill", "wipe"])
+def test_a_drain_after_a_removal_lasts(node, fault):
+    cluster = Cluster([link()], seed=1)
+    add_again(cluster, "ab")
+    drain(cluster, node)
+    for end in "ab":
+        cluster.run(3)
+        cluster.inject(fault, end, for_s=0.1)
+    cluster.run(5)
+    assert refusals(cluster) == {Reason.DRAINING}

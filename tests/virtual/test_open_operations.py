@@ -7,9 +7,7 @@ from entlink.link.usage import meter
 from entlink.storage import shelf
 from tests.support.open_bugs import fails_if
 from tests.support.raw_client import RawClient
-from tests.support.virtual import ONE_PAIR, SENSING, key, link, run_to_end
-from tests.virtual.test_drained_links import drain
-from tests.virtual.test_settling_removed_links import remove
+from tests.support.virtual import SENSING, key, link
 from tests.virtual.test_usage import DAY_NS, fulfil, total
 
 
@@ -24,17 +22,6 @@ def test_a_slow_link_admits_an_easy_order_or_says_that_it_does_not_serve(is_too_
         states.append(cluster.inspect("a").links[0].state)
     serving = sum(state in ("idle", "busy", "overloaded") for state in states[15:])
     assert any(order.chance for order in orders[15:]) or serving <= 5
-
-
-@fails_if("was_drained", "a removal ends only a drain that network.json counts")
-def test_a_link_that_is_removed_and_added_again_serves(was_drained):
-    cluster = Cluster([link()], seed=1)
-    if was_drained:
-        drain(cluster, "a")
-    cluster.run(1)
-    remove(cluster, for_s=1)
-    cluster.run(12)
-    assert run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR)) == ["fulfilled"]
 
 
 @fails_if("is_fresh", "only `incoming` keeps new terms from a client of 0.3.0")

@@ -173,9 +173,10 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
 
 
 def _add_processors(layout: Layout, network: Network) -> None:
-    """A network from before 0.4.0 gets them unasked, unless other machines need the new files."""
-    if len({part.host for part in network.parts.values()}) > 1:
-        print("The nodes have no processors until `entlink processor add`.", file=sys.stderr)
+    """A network from before 0.4.0 gets them unasked, unless other folders need the new files."""
+    if layout.is_exported or len({part.host for part in network.parts.values()}) > 1:
+        until = "`entlink processor add` in the first folder"
+        print(f"The nodes have no processors until {until}.", file=sys.stderr)
         return
     try:
         changes.add_processors(layout)

@@ -4,7 +4,8 @@
 
 The operator's commands are counted, and an odd count means that the link is drained. An end hears
 counts from its network file, its operator, its disk and its peer, and follows the highest. So one
-of them is enough, and an old one undoes nothing.
+of them is enough, and an old one undoes nothing. A removal of the link leaves only the file's
+count, and a peer that has yet to take that removal on is not heard.
 """
 
 import logging
@@ -16,7 +17,7 @@ from entlink.link.hardware.channels import Hardware
 from entlink.link.hardware.qubits import Qubits
 from entlink.link.history import deadlines
 from entlink.link.history.replica import Replica
-from entlink.model.config import is_drained
+from entlink.model.config import LinkEnd, is_drained
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, SECOND
@@ -44,6 +45,7 @@ class LinkDrain(metaclass=Slotted):
         leads: bool,
     ) -> None:
         self.count = count
+        self._removals = 0
         self.rests = False
         """Whether this end has stopped serving, which only a new epoch undoes."""
         self.retests = False
@@ -72,15 +74,26 @@ class LinkDrain(metaclass=Slotted):
         return self.rests or is_drained(self.count)
 
     def hear(self, count: int, now: int) -> None:
-        book = self._replica.book
-        is_news = (count := max(count, book.drains.count)) > self.count
-        if count > book.drains.count:
-            self._replica.save(Drains(count), urgent=True)
+        self._follow(max(count, self.count, self._replica.book.drains.count), now)
+
+    def hear_peer(self, drains: Drains, now: int) -> None:
+        if drains.removals >= self._removals:
+            self.hear(drains.count, now)
+
+    def follow_removals(self, config: LinkEnd, now: int, *, is_news: bool) -> None:
+        self._removals = config.removals
         if is_news:
+            self._follow(config.drains, now)
+
+    def _follow(self, count: int, now: int) -> None:
+        book = self._replica.book
+        if count != book.drains.count:
+            self._replica.save(Drains(count), urgent=True)
+        if count != self.count:
             was_on, self.count = self.is_on, count
             if was_on != self.is_on:
                 _log.info("%s is %s", book.link, "drained" if self.is_on else "no longer drained")
-            self._peer.send(Drains(count))
+            self._peer.send(Drains(count, self._removals))
             self._changed(now)
         if self.is_on:
             self._alarms.setdefault((self._rest_if_alone, None), now + _LOOK_EVERY_NS)
@@ -89,7 +102,7 @@ class LinkDrain(metaclass=Slotted):
         if self._peer.session:
             self.peer_drains = self.peer_is_stopped = self._peer_leaves = False
         if self.count:
-            self._peer.send(Drains(self.count))
+            self._peer.send(Drains(self.count, self._removals))
         if node_drains:
             self._peer.send(Draining(True, node_moves))
 

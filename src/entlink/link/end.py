@@ -166,7 +166,7 @@ class End(metaclass=Slotted):
             UsageRows: self.hold_times.peer_says,
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
-            records.Drains: lambda drains, now: self.drain.hear(drains.count, now),
+            records.Drains: self.drain.hear_peer,
             peer.Draining: self.drain.peer_says,
             peer.Echo: self.peer_word.peer_says,
             peer.RecallPart: self.archive_copy.lend_part,

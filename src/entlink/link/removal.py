@@ -71,6 +71,7 @@ class Removal:
     def _take_on(self, now: int, *, is_news: bool) -> None:
         end, config, known = self._end, self._end.config, self._end.book.removed
         self._missing_ns = None
+        end.drain.follow_removals(config, now, is_news=is_news)
         is_just_removed = config.is_removed and self._removed_ns is None
         if is_news or is_just_removed:
             self._end_orders(now)

@@ -271,10 +271,12 @@ class Epoch(Struct, frozen=True, array_like=True, omit_defaults=True, tag=4):
     """The link is drained, so its devices make no attempts, and its open orders wait."""
 
 
-class Drains(Struct, frozen=True, array_like=True, tag=28):
+class Drains(Struct, frozen=True, array_like=True, omit_defaults=True, tag=28):
     """The highest count of the link's drains and their reversals that an end has heard."""
 
     count: int = 0
+    removals: int = 0
+    """In a message, it says how many of the link's removals the sender has taken on."""
 
 
 class Found(Struct, frozen=True, array_like=True, tag=15):

@@ -296,7 +296,7 @@ def follow_addresses(layout: Layout) -> list[str]:
 def use_takeover(layout: Layout, plan: setup.TakeoverPlan) -> list[str]:
     """Begin to use take-over, or choose the standbys afresh."""
     with files.locked(layout.directory):
-        if (network := load_network(layout)).takeover:  # Its way to etcd may be what was wrong.
+        if (network := _editable(layout)).takeover:  # Its way to etcd may be what was wrong.
             plan.connect(network)
             plan.write_files(layout)
             save_network(layout, network)
@@ -333,11 +333,16 @@ def _editing(
                 raise
 
 
-def _latest(layout: Layout) -> Network:
-    if not (network := load_network(layout)).takeover:
-        return network
+def _editable(layout: Layout) -> Network:
+    """The next export would undo or contradict an edit of an exported folder."""
     if layout.is_exported:
-        raise NetworkError(f"{layout.directory} follows etcd: edit the network in its first folder")
+        raise NetworkError(f"{layout.directory} was exported: edit the network in its first folder")
+    return load_network(layout)
+
+
+def _latest(layout: Layout) -> Network:
+    if not (network := _editable(layout)).takeover:
+        return network
     publishing.fetch(layout)
     return load_network(layout)
 

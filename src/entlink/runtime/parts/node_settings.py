@@ -66,6 +66,11 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     read = generations.load_for(layout, name)
     network = load_neighbourhood(layout, name)
     entry = network.node(name)
+    if old and old.network.id and network.id not in ("", old.network.id):
+        raise NetworkError(
+            f"the disk of {name} would refuse the `id` {network.id} at its next start. If this is "
+            f"the same network, write the `id` {old.network.id} in its first folder, and export"
+        )
     check_is_current(layout, network, name, old.network if old else None)
     keyring = load_usable_keyring(layout, network, name)
     address = old.address if old else Endpoint(entry.host, entry.port)
