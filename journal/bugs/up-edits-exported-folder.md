@@ -6,6 +6,6 @@
 
 **Cause.** Only a network with etcd refused edits in an exported folder.
 
-**Fix.** Every edit refuses an exported folder, and `up` there names the command to run in the first folder. For networks that 0.4.0 has already given two `id`s, a node refuses to reload a file with another `id`, and says which one to write.
+**Fix.** Every edit refuses an exported folder, and `up` there names the command to run in the first folder. That alone failed the script, since 0.2.0 left no mark in its exports, and a single host's export has the same files as the first folder. So `up --host`, which is how exports are run, edits no network without an `id` either. For networks that 0.4.0 has already given two `id`s, a node refuses to reload a file with another `id`, and says which one to write.
 
 **Test.** tests/upgrade/test_exported_folder.py.

@@ -27,6 +27,14 @@ def test_the_next_export_undoes_nothing_that_an_upgrade_did(tmp_path, is_exporte
     assert load_network(again).processors == load_network(running).processors
 
 
+def test_a_folder_that_may_be_an_unmarked_export_gets_no_id_of_its_own(tmp_path):
+    layout = create_network(tmp_path, CHAIN, APPS)
+    without_processors(layout)
+    save_network(layout, old := replace(load_network(layout), id=""))
+    up._add_processors(layout, old, "127.0.0.1")
+    assert load_network(layout) == old
+
+
 @pytest.mark.parametrize("edit", ["app add x", "link remove a:b", "remove a", "rotate prepare"])
 def test_an_exported_folder_refuses_edits(tmp_path, edit, capsys):
     def contents():

@@ -168,13 +168,15 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
     if (pid := locks.holder(layout, locks.supervisor_name(args.host))) is not None:
         raise CommandError(f"{args.dir} is already running, under {locks.process(pid)}")
     if not network.processors:
-        _add_processors(layout, network)
+        _add_processors(layout, network, args.host)
     return layout
 
 
-def _add_processors(layout: Layout, network: Network) -> None:
+def _add_processors(layout: Layout, network: Network, host: str | None = None) -> None:
     """A network from before 0.4.0 gets them unasked, unless other folders need the new files."""
-    if layout.is_exported or len({part.host for part in network.parts.values()}) > 1:
+    # 0.2.0 gave a network no `id`, and left no mark in its exports. Those are run with --host.
+    may_be_exported = layout.is_exported or (host and not network.id)
+    if may_be_exported or len({part.host for part in network.parts.values()}) > 1:
         until = "`entlink processor add` in the first folder"
         print(f"The nodes have no processors until {until}.", file=sys.stderr)
         return
