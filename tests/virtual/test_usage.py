@@ -493,3 +493,18 @@ def test_no_order_counts_twice_when_disks_of_two_histories_meet(had_failed):
     restart(cluster, a=of_first_history, b=checkpointed(cluster, "b"))
     cluster.run(5)
     assert sum(total(cluster, "a")[:5]) <= 2
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_a_deleted_file_of_usage_is_mended_before_anyone_reads_it(node, peer):
+    cluster = Cluster([link()], retention_s=1)
+    use_for_days(cluster, 3)
+    cluster.run(130)
+    before, disk = total(cluster, node), cluster.nodes[node].disk
+    assert (names := [name for name in disk.names() if name.startswith("usage-")])
+    for name in names:
+        disk.remove(name)
+    cluster.run(3)
+    cluster.inject("wipe", peer, for_s=0.01)
+    cluster.run(3)
+    assert total(cluster, node) == total(cluster, peer) == before

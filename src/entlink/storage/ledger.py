@@ -263,6 +263,9 @@ class DiskLedger(metaclass=Slotted):
         if has_lost_files or self._archive.is_tail_lost or self._running_ns >= self._check_files_at:
             self._check_files_at = self._running_ns + _CHECK_FILES_NS
             self._archive.check_files()
+            with suppress(DiskError):
+                for link in sorted(self.shelf.check_files()):
+                    self.lacking.setdefault(link, NEVER)
 
     def _note_log_damage(self, damage: str) -> None:
         if not self._is_log_damaged:

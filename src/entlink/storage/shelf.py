@@ -87,6 +87,16 @@ class FileShelf:
         self._places.pop(key, None)
         self._has_changed = True
 
+    def check_files(self) -> set[str]:
+        """Forget the values whose files were deleted or shortened, and return their links."""
+        places, sizes = self._places, {each: self._disk.size(_name(each)) for each in self._files}
+        lost = {key: at for key, at in places.items() if at.offset + at.size > sizes[at.serial]}
+        for serial in sorted({at.serial for at in lost.values()}):
+            _log.error("%s: %s was deleted or shortened", self._disk, _name(serial))
+        for key in lost:
+            del places[key]
+        return {key[0] for key in lost if key not in self._unwritten}
+
     def write_if_due(self) -> Jobs:
         """Call before a checkpoint takes the `stock`. What the disk refuses stays in that."""
         if sum(map(len, self._unwritten.values())) <= MAX_UNWRITTEN_BYTES:
