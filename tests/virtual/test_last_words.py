@@ -196,7 +196,8 @@ def test_another_clients_later_order_of_that_name_hides_nothing(requester, recei
     assert cluster.operator(receiver).ask(wire.LookUp, order=later.name).acknowledged[1] == 0
 
 
-def test_the_pairs_of_a_large_such_order_come_as_a_gap():
+def test_the_pairs_of_a_large_such_order_come_as_a_gap(monkeypatch):
+    monkeypatch.setattr(untold, "MAX_NAMED_PAIRS", 399)
     cluster = forgetful(lifelines=False)
     seen = cluster.app("b").watch()
     cluster.inject("disconnect", "b", for_s=4)
@@ -225,9 +226,33 @@ def test_a_requester_that_was_cut_off_is_told_of_the_pairs(
     theirs = [pair for pair, *_ in delivered(cluster, receiver, order)]
     blocks = [event.block for event in seen if type(event) is events.PairsReported]
     assert sum(len(block) + block.skipped for block in blocks) == len(theirs) == ordered.pairs
-    if ordered.pairs <= untold.MAX_NAMED_PAIRS:
-        assert [pair for block in blocks for pair in block.ids] == theirs
-        audited(cluster)
+    assert [pair for block in blocks for pair in block.ids] == theirs
+    audited(cluster)
+
+
+@ENDS
+@pytest.mark.parametrize(("limit", "named"), [(untold.MAX_NAMED_PAIRS, 3), (900, 2), (0, 0)])
+def test_a_receiver_gets_the_ids_of_large_orders_or_a_gap_past_the_limit(
+    monkeypatch, requester, receiver, limit, named
+):
+    monkeypatch.setattr(untold, "MAX_NAMED_PAIRS", limit)
+    cluster = forgetful(lifelines=False)
+    seen = cluster.app(receiver).watch()
+    cluster.inject("disconnect", receiver, for_s=10)
+    cluster.inject("pause_app", receiver, for_s=FORGOTTEN_S + 20)
+    orders = [cluster.app(requester).order(receiver, key(400, 9000)) for _ in range(3)]
+    cluster.run(FORGOTTEN_S + 10)
+    cluster.inject("kill", receiver, for_s=0.1)
+    cluster.run(20)
+    blocks = [event.block for event in seen if type(event) is events.PairsReported]
+    offered = {each.order.name: each.order for each in seen if type(each) is events.OrderIncoming}
+    whole = 0
+    for order in orders:
+        own = [block for block in blocks if block.order == order.name]
+        assert [*offered[order.name].stream.lost] == [*order.void] != []
+        theirs = [pair for pair, *_ in delivered(cluster, requester, order)]
+        whole += [pair for block in own for pair in block.ids] == theirs
+    assert whole == named
 
 
 def test_a_receiver_that_ignored_an_order_is_not_offered_it_again():
@@ -262,8 +287,9 @@ def test_a_successor_hears_of_the_pairs_that_were_given_up():
     resumed = heir.session.resume(cursor, heir.now(), report_gap=True)
     heir.nudge()
     assert run_to_end(cluster, resumed) == ["failed: deadline"]
-    block = heir.session.take(resumed, heir.now())
-    assert (block.lost, block.position, block.end) == (True, 0, 400)
+    blocks = list(iter(lambda: heir.session.take(resumed, heir.now()), None))
+    assert all(block.lost for block in blocks) and (blocks[0].position, blocks[-1].end) == (0, 400)
+    assert sum(len(block.ids) for block in blocks) == 400
 
 
 def test_nothing_is_kept_for_a_receiver_that_is_dead():
@@ -385,6 +411,7 @@ def test_a_successor_that_is_paused_while_it_reads_the_rest_is_waited_for():
 
 def test_another_clients_backlog_does_not_crowd_out_an_unheard_outcome(monkeypatch):
     monkeypatch.setattr(untold, "MAX_UNTOLD", 3)
+    monkeypatch.setattr(untold, "MAX_NAMED_PAIRS", 399)
     cluster = forgetful(lifelines=False)
     order = unheard(cluster, "a", "b")
     second = cluster.app("b").second_client(lambda _: None)

@@ -11,7 +11,7 @@ from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from entlink.link.history.entries import Untold
-from entlink.model.limits import MAX_OPEN_PER_LINK
+from entlink.model.limits import MAX_OPEN_PER_LINK, MAX_UNSAVED_PAIRS
 from entlink.model.names import app_of, flow_of, origin_of
 from entlink.wire.records import RECEIVER, REQUESTER, Commit, Record
 
@@ -22,8 +22,10 @@ Past this limit, the orders of the earliest such client are dropped first.
 """
 MAX_FOR_ONE_CLIENT = MAX_UNTOLD + MAX_OPEN_PER_LINK
 """The client that is owed the most has this limit instead. It may have had every open order."""
-MAX_NAMED_PAIRS = 256
-"""If more of an order's pairs are unacknowledged, only the first and the last keep their IDs."""
+FEW_PAIRS = 256
+"""An order that has no more unacknowledged pairs than this always keeps their IDs."""
+MAX_NAMED_PAIRS = 2 * MAX_UNSAVED_PAIRS
+"""An application's larger orders share so many IDs. Past that the oldest keep only two each."""
 
 Client = tuple[str, str]
 """An application, and one of its clients."""
@@ -48,6 +50,7 @@ class UntoldOrders:
         self._node = node
         self._away: set[Client] = set()
         self._sizes: Counter[tuple[str, bool]] = Counter()  # by application, and whether away
+        self._large: dict[tuple[Client, int], int] = {}  # how many pairs each such order names
 
     def __iter__(self) -> Iterator[Record]:
         return (entry.decoded() for entry in self.entries())
@@ -71,9 +74,11 @@ class UntoldOrders:
         through = record.cursors[RECEIVER if is_receiver else REQUESTER].through
         if is_receiver and record.committed and not through:
             self.unread.add((client, record.opened))
-        encoded = Raw(_encode(_slim(record, through) if record.commits else record))
         entries, group = self.by_client.setdefault(client, {}), self._group(client)
-        entries[record.opened] = EncodedUntold(encoded)
+        entries[record.opened] = _encoded(record, through)
+        if (count := record.committed - through) > FEW_PAIRS and names_all_from(record, through):
+            self._large[client, record.opened] = count
+            self._forget_ids(client[0])
         self._sizes[group] = size = self._sizes.get(group, 0) + 1
         if size > MAX_UNTOLD:
             self._trim(group)
@@ -108,6 +113,7 @@ class UntoldOrders:
         for opened in openings:
             if records.pop(opened, None):
                 self.unread.discard((client, opened))
+                self._large.pop((client, opened), None)
                 self._sizes[self._group(client)] -= 1
         if not records:
             del self.by_client[client]
@@ -116,6 +122,14 @@ class UntoldOrders:
 
     def _group(self, client: Client) -> tuple[str, bool]:
         return client[0], client in self._away
+
+    def _forget_ids(self, app: str) -> None:
+        named = 0
+        for (client, opened), count in reversed(list(self._large.items())):
+            if client[0] == app and (named := named + count) > MAX_NAMED_PAIRS:
+                record = self.by_client[client][opened].decoded()
+                self.by_client[client][opened] = _encoded(record, record.committed)
+                del self._large[client, opened]
 
     def _trim(self, group: tuple[str, bool]) -> None:
         owed = {who: each for who, each in self.by_client.items() if self._group(who) == group}
@@ -142,10 +156,12 @@ def names_all_from(record: Record, position: int) -> bool:
     return sum(max(count, 0) for count in named) >= record.committed - position
 
 
-def _slim(record: Record, acknowledged: int) -> Record:
+def _encoded(record: Record, whole_from: int) -> EncodedUntold:
+    return EncodedUntold(Raw(_encode(_slim(record, whole_from) if record.commits else record)))
+
+
+def _slim(record: Record, whole_from: int) -> Record:
     """A copy with only the pairs whose IDs name the ends of a voided run, or are yet to be told."""
-    is_few = record.committed - acknowledged <= MAX_NAMED_PAIRS
-    whole_from = acknowledged if is_few else record.committed
     ends = {each.through for each in record.cursors} | {
         end - 1 for end in record.notes.voided_through
     }
