@@ -173,3 +173,21 @@ def test_a_drain_that_waited_for_a_pong_is_in_force_at_every_worker_once_it_is_c
     idle.answer_pings()
     cluster.run_until(lambda: idle.of_type("ok"))
     assert all(core._host.draining for core in cluster.nodes[HUB].cores)
+
+
+@ANY_NODE
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_sync_names_the_link_of_an_ack_that_another_reader_keeps_out(workers, is_read):
+    cluster = node_of(workers)
+    order = acknowledged(cluster, HUB, "a", key(4000))
+    reader, other = running(cluster, "app", "reader"), running(cluster, "app", "other")
+    reader.write(take_over(reader, order))
+    cluster.run_until(lambda: reader.of_type("measured_pairs"))
+    saved = reader.of_type("measured_pairs")[0]["position"] + 1
+    if not is_read:
+        reader.close()
+        cluster.run(0.01)
+    ack = other.line("ack", order=order.name, peer="a", through=saved)
+    assert other.answer_to(ack + other.line("sync", ref=1)).get("behind", []) == ["a"] * is_read
+    found = cluster.operator(HUB).ask(wire.LookUp, order=order.name)
+    assert (found.acknowledged[0] < saved) == is_read

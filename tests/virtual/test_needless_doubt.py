@@ -41,7 +41,6 @@ def test_a_new_station_rules_out_a_grant_that_was_made_before_its_first_report(m
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 
-@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=True)
 def test_a_void_is_sure_if_the_only_holder_gave_up_before_it_heard_the_answer():
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", key(100, 2000))

@@ -223,6 +223,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
             ack = wire.Ack(*place, opened=self.opened, now=now)
             if not self._keeps:
                 ack.void_saved = self.voids.saved
+                ack.submitted = self._request.submitted if self._request else None
             unawaited = self._release_by > now and not lost
             completes = unawaited and not self.is_requester and ack.through >= self.terms.pairs
             self._out.send(ack, self._release_by if unawaited and not completes else 0)

@@ -24,6 +24,7 @@ from entlink.node.service.claims import Claim
 from entlink.wire import client_messages as client
 from entlink.wire.records import RECEIVER, REQUESTER
 
+_Acknowledgement = client.Ack | client.Resume
 _AboutPairs = client.Ack | client.Resume | client.LetGo | client.Verdict
 
 
@@ -224,6 +225,22 @@ class Requests:
             if order.record.ticket.terms.round is not None and not request.lost:
                 link.choices.taken(order, connection, request, now)
             link.progress.acknowledge(order, connection, request, now)
+            if not order.stored:
+                self._note_if_ignored(link, order, connection, request)
+
+    def _note_if_ignored(
+        self,
+        link: ServedLink,
+        order: LinkOrder,
+        connection: ClientConnection,
+        ack: _Acknowledgement,
+    ) -> None:
+        """No client erases measured pairs that another reads, and `sync` must not say it has."""
+        if (
+            link.progress.is_read_by_another(order, connection)
+            and ack.through > order.cursor.through
+        ):
+            self._syncs.note_dropped(connection, [link.end.config.peer])
 
     def _verdict(
         self, connection: ClientConnection, request: client.Verdict, now: int, arrived: int = 0
@@ -272,6 +289,8 @@ class Requests:
         made = connection.made_from(request, arrived), connection.made_by(request, arrived)
         claim = Claim(connection, request, *made)
         link.claims.resume(order, claim, now)
+        if not order.stored:
+            self._note_if_ignored(link, order, connection, request)
 
     def _find(
         self,
@@ -443,6 +462,6 @@ def _is_meant(order: LinkOrder, connection: ClientConnection, request: _AboutPai
     if type(request) is client.Verdict and order.side == REQUESTER:
         who, holder = request.client or connection.client, order.record.holder
         return who == holder.client or who in holder.earlier
-    if type(request) is client.Resume and request.submitted is not None:
+    if isinstance(request, _Acknowledgement) and request.submitted is not None:
         return statements.is_placing(order.record, connection.client, request.submitted)
     return True

@@ -58,17 +58,20 @@ def may_be_anothers(order: LinkOrder, client: str, start: int, end: int) -> bool
     return not _is_only_client(order, client) and _perhaps_sent(order, start, end) != NO_SPAN
 
 
-def note_reported(end: End, order: LinkOrder, client: str, lost: Runs) -> None:
+def note_reported(
+    end: End, order: LinkOrder, client: str, lost: Runs, *, is_unanswered: bool
+) -> None:
     """Call before these new losses are published, so that no void comes ahead of its doubt.
 
     Measured pairs come again until they are acknowledged, so the same client may have had them
     before it let go, or another that only a lost disk knew. A stored pair is handed over once, to
-    a client that both ends know of.
+    a client that both ends know of. A client whose order `is_unanswered` has handed over nothing.
     """
     start, record = order.cursor.through, order.record
     # Two old disks may have forgotten another client.
     may_forget = record.both_ends_restarted and start < order.witnessed_from
-    if may_forget or not order.stored or not _is_only_client(order, client):
+    may_repeat = not (order.stored or (is_unanswered and start >= order.witnessed_from))
+    if may_forget or may_repeat or not _is_only_client(order, client):
         doubt = hull(*(_perhaps_sent(order, max(run.position, start), run.end) for run in lost))
         if doubt != NO_SPAN:
             end.replica.note(order, Notes.of_voids(order.side, 0, doubt))

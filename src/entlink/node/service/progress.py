@@ -36,7 +36,7 @@ class Progress:
         `displaces` it.
         """
         end = self._end
-        if not (order.stored or displaces) and self._is_read_by_another(order, connection):
+        if not (order.stored or displaces) and self.is_read_by_another(order, connection):
             return order
         through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
         if ack.settled > (known := order.cursor.through):
@@ -56,7 +56,9 @@ class Progress:
         is_pressing = lost or through == known
         pace = Pace.URGENT if is_pressing else self._pace(order, acked.cursor)
         if lost:
-            losses.note_reported(end, order, connection.client, lost)
+            losses.note_reported(
+                end, order, connection.client, lost, is_unanswered=ack.submitted is not None
+            )
         order = end.replica.publish(acked, pace) or order
         if order.record.failure or not order.attended:
             end.replica.flush()
@@ -75,12 +77,12 @@ class Progress:
         end, who = self._end, connection.client
         is_ahead = isinstance(ack, Resume) and statements.knows_more(end.link, who, ack, order)
         is_unsure = order.stored or is_ahead or end.book.lacks.is_restored
-        if is_unsure or self._is_read_by_another(order, connection):
+        if is_unsure or self.is_read_by_another(order, connection):
             return False
         self.acknowledge(order, connection, ack, now)
         return True
 
-    def _is_read_by_another(self, order: LinkOrder, connection: ClientConnection) -> bool:
+    def is_read_by_another(self, order: LinkOrder, connection: ClientConnection) -> bool:
         reader = self._readers.connection_of(order)
         return reader is not None and reader.client != connection.client
 

@@ -127,6 +127,8 @@ class Ack(_Request, omit_defaults=True):
     """If given, it is ignored for any other order of this name."""
     peer: Name | None = None
     """If given, it counts only on that link, and `sync` can say that the node has no such link."""
+    submitted: Count | None = None
+    """As in `resume`. The order had no answer, so the application has had none of its pairs."""
 
 
 class Resume(_Request, omit_defaults=True):
