@@ -501,7 +501,8 @@ def test_a_deleted_file_of_usage_is_mended_before_anyone_reads_it(node, peer):
     use_for_days(cluster, 3)
     cluster.run(130)
     before, disk = total(cluster, node), cluster.nodes[node].disk
-    assert (names := [name for name in disk.names() if name.startswith("usage-")])
+    names = [name for name in disk.names() if name.startswith("usage-")]
+    assert names
     for name in names:
         disk.remove(name)
     cluster.run(3)
