@@ -6,6 +6,9 @@
 
 **Cause.** A host without a lease is taken to restart with the new release, so versions get fields that 0.4.0 cannot read.
 
-**Fix.** This is open, and no fix was built. Holding the marks back at the upgrade would help only until the next edit. Holding them back until every host is upgraded would let one dead host switch off the protection of generations and rotations.
+**Fix.** `status` now names such a host and counts it as impairing the network, and no part is sent to it. The next `entlink upgrade` first adds a version without marks, which the host can read, and names the secrets again after the switch.
+That gives no protection up, since the marks only keep retired secrets out, and it is not done once a rotation has begun. 0.4.0 cannot read what two keys have sealed anyway, so `upgrade` then names the host at once, and `--force` leaves it out.
 
-**Test.** `test_a_host_that_was_left_out_of_the_upgrade_can_read_the_next_version` in tests/takeover/test_edits_before_upgrade.py is an expected failure.
+Holding the marks back until every host is upgraded was ruled out, as one dead host would switch off the protection of rotations. So was dropping them at any edit while such a host runs, for the same reason.
+
+**Test.** The last three tests in tests/takeover/test_edits_before_upgrade.py.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from entlink.monitor.hosts import survey_hosts
 from entlink.runtime.config import changes, generations, publishing
 from entlink.runtime.config.board import Board, HostReport, Version
 from entlink.runtime.config.hosts_keys import read_keys
@@ -10,7 +11,9 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, create_network
+from entlink.runtime.takeover import rules
 from tests.support.cluster import CHAIN, PATIENCE_S
+from tests.support.commands import command
 from tests.support.sites import AN_HOUR, A, B, start_etcd
 
 
@@ -76,12 +79,38 @@ def test_a_namesake_that_is_added_before_the_upgrade_is_a_new_application(first)
     assert span().first > former.generation
 
 
-@pytest.mark.xfail(strict=True, reason="a host without a lease is taken to restart upgraded")
-def test_a_host_that_was_left_out_of_the_upgrade_can_read_the_next_version(first, monkeypatch):
+@pytest.fixture
+def left_out(first, monkeypatch):
+    """B was paused during the upgrade, and has woken."""
     board = board_of(first)
     board.take_lease(A, HostReport(board.latest().revision, reads_marks=True))
     notices = board.notices()
     notices.leased.discard(B)
-    monkeypatch.setattr(Board, "notices", lambda _: notices)
+    with monkeypatch.context() as patch:
+        patch.setattr(Board, "notices", lambda _: notices)
+        publishing.name_secrets(first)
+    assert board.latest().network.secret_marks
+
+
+def test_a_host_that_was_left_out_can_read_the_version_of_the_next_upgrade(first, left_out):
+    command(first, "upgrade", "--timeout", "0.1")
+    assert b"secret_marks" not in board_of(first).latest().data
+    start_hosts(first, reads_marks=True)
     publishing.name_secrets(first)
-    assert b"secret_marks" not in board.latest().data
+    assert board_of(first).latest().network.secret_marks
+
+
+def test_no_upgrade_drops_the_marks_once_a_rotation_has_begun(first, left_out, capsys):
+    rotate(first, Phase.PREPARE)
+    assert command(first, "upgrade", "--timeout", "0.1") == 2
+    assert f"cannot answer this one: {B}" in capsys.readouterr().err
+    command(first, "upgrade", "--force", "--timeout", "0.1")
+    assert board_of(first).latest().network.secret_marks
+
+
+def test_a_host_that_was_left_out_is_named_and_gets_no_part(first, left_out):
+    view = survey_hosts(first, PATIENCE_S)
+    assert view.is_impaired
+    assert [host.name for host in view.hosts if "earlier release" in (host.why or "")] == [B]
+    notices = board_of(first).notices()
+    assert rules.unfitness(load_network(first), notices, notices.reports[B], ["a"])

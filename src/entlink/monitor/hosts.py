@@ -35,6 +35,7 @@ class HostView(Struct, frozen=True):
     why: str | None
     is_unfit: bool = False
     """Whether it stands by for parts that it could not run now."""
+    missed_upgrade: bool = False
 
 
 class TakeoverView(Struct, frozen=True):
@@ -49,7 +50,8 @@ class TakeoverView(Struct, frozen=True):
 
     @property
     def is_impaired(self) -> bool:
-        return bool(self.trouble) or any(host.state == "lost" for host in self.hosts)
+        lacks_host = any(host.state == "lost" or host.missed_upgrade for host in self.hosts)
+        return bool(self.trouble) or lacks_host
 
     def work_on(self, host: str) -> str | None:
         """The planned work that keeps this host's parts from running, if there is any."""
@@ -98,7 +100,9 @@ def views(network: Network, notices: Notices) -> list[HostView]:
         follows = state == "up" and report and not report.trouble  # It may lag for a moment.
         judged = report if follows else current.get(host)
         unfit = rules.unfitness(network, notices, judged, wards) if wards else None
+        is_behind = host in notices.left_behind and not notices.upgrade
         notes = [
+            *(["it runs an earlier release: run `entlink upgrade`"] if is_behind else []),
             *(["it needs new secrets: export to it"] if needs_secrets else []),
             *([f"it could not take over, as it {unfit}"] if unfit and state == "up" else []),
             *([report.trouble] if report and report.trouble and state == "up" else []),
@@ -108,12 +112,10 @@ def views(network: Network, notices: Notices) -> list[HostView]:
                 if at == host and why
             ),
         ]
-        counts = len(network.parts_on(host)), len(wards)
         number, release = (report.revision.number, report.release) if report else (None, None)
         why = "; ".join(notes) or None
-        found.append(
-            HostView(host, state, *counts, number, release, needs_secrets, why, bool(unfit))
-        )
+        facts = number, release, needs_secrets, why, bool(unfit), is_behind
+        found.append(HostView(host, state, len(network.parts_on(host)), len(wards), *facts))
     return found
 
 

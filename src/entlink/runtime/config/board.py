@@ -71,7 +71,7 @@ class HostReport(Struct, omit_defaults=True):
     awaits: dict[str, int] = {}
     """Those that lack only what has been added since their export, each with its first version."""
     reads_marks: bool = False
-    """A host that runs 0.4.0 can read no version with marks or generations, and no second seal."""
+    """A host that runs 0.4.0 can read no version with marks, and no second seal."""
     disk_trouble: str = ""
     """Why its disk could take no further part."""
     holds: dict[str, tuple[Hold, ...]] = {}
@@ -104,6 +104,13 @@ class Notices(NamedTuple):
     """The leases that nobody renews."""
     offered: Mapping[str, Revision] = MappingProxyType({})
     """By host, the version that it offers because etcd has lost it."""
+
+    @property
+    def left_behind(self) -> set[str]:
+        """The hosts that run on with 0.4.0, while others have been upgraded."""
+        running = self.leased & self.reports.keys()
+        old = {host for host in running if not self.reports[host].reads_marks}
+        return old if old != running else set()
 
     def has_seen(self, host: str) -> bool:
         return host in self.reports or host in self.shut_out

@@ -39,6 +39,8 @@ def unfitness(
     """Why a host could not run these parts, by its current report. No part goes to such a host."""
     if report is None:
         return "is down or lacks this version"
+    if not report.reads_marks and notices.left_behind:
+        return "has missed an upgrade"
     if lacking := {*report.lacks}.intersection(parts):
         places = network.parts
         if any(_lacks_more(report, notices.reports.get(places[n].host), n) for n in lacking):
