@@ -1,9 +1,12 @@
 """What a node leaves behind on its former host is not taken for the node."""
 
+import os
+
 import pytest
 
 from entlink.monitor.probe import watched_nodes
 from entlink.monitor.sweep import sweep
+from entlink.runtime.config import changes
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import create_network
@@ -59,6 +62,36 @@ def test_a_reload_drops_the_hold_of_a_node_that_was_removed_elsewhere(tmp_path):
         export_host(first, HERE, there.directory)
         assert command(there, "reload") == 0
     assert [there.hold(node, "stopped").exists() for node in "ac"] == [True, False]
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "two moves", "a namesake"])
+def test_a_hold_ends_with_its_nodes_stay_though_the_host_was_off(first, tmp_path, meanwhile):
+    host = export_host(first, HERE, tmp_path / "host")
+    with Supervisor(host, HERE) as supervisor:
+        supervisor.wait_ready()
+        assert command(host, "drain", "b", "--keep") == command(host, "stop", "b") == 0
+    if meanwhile == "two moves":
+        for place in (THERE, HERE):
+            move(first, "b", host=place)
+            export_host(first, place, tmp_path / place)
+    elif meanwhile == "a namesake":
+        changes.remove_node(first, "b")
+        changes.add_links(first, {("a", "b"): FAST})
+    export_host(first, HERE, host.directory)
+    with Supervisor(host, HERE) as supervisor:
+        supervisor.reload()
+        assert len(host.holds()) == 2 * (meanwhile == "nothing")
+
+
+def test_a_start_removes_the_drafts_of_crashed_writers(first, tmp_path):
+    host = export_host(first, HERE, tmp_path / "host")
+    writers = 1 << 23, os.getpid()  # No thread has the first number.
+    drafts = [host.directory / "secrets" / f".{writer}.a.json.draft" for writer in writers]
+    for draft in drafts:
+        draft.touch()
+    with Supervisor(host, HERE) as supervisor:
+        supervisor.wait_ready()
+        assert [draft.exists() for draft in drafts] == [False, True]
 
 
 def test_the_first_folder_expects_a_node_only_while_it_runs_from_there(first):

@@ -14,8 +14,9 @@ periods. It stays drained until --undo, and its nodes' other links serve on.
 import argparse
 
 from entlink.cli import link_drain, steering
-from entlink.runtime.config import files
+from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,7 +30,8 @@ def run(args: argparse.Namespace) -> int:
     if ":" in args.node:
         return link_drain.run(args, args.node)
     if args.keep:
-        files.write(steering.own_layout(args).hold(args.node, "drained"), b"", files.PRIVATE)
+        life = upkeep.life_in(layout := steering.own_layout(args), load_network(layout), args.node)
+        upkeep.keep_hold(layout, args.node, "drained", life)
     elif args.undo:
         files.remove([Layout(args.dir).hold(args.node, "drained")])
     with steering.operator(args) as client:

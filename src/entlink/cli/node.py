@@ -10,7 +10,9 @@ import sys
 import time
 
 from entlink.cli.options import add_directory, layout_of
+from entlink.runtime.config import upkeep
 from entlink.runtime.config.network import check_name
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
 from entlink.system.paths import exists
@@ -26,6 +28,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     check_name("node", args.name)
     layout = layout_of(args)
+    if layout.holds():
+        upkeep.tidy_up(layout, load_network(layout))
     if exists(hold := layout.hold(args.name, "stopped")):
         signal.signal(signal.SIGHUP, signal.SIG_IGN)  # it reads the files when it starts
         print(f"Waiting for `entlink start {args.name}`.", file=sys.stderr)

@@ -81,8 +81,7 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     answers |= _ask_all(layout, questions, timeout_s)
     unheard = [part for part in started if part not in answers]
     answers |= _await_starts(layout, unheard, supervisors, timeout_s)
-    if not network.takeover:  # With etcd, the warden does this for each version.
-        upkeep.drop_stale_holds(layout, network)
+    upkeep.tidy_up(layout, network)
     for part, answer in answers.items():
         problems += [f"{part}: {answer.error}"] if answer.error else []
         for note in answer.notes:

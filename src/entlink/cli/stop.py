@@ -4,10 +4,9 @@ That holds across restarts of `entlink up`, of its systemd unit and of the machi
 """
 
 import argparse
-from contextlib import suppress
 
 from entlink.cli import steering
-from entlink.runtime.config import files, upkeep
+from entlink.runtime.config import upkeep
 from entlink.runtime.config.network_file import load_network
 
 
@@ -17,11 +16,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = steering.own_layout(args)
-    life = upkeep.life_of(load_network(layout), args.node)
+    life = upkeep.life_in(layout, load_network(layout), args.node)
     with steering.alone(layout, args), steering.drained(layout, args):
-        files.write(hold := layout.hold(args.node, "stopped"), b"", files.PRIVATE)
-        with suppress(OSError):  # A full disk has room only for the empty file.
-            files.write(hold, life, files.PRIVATE)
+        upkeep.keep_hold(layout, args.node, "stopped", life)
         steering.end(layout, args.node, args.timeout)
     print(f"{args.node} stays stopped until `entlink start {args.node}`.")
     return 0

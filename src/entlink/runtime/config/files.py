@@ -109,6 +109,12 @@ def write_all(contents: Mapping[Path, bytes], mode: int, *, for_owner: bool = Tr
     flush(folders)
 
 
+def is_abandoned(draft: Path) -> bool:
+    """Whether the thread that was writing it has ended."""
+    writer = draft.name.split(".")[1]
+    return not (writer.isdecimal() and os.path.exists(f"/proc/{writer}"))
+
+
 def write_private(contents: Mapping[Path, msgspec.Struct]) -> None:
     write_all({path: encode(content) for path, content in contents.items()}, PRIVATE)
 

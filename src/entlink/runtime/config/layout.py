@@ -103,6 +103,12 @@ class Layout:
         found = matching(self.directory / "removals" / node, "*")
         return [path for path in found if path.suffix[1:].isdecimal()]
 
+    def drafts(self) -> list[Path]:
+        """The files that are being written, or whose writers have crashed."""
+        folders = "secrets credentials/* takeover versions holds replaced removals/* run"
+        patterns = ".*.draft", *(f"{folder}/.*.draft" for folder in folders.split())
+        return [path for pattern in patterns for path in matching(self.directory, pattern)]
+
     def parts_with_secrets(self) -> set[str]:
         return {path.stem for path in matching(self.directory, "secrets/*.json")}
 
@@ -118,7 +124,7 @@ class Layout:
         return self.directory / "holds" / f"{node}.{state}"
 
     def holds(self) -> list[Path]:
-        return matching(self.directory, "holds/*")
+        return matching(self.directory, "holds/[!.]*")
 
     @property
     def nature(self) -> Path:

@@ -4,6 +4,7 @@ Each step looks only at the folder as it is now, and so finishes whatever was in
 caller holds the folder's lock.
 """
 
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from entlink.runtime.config.keyring import (
     removed_key,
     shared_keys,
 )
-from entlink.runtime.config.layout import HOLDS, Layout
+from entlink.runtime.config.layout import HOLDS, Hold, Layout
 from entlink.runtime.config.network import OPERATOR, Network, is_hardware
 from entlink.runtime.config.vault import (
     Vault,
@@ -28,7 +29,7 @@ from entlink.runtime.config.vault import (
     save_credentials,
     save_keyrings,
 )
-from entlink.system.paths import matching
+from entlink.runtime.errors import NetworkError
 
 
 class Purged(NamedTuple):
@@ -65,8 +66,7 @@ def purge(layout: Layout, network: Network) -> Purged:
     files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
     # A node's go last, as by them a removal that is run again knows that it had begun.
     files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
-    for folder in ("", "secrets/", "credentials/*/"):
-        files.remove(matching(layout.directory, f"{folder}.*.json.draft"))
+    files.remove(filter(files.is_abandoned, layout.drafts()))
     return Purged(changed, links - network.links.keys(), parts, (credentials | digests) - apps)
 
 
@@ -104,9 +104,37 @@ def _with_removed(network: Network, fresh: Keyring) -> dict[str, tuple[bytes, ..
 
 
 def life_of(network: Network, node: str) -> bytes:
-    """It changes when the node moves, and when a new node gets its name. A stop's hold has it."""
+    """It changes when the node moves, and when a new node gets its name. A hold has it."""
     operator = network.nodes[node].applications.get(OPERATOR) if node in network.nodes else None
     return f"{network.incarnation(node).number} {operator.since if operator else 0}".encode()
+
+
+def life_in(layout: Layout, network: Network, node: str) -> bytes:
+    """The same, also without etcd. A new node's operator then has a new generation."""
+    if network.takeover:
+        return life_of(network, node)
+    operator = generations.load_for(layout, node).spans.get(OPERATOR, generations.Span())
+    return f"{network.incarnation(node).number} {operator.generation}".encode()
+
+
+def keep_hold(layout: Layout, node: str, state: Hold, life: bytes) -> None:
+    files.write(hold := layout.hold(node, state), b"", files.PRIVATE)
+    with suppress(OSError):  # A full disk has room only for the empty file.
+        files.write(hold, life, files.PRIVATE)
+
+
+def tidy_up(layout: Layout, network: Network) -> None:
+    """Drop what earlier stays and crashed writers have left. Call at each start and reload."""
+    with suppress(NetworkError, OSError):  # A node says itself if it cannot read its files.
+        files.remove(filter(files.is_abandoned, layout.drafts()))
+    if network.takeover:  # The warden sees to the holds, for each version.
+        return
+    with suppress(NetworkError, OSError):
+        drop_stale_holds(layout, network)
+        for hold in layout.holds() if layout.is_exported else ():
+            life = hold.read_bytes()
+            if life[:1].isdigit() and life != life_in(layout, network, hold.stem):
+                files.remove([hold])
 
 
 def drop_stale_holds(layout: Layout, network: Network) -> None:

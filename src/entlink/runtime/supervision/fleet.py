@@ -21,7 +21,7 @@ from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.names import ends_of
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
-from entlink.runtime.config import changes, files, incarnations
+from entlink.runtime.config import changes, files, incarnations, upkeep
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import is_hardware
 from entlink.runtime.config.network_file import load_network
@@ -103,6 +103,7 @@ class Fleet:
         changes.follow_moves(layout)
         self._network = self._told = load_network(layout)
         self.parts = self._network.placed_on(host)
+        upkeep.tidy_up(layout, self._network)
         self._has_version = layout.memory is None
         """With take-over, no part starts until the warden has confirmed the network file."""
         if not self._has_version:
@@ -221,6 +222,7 @@ class Fleet:
         before = self.parts
         parts = network.parts_on(self._host)
         self._end([part for part in before if part not in parts], STOP_GRACE_S)
+        upkeep.tidy_up(self._layout, network)
         if self._has_version:
             self.first_runs |= {*parts} - {*before}
         self._network, self.parts, self._has_version = network, parts, True
