@@ -267,3 +267,17 @@ def test_a_drain_after_a_removal_lasts(node, fault):
         cluster.inject(fault, end, for_s=0.1)
     cluster.run(5)
     assert refusals(cluster) == {Reason.DRAINING}
+
+
+@either_end
+def test_a_lone_end_does_not_rest_while_its_peers_return_would_start_attempts_again(node):
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(400, deadline_ms=5000))
+    cluster.run_until(lambda: order.chance)
+    cluster.inject("pause", other(node), for_s=60)
+    drain(cluster, node)
+    end = cluster.nodes[node].node.links.get("a:b").end
+    cluster.run(4.5)
+    assert not end.drain.rests
+    cluster.run(3)
+    assert end.drain.rests

@@ -18,9 +18,11 @@ from entlink.link.hardware.qubits import Qubits
 from entlink.link.history import deadlines
 from entlink.link.history.replica import Replica
 from entlink.model.config import LinkEnd, is_drained
+from entlink.model.orders import Terms
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, SECOND
+from entlink.policy.booking_admission import BOOKING_NS
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Draining
 from entlink.wire.records import Drains, Epoch
@@ -29,6 +31,11 @@ _log = logging.getLogger("entlink.link")
 _LOOK_EVERY_NS = 250 * MS
 _BACK_WITHIN_NS = 60 * SECOND
 """A node that restarts or moves is missed after this long."""
+
+
+def waits_in_drain(terms: Terms) -> bool:
+    """Any other order is finished first, as even a brief drain would fail it."""
+    return terms.periods is not None or (terms.mode == "measure" and terms.deadline_ns > BOOKING_NS)
 
 
 class LinkDrain(metaclass=Slotted):
@@ -137,7 +144,7 @@ class LinkDrain(metaclass=Slotted):
         if self.rests or not self.is_on:
             return
         is_alone = not self._peer.session or self._peer.is_silent(now)
-        if is_alone and self._hardware.device.agreed and not self._has_stored_orders(now):
+        if is_alone and self._hardware.device.agreed and not self._has_orders_to_finish(now):
             if self._peer.session:
                 self._peer.reset()
             self.note_rest(True)
@@ -146,9 +153,9 @@ class LinkDrain(metaclass=Slotted):
             self._peer.probe()
             self._alarms[self._rest_if_alone, None] = now + _LOOK_EVERY_NS
 
-    def _has_stored_orders(self, now: int) -> bool:
+    def _has_orders_to_finish(self, now: int) -> bool:
         return any(
-            not (order.record.ended or order.record.ticket.terms.is_resumable)
+            not (order.record.ended or waits_in_drain(order.record.ticket.terms))
             and now < deadlines.passed_at(order)
             for order in self._replica.book.open.values()
         )

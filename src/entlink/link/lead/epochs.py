@@ -13,13 +13,12 @@ from random import Random
 
 from msgspec.structs import replace
 
+from entlink.link.drain import waits_in_drain
 from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.lead.findings import Findings
-from entlink.model.orders import Terms
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS
-from entlink.policy.booking_admission import BOOKING_NS
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Condition
 from entlink.wire.records import STAMP_BITS, Epoch, Grant
@@ -31,11 +30,6 @@ _LAST_BATCHES_NS = 500 * MS
 """A drained link rests no sooner, so that the measured pairs on their way reach their orders."""
 _LOOK_AGAIN_NS = 50 * MS
 _LABELS = bytes(byte & 3 for byte in range(256))
-
-
-def waits_in_drain(terms: Terms) -> bool:
-    """Any other order is finished first, as even a brief drain would fail it."""
-    return terms.periods is not None or (terms.mode == "measure" and terms.deadline_ns > BOOKING_NS)
 
 
 class Epochs:

@@ -6,11 +6,12 @@ from msgspec.structs import astuple, replace
 
 from entlink.hardware.device import Occupied
 from entlink.link import troubles
+from entlink.link.drain import waits_in_drain
 from entlink.link.end import End
 from entlink.link.hardware.qubits import Hold
 from entlink.link.history import deadlines, rules
 from entlink.link.lead.admissions import Admissions
-from entlink.link.lead.epochs import Epochs, waits_in_drain
+from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.standing import StandingOrders
 from entlink.link.lead.streams import MeasuredStreams
 from entlink.link.order import LinkOrder
