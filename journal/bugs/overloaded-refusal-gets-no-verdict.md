@@ -11,6 +11,7 @@ client does not answer. So the order stayed open with no verdict, and its client
 **Fix.** The refusal says `needs_verdict`, unless the request never left the follower's line. Sending a verdict after every `overloaded` would
 have doubled the requests of a flood.
 
-**Cost.** A client of 0.3.0 ignores the flag, so its orders can still end that way.
+**Later.** A client that died at once, or was of 0.3.0, still gave no verdict. The node now records its own refusal as the verdict, as it does for its other refusals of admitted orders, and the holder's replaces that.
+`test_an_order_that_was_admitted_and_then_refused_is_not_unconfirmed` shows it.
 
 **Test.** `test_an_admitted_order_that_is_refused_as_overloaded_gets_its_holders_verdict` in tests/virtual/test_regressions.py.

@@ -5,12 +5,17 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from entlink.client.live_order import LiveOrder
 from entlink.client.stream import Cursor
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.node import NodeProcess
+from entlink.lab.virtual.player import Habits
+from entlink.link.history import stray_verdicts
 from entlink.model.config import LinkEnd
+from entlink.model.orders import Reason
 from entlink.storage.ledger import CHECKPOINT_BYTES
 from entlink.wire import client_messages as wire
+from entlink.wire.records import StrayVerdict
 from tests.support.disks import ENDS, acknowledged, restart, states
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
@@ -236,3 +241,57 @@ def test_a_link_that_only_seems_removed_calls_no_later_order_unknown(
     assert order.outcome is None
     node.reload(present)
     assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@pytest.mark.parametrize("emptied", ["", "a", "b", "ab"])
+def test_a_verdict_on_an_order_that_both_ends_lack_counts_when_a_disk_brings_it_back(
+    cluster, emptied
+):
+    cluster.inject("pause", "b", for_s=0.2)
+    order = cluster.app("a").order("b", key(20, 1000))
+    cluster.run(0.1)
+    only_copy, disk = (cluster.nodes[node].disk.snapshot() for node in "ab")
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    restart(cluster, {"a": None, "b": disk})
+    cluster.run(3)
+    assert order.outcome.state == "failed" and not order.unrecorded
+    cluster.app("a").habits = Habits(resumes=False)
+    cluster.inject("kill_app", "a/app", for_s=0.1)
+    for node in emptied:
+        restart(cluster, {node: None})
+        cluster.run(70)
+    restart(cluster, {"a": only_copy})
+    cluster.run(1)
+    for node in "ab":
+        found = cluster.operator(node).ask(wire.LookUp, order=order.name)
+        assert (found.state, found.reason) == ("failed", order.outcome.reason)
+    cluster.run(10)
+    assert not cluster.nodes["a"].node.links.get("a:b").end.book.open
+
+
+def test_one_applications_stray_verdicts_crowd_out_no_others():
+    names = ["a/modest/1", *(f"a/flood/{n}" for n in range(300))]
+    said = tuple(StrayVerdict(name, "client", 0, 1, Reason.DEADLINE, 1) for name in names)
+    assert stray_verdicts.joined((), said) == (said[0], *said[1 - stray_verdicts.MAX_STRAYS :])
+
+
+@ENDS
+@pytest.mark.parametrize("gives_verdict", [False, True])
+def test_an_order_that_was_admitted_and_then_refused_is_not_unconfirmed(
+    cluster, monkeypatch, requester, receiver, gives_verdict
+):
+    if not gives_verdict:
+        monkeypatch.setattr(LiveOrder, "send_verdict", lambda *_: None)
+    cluster.run(0.5)
+    cluster.inject("disk_slow", receiver, for_s=1, value=1500)
+    order = cluster.app(requester).order(receiver, key(50))
+    cluster.run_until(lambda: order.declined)
+    cluster.run(1)
+    cluster.app(requester).habits = Habits(resumes=False)
+    cluster.inject("kill_app", f"{requester}/app", for_s=0.1)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.inject("kill", "*", for_s=0.1)
+    cluster.run(130)
+    found = cluster.operator(requester).ask(wire.LookUp, order=order.name)
+    assert found.state == ("failed" if gives_verdict else "unknown")
+    assert (found.refusal or found).reason is order.declined.reason is Reason.OVERLOADED

@@ -1,7 +1,5 @@
 """Both disks lose an order while its holder is replaced, and an old disk then brings it back."""
 
-import pytest
-
 from entlink.lab.scenario import Fault, Link
 from entlink.lab.virtual.injector import Moment
 from entlink.lab.virtual.player import Habits
@@ -21,11 +19,7 @@ FAULTS = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="an heir that was told `unknown` hastens it", raises=AssertionError, strict=True
-)
 def test_the_order_is_not_unconfirmed_before_its_deadline():
-    """It is in one life of three."""
     for life in range(40):
         case = Case(
             life,

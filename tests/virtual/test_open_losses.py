@@ -2,7 +2,6 @@
 
 import pytest
 
-from entlink.client.live_order import LiveOrder
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
@@ -118,19 +117,3 @@ def test_a_later_backup_brings_back_all_unsaved_outcomes(is_read_first):
         reader.close()
     restores.restore(cluster, later, "b")
     assert restores.resumed(cluster, "b")[: len(unsaved["b"])] == unsaved["b"]
-
-
-@fails_if("is_old", "a client of 0.3.0 ignores `needs_verdict`")
-def test_an_order_that_was_admitted_and_then_refused_has_failed(cluster, monkeypatch, is_old):
-    if is_old:
-        monkeypatch.setattr(LiveOrder, "send_verdict", lambda *_: None)
-    cluster.run(0.5)
-    cluster.inject("disk_slow", "b", for_s=1, value=1500)
-    order = cluster.app("a").order("b", key(50))
-    cluster.run_until(lambda: order.declined)
-    cluster.run(1)
-    restart_applications(cluster)
-    cluster.inject("kill_station", "a:b", for_s=0.1)
-    cluster.inject("kill", "*", for_s=0.1)
-    cluster.run(130)
-    assert cluster.operator("a").ask(wire.LookUp, order=order.name).state == "failed"

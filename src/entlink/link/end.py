@@ -167,6 +167,7 @@ class End(metaclass=Slotted):
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             records.Drains: self.drain.hear_peer,
+            records.StrayVerdicts: self.old_disks.peer_says,
             peer.Draining: self.drain.peer_says,
             peer.Echo: self.peer_word.peer_says,
             peer.RecallPart: self.archive_copy.lend_part,
@@ -260,6 +261,8 @@ class End(metaclass=Slotted):
         self.grants.end_epoch()
         if old_peer != to_peer.session:
             self.drain.new_session(self.host.draining, self.host.pauses)  # This must be sent first.
+            if strays := self.book.strays:
+                self.peer.send(records.StrayVerdicts(strays))
             self.replica.restart(now)
             self.disks.new_session()
             self.ration.new_session()

@@ -14,7 +14,7 @@ from entlink.model.failed_orders import FailedOrders
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
-from entlink.wire.records import REQUESTER, STAMP_BITS, Notes, Record
+from entlink.wire.records import REQUESTER, STAMP_BITS, Notes, Record, StrayVerdicts
 from entlink.wire.station_messages import FailedOrderHashes, Totals
 
 
@@ -55,6 +55,10 @@ class OldDisks:
         self._failed.add(failures.reasons)
         for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
             self.review(order, now)
+
+    def peer_says(self, strays: StrayVerdicts, _: int) -> None:
+        if not {*strays.verdicts} <= {*self._replica.book.strays}:
+            self._replica.save(strays, urgent=True)
 
     def station_counted(self, totals: Totals, _: int) -> None:
         self._totals[totals.are_stored] = totals

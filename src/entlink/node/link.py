@@ -120,6 +120,7 @@ class ServedLink(metaclass=Slotted):
         self.end.peer_word.ask_if_due(now)
         if not self.verdicts.listening_since:
             self.verdicts.listening_since = self.receiving.listening_since = now
+        self.verdicts.recall_strays(now)
         self.removal.caught_up(now)
         self.claims.reconsider(now)
         self._find_readers(None, now)

@@ -15,6 +15,7 @@ from entlink.wire.records import (
     Marks,
     OrderArchived,
     OrderOpened,
+    StrayVerdicts,
     Ticket,
     Uncopied,
 )
@@ -330,6 +331,7 @@ PeerMessage = (
     | Strain
     | UsageRows
     | Drains
+    | StrayVerdicts
     | Notice
     | FromLead
 )

@@ -279,6 +279,22 @@ class Drains(Struct, frozen=True, array_like=True, omit_defaults=True, tag=28):
     """In a message, it says how many of the link's removals the sender has taken on."""
 
 
+class StrayVerdict(Struct, frozen=True, array_like=True):
+    """A holder has said that its order failed, and neither end had that order."""
+
+    name: str
+    client: str
+    opened: int
+    submitted: int | None
+    reason: Reason
+    epoch: int
+    """The link's, at the time."""
+
+
+class StrayVerdicts(Struct, frozen=True, array_like=True, tag=87):
+    verdicts: tuple[StrayVerdict, ...]
+
+
 class Found(Struct, frozen=True, array_like=True, tag=15):
     """What the link's test pairs have shown. Of two, the higher number is the later."""
 

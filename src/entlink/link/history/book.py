@@ -11,7 +11,7 @@ from typing import Any, get_args
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from entlink.link.history import deadlines, rules
+from entlink.link.history import deadlines, rules, stray_verdicts
 from entlink.link.history.entries import (
     Bequeathed,
     DroppedOutcomes,
@@ -45,6 +45,8 @@ from entlink.wire.records import (
     OrderArchived,
     OrderOpened,
     Record,
+    StrayVerdict,
+    StrayVerdicts,
 )
 from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows, part_of_history
 
@@ -102,6 +104,7 @@ class Book(metaclass=Slotted):
         """Those that were copied late are kept apart, or they would crowd out newer ones."""
         self.absent: dict[str, None] = {}
         """Recent names that, by the peer's word, the uncopied part of the archive lacks."""
+        self._strays: tuple[StrayVerdict, ...] = ()
         self._node = node
         self._wall_ns = wall_ns
         self._ledger = ledger
@@ -118,6 +121,10 @@ class Book(metaclass=Slotted):
         forgotten = min(forgotten, self.lacks.opened_after)
         past = self._lineage, self._ancestry, self.noisy, self._origins
         return Marks(self.epoch, self._filed_through, forgotten, *past, found=self.found)
+
+    @property
+    def strays(self) -> tuple[StrayVerdict, ...]:
+        return self._strays and stray_verdicts.unexpired(self._strays, self.marks.forgotten_through)
 
     @property
     def is_whole(self) -> bool:
@@ -249,6 +256,8 @@ class Book(metaclass=Slotted):
                 self.paired = entry
             case Bequeathed():
                 self.bequeathed = entry
+            case StrayVerdicts(verdicts):
+                self._strays = stray_verdicts.joined(self.strays, verdicts)
             case Drains():
                 self.drains = entry
             case Found(number):
@@ -292,6 +301,8 @@ class Book(metaclass=Slotted):
             yield self.paired
         if self.drains.count:
             yield self.drains
+        if strays := self.strays:
+            yield StrayVerdicts(strays)
         yield from self.untold_copies.entries() + self.untold.entries()
         for order in self.open.values():
             yield OrderOpened(order.record)

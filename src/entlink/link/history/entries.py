@@ -6,7 +6,7 @@ Entries are stored by position, so a release that changes one needs a new disk f
 from msgspec import Struct
 
 from entlink.model.time import NEVER
-from entlink.wire.records import Drains, Fact, Forgotten, Marks, Record, Uncopied
+from entlink.wire.records import Drains, Fact, Forgotten, Marks, Record, StrayVerdicts, Uncopied
 from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows
 
 
@@ -93,6 +93,6 @@ class LastWord(Struct, frozen=True, array_like=True, tag=39):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet | SetAside | LastWord
+    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet | SetAside | LastWord | StrayVerdicts
 )  # fmt: skip
 """The log stores each entry with the name of its link."""

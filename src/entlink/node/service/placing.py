@@ -22,7 +22,7 @@ from entlink.node.service.readers import Readers
 from entlink.node.service.tally import Tally
 from entlink.wire.client_messages import Quoted, Refused
 from entlink.wire.peer_messages import Attendance, Request
-from entlink.wire.records import Ticket
+from entlink.wire.records import RecordedVerdict, Ticket
 
 _LINK_DOWN = refusal(Reason.LINK_DOWN)
 _STALE_CLOCK_NS = SECOND
@@ -189,7 +189,12 @@ class Placing:
             self.phases.follow(order, connection.clock.expected_at(starts), now)
         if connection is None:
             self._close(order.name)
-            end.cancel(order, asked.refusal.reason or Reason.LINK_DOWN, now)
+            reason = asked.refusal.reason or Reason.LINK_DOWN
+            end.cancel(order, reason, now)
+            record, request = order.record, asked.request
+            is_own = (record.holder.client, record.submitted) == (request.holder, request.submitted)
+            if is_own and reason is not Reason.LINK_DOWN and not record.verdict:
+                end.replica.decide(order, RecordedVerdict("failed", reason, refused=True))
         elif connection.closed:
             order.note_holder(has_left=not connection.rejected)
             self._readers.detach(order, now)

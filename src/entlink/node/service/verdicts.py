@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from entlink.link import stages, troubles
 from entlink.link.end import End
-from entlink.link.history import deadlines
+from entlink.link.history import deadlines, stray_verdicts
 from entlink.link.order import LinkOrder
 from entlink.link.steps import Steps
 from entlink.model.limits import (
@@ -27,7 +27,7 @@ from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
-from entlink.wire.records import RECEIVER, REQUESTER
+from entlink.wire.records import RECEIVER, REQUESTER, RecordedVerdict, StrayVerdict, StrayVerdicts
 
 MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
 """A holder that answers pings is waited for so long. The pings take up the remaining time."""
@@ -67,6 +67,27 @@ class Verdicts:
             if has_failed and not record.verdict:  # A replaced holder has given up.
                 end.cancel(order, Reason.CANCELLED, now)
         connection.send(client.Recorded(order.name))
+
+    def keep_stray(self, connection: ClientConnection, said: client.Verdict) -> None:
+        """The holder of an order that this end lacks will not be there to say so again."""
+        end, book, who = self._end, self._end.book, said.client or connection.client
+        if said.outcome != "failed" or not said.reason or said.reason is Reason.FORGOTTEN:
+            return
+        stray = StrayVerdict(said.order, who, said.opened, said.submitted, said.reason, book.epoch)
+        news = stray_verdicts.unexpired((stray,), book.marks.forgotten_through)
+        if news and stray not in book.strays and not book.has(said.order):
+            end.replica.save(StrayVerdicts(news), urgent=True)
+            end.peer.send(StrayVerdicts(news))
+
+    def recall_strays(self, now: int) -> None:
+        """Call after a catch-up, which may have brought their orders back."""
+        end, strays = self._end, self._end.book.strays
+        for order in list(end.book.open.values()) if strays else ():
+            record = order.record
+            is_open = record.both_ends_restarted and stages.stage_of(record) is not stages.DECIDED
+            if is_open and (reason := stray_verdicts.failure_of(record, strays)):
+                end.replica.decide(order, RecordedVerdict("failed", reason, may_be_refused=True))
+                end.changed(order, now)
 
     def count_if_peers(self, order: LinkOrder, now: int) -> None:
         """The other end of a removed link may give the verdict, which is counted here too."""
@@ -109,7 +130,8 @@ class Verdicts:
             return
         if order.record.failure:  # Housekeeping may have yet to look for the proof.
             self._end.old_disks.review_failure(order, now)
-        if stages.knowledge(order) is not stages.FAILURE:
+        known = stages.knowledge(order)  # A client that only reads on is not waiting for a verdict.
+        if known is stages.HOLDER_ONLY or (known is not stages.FAILURE and order.claimed_at):
             self._speak(order, now, has_heir=True)
 
     def keep_house(self, retention_ns: int, now: int) -> None:
