@@ -65,6 +65,22 @@ def test_a_receiver_of_the_first_release_hears_of_no_later_term(cluster, hello, 
     ]
 
 
+@pytest.mark.parametrize(
+    ("hello", "accept", "is_told"),
+    [({}, {}, False), ({"clock": ""}, {}, True), ({}, {"timed": True}, True)],
+)
+def test_a_list_of_orders_has_no_term_that_its_client_may_not_know(cluster, hello, accept, is_told):
+    old = greeted(cluster, "b", steady=True, **hello)
+    answer(old, "accept", senders=["*/other"], max_periods=10, **accept)
+    cluster.app("a").order("b", Terms("keep", 1, 0.8, 1000, fresh=True), receiver="raw")
+    for ref in range(2, 100):
+        old.send("get_orders", ref=ref, peer="a")
+        cluster.run(0.00005)
+    cluster.run_until(lambda: len(old.of_type("orders")) == 98, within_s=1)
+    assert any(each["orders"] for each in old.of_type("orders"))
+    assert ("fresh" in str(old.events)) == is_told
+
+
 def test_to_a_client_of_the_first_release_a_noisy_link_is_overloaded():
     cluster = Cluster([link()], ("app", "raw"), seed=1)
     cluster.inject("noisy", "a:b", 600, 0.35)

@@ -6,8 +6,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.link.usage import meter
 from entlink.storage import shelf
 from tests.support.open_bugs import fails_if
-from tests.support.raw_client import RawClient
-from tests.support.virtual import SENSING, key, link
+from tests.support.virtual import key, link
 from tests.virtual.test_usage import DAY_NS, fulfil, total
 
 
@@ -22,20 +21,6 @@ def test_a_slow_link_admits_an_easy_order_or_says_that_it_does_not_serve(is_too_
         states.append(cluster.inspect("a").links[0].state)
     serving = sum(state in ("idle", "busy", "overloaded") for state in states[15:])
     assert any(order.chance for order in orders[15:]) or serving <= 5
-
-
-@fails_if("is_fresh", "only `incoming` keeps new terms from a client of 0.3.0")
-def test_a_list_of_open_orders_has_no_term_that_its_client_may_not_know(is_fresh):
-    cluster = Cluster([link()], ["app", "old"], seed=1)
-    cluster.app("b", "old").kill()
-    old = RawClient(cluster, "b", "old")
-    old.answer_to(old.line("accept", ref=1, senders=["*/old"], max_periods=10))
-    cluster.app("a").order("b", replace(SENSING, fresh=is_fresh), receiver="old")
-    for ref in range(2, 100):
-        old.send("get_orders", ref=ref, peer="a")
-        cluster.run(0.00005)
-    cluster.run_until(lambda: len(old.of_type("orders")) == 98, within_s=1)
-    assert "fresh" not in str(old.events)
 
 
 @fails_if("clock_jumps", "the lead opens a new day on its own clock's word")

@@ -4,8 +4,6 @@ from collections import Counter
 from hashlib import sha256
 from hmac import compare_digest
 
-from msgspec import UNSET
-
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
@@ -15,6 +13,7 @@ from entlink.model.slotted import Slotted
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
+from entlink.upgrade import dialects
 from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request, Welcome
 
 ALWAYS_SEATED = 4
@@ -111,7 +110,7 @@ class Clients(metaclass=Slotted):
             connection.clock.share(hello.now, connection.heard_at)
         if not connection.clock.is_shared:
             connection.clock.doubt_ns = connection.heard_at - connection.made_at
-        connection.is_of_first_release = hello.steady is UNSET
+        connection.dialect = dialects.of_hello(hello)
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.pop(hello.client, None):

@@ -55,8 +55,11 @@ class Hello(_Request):
     """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
     patient: bool = False
     """Has no effect."""
-    clock: Annotated[str, Meta(max_length=200)] = ""
-    """The name of the client's clock. A node that reads the same clock need not allow for drift."""
+    clock: Annotated[str, Meta(max_length=200)] | UnsetType = UNSET
+    """The name of the client's clock. A node that reads the same clock need not allow for drift.
+
+    Clients before 0.4.0 are known by leaving it out.
+    """
 
 
 class Hurry(_Request):
