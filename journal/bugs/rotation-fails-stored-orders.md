@@ -19,8 +19,16 @@ every session, as other tests and recorded seeds need that. It stands for the wi
 **Cost.** One handshake's greetings at `switch`. Between `prepare` and `retire` each datagram passes through one Python call. Doing
 that at all times was tried, and broke the budgets of tests/virtual/test_budgets.py.
 
-**What is left.** `retire` also closes the connections of clients that came with an old token, and a stored order whose pairs are on their
-way to one can fail. The token must be dead by then, and the client protocol cannot show a new one on an open connection. A client that
-connects after `switch` is safe. `test_a_withdrawn_token_fails_no_stored_order` is the expected failure.
+**Tokens.** `retire` also closed every connection that had been opened with an old token, as the client protocol could not show a new one. After `switch`, the node now pings such a
+connection every 2 s with `old_token`, and the library answers with `show_token` from its rewritten file. At a hub, only the connection's home judges the token. `test_a_new_token_fails_no_stored_order` and
+tests/runtime/test_rotated_tokens.py show it.
+
+Three other ways were ruled out on paper. Reconnecting at a quiet moment has orders refused meanwhile. Having every client watch its file costs wake-ups at all times. A new kind of event, or a new field in `hello`, would break
+earlier clients or earlier nodes, whereas both ignore a field of a `ping`.
+
+The library shows the token only if the rewritten file still trusts every certificate that the connection was made with. Otherwise whoever had once stolen a node's key could keep one connection open, and collect each later token on it.
+
+**What is left.** A client that has shown no new token, or a part that has missed `switch`, looks just like the thief that `retire` must shut out at once. So their stored orders can still fail, as after any cut.
+`test_a_withdrawn_token_fails_no_stored_order` and `test_the_withdrawal_of_a_secret_in_use_fails_no_stored_order` are the expected failures.
 
 What a holder of the old secret put into a session before `retire` is not taken out again, even if it still waits behind a gap in the stream.

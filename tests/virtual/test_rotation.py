@@ -1,11 +1,13 @@
 """The links' secrets are replaced in three phases, while orders run."""
 
+from hashlib import sha256
 from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
+from tests.support.raw_client import RawClient
 from tests.support.virtual import audited, link, run_to_end
 from tests.virtual.test_lines import keep
 
@@ -57,3 +59,39 @@ def test_a_secret_that_was_never_used_is_withdrawn_unnoticed():
         reload(cluster, "b", retire)
         assert run_to_end(cluster, order) == ["fulfilled"]
         cluster.run(0.5)
+
+
+def accept_tokens(cluster, node, *tokens):
+    config, digests = cluster.nodes[node].config, (sha256(t.encode()).digest() for t in tokens)
+    app = replace(config.applications["app"], token_digests=tuple(digests))
+    cluster.nodes[node].reload(replace(config, applications=config.applications | {"app": app}))
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_new_token_fails_no_stored_order(node):
+    cluster = Cluster([link(success_prob=2e-3)])
+    old = (app := cluster.app(node)).credential.token
+    for new in map(str, range(30)):
+        app.session.rotated_token = lambda new=new: new
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        for tokens in [old, new], [new, old], [new]:
+            cluster.run(0.01)
+            assert not order.is_over
+            accept_tokens(cluster, node, *tokens)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
+        old = new
+    audited(cluster)
+
+
+def test_a_wrong_token_keeps_no_connection_open():
+    cluster = Cluster([link()])
+    client = RawClient(cluster, "a", "app")
+    cluster.run(0.1)
+    accept_tokens(cluster, "a", "new", cluster.app("a").credential.token)
+    client.send("show_token", token="wrong")
+    cluster.run(0.1)
+    assert not client.closed
+    accept_tokens(cluster, "a", "new")
+    cluster.run(0.1)
+    assert client.closed

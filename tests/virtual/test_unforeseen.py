@@ -51,7 +51,7 @@ def assert_orders_outlast(action, target):
 
 
 def test_a_withdrawn_token_fails_no_stored_order():
-    """`rotate retire` closes the connections that were opened with an old token."""
+    """`rotate retire` closes the connections whose clients have shown no new token."""
     assert_orders_outlast("disconnect", "b/app")
 
 

@@ -47,6 +47,7 @@ class Connection:
         self._on_event = on_event
         self._is_alone = lock is None
         self._tls = dialling.tls_context(credential.ca)
+        self.session.rotated_token = self._rotated_token
         self._lookout = Lookout(self.session, self._latest_credential)
         self._loop = asyncio.get_running_loop()
         self._line: Line | None = None
@@ -279,6 +280,13 @@ class Connection:
         if (new := self._latest_credential()) != self.session.credential:
             self._tls = dialling.tls_context(new.ca)
             self._lookout.use(new)
+
+    def _rotated_token(self) -> str | None:
+        """It is only for a node whose certificate the rewritten credential still trusts."""
+        old, new = self.session.credential, self._latest_credential()
+        is_trusted = all(part in (new.ca or "") for part in (old.ca or "").split("-----BEGIN"))
+        is_same_node = (new.host, new.port, not new.ca) == (old.host, old.port, not old.ca)
+        return new.token if is_trusted and (old.ca or is_same_node) else None
 
     def _latest_credential(self) -> Credential:
         latest, trouble = self.session.credential, ""

@@ -6,7 +6,7 @@ is a fresh reading of one monotonic clock.
 """
 
 import logging
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from entlink.client import events
@@ -63,6 +63,8 @@ class Session:
         """
         self.credential = credential
         self.client_id = client_id
+        self.rotated_token: Callable[[], str | None] = lambda: None
+        """A host that can read the credential again gives its new token through this."""
         self.closed = False
         self.closed_at = NEVER
         """From then on, no order has an outcome to come."""
@@ -396,6 +398,8 @@ class Session:
         match message:
             case wire.Ping():
                 self._out.send(wire.Pong(now=now))
+                if message.old_token and (token := self.rotated_token()):
+                    self._out.send(wire.ShowToken(token, now=now))
             case wire.Welcome():
                 self._receive_welcome(message, now)
             case wire.Error(ref=None):

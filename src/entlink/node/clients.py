@@ -14,7 +14,7 @@ from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
 from entlink.upgrade import dialects
-from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request, Welcome
+from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request, ShowToken, Welcome
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
@@ -128,12 +128,35 @@ class Clients(metaclass=Slotted):
         )
         return stale
 
-    def reconfigure(self, config: NodeConfig) -> None:
-        self.config = config
+    def reconfigure(self, config: NodeConfig, now: int) -> None:
+        former, self.config, hub = self.config, config, self.lags.shared
         self.lags.keep_only(config.applications)
         for connection in self.connections.values():
-            if connection.app and not self._admits(connection.app, connection.token_digest):
+            if not (app := connection.app):
+                continue
+            # Only a guest's home knows its latest token, and closes it if that is withdrawn.
+            is_guest = hub and hub.is_timed_elsewhere(connection, now)
+            had = former.applications.get(app) if is_guest else None
+            digests = had.token_digests if had else (connection.token_digest,)
+            if not any(self._admits(app, digest) for digest in digests):
                 connection.reject(Error("busy", "this token has been withdrawn"))
+            connection.has_old_token = False
+        self.ask_for_new_tokens(now)
+
+    def ask_for_new_tokens(self, now: int) -> None:
+        """A connection that shows its new token during a rotation outlasts the old one."""
+        hub = self.lags.shared
+        for app, known in self.config.applications.items():
+            for connection in self._by_app.get(app, {}).values() if known.token_digests[1:] else ():
+                is_guest = hub and hub.is_timed_elsewhere(connection, now)
+                if not is_guest and connection.token_digest != known.token_digests[0]:
+                    ask = connection.ping if connection.has_old_token else connection.probe
+                    connection.has_old_token = True
+                    ask(now)
+
+    def take_token(self, connection: ClientConnection, request: ShowToken, _: int) -> None:
+        if self._admits(connection.app, digest := sha256(request.token.encode()).digest()):
+            connection.token_digest, connection.has_old_token = digest, False
 
     def advance(self, now: int) -> None:
         self.lags.advance(now)

@@ -50,6 +50,7 @@ class ClientConnection(metaclass=Slotted):
         self.client = ""
         self.token_digest = b""
         self.dialect = dialects.Dialect.PRESENT
+        self.has_old_token = False
         self.greeted_at = 0
         """When the client said `hello`, on its own clock."""
         self.clock = ClientClock()
@@ -128,7 +129,7 @@ class ClientConnection(metaclass=Slotted):
             self.clock.pinged(now)
             self.pinged = self.owes_pong = True
             self.pings += 1
-            self.send(Ping())
+            self.send(Ping(self.has_old_token))
 
     def probe(self, now: int) -> int:
         """Returns the count of `pongs` that will show that the client has read all so far."""

@@ -175,7 +175,7 @@ class Node(metaclass=Slotted):
             self._note_herald(self._heralded, now)
         # The ledger has its retention time from the start, and no client may be told another.
         config = msgspec.structs.replace(config, retention_s=self._clients.config.retention_s)
-        self._clients.reconfigure(config)
+        self._clients.reconfigure(config, now)
         self._links.configure(config, now)
         self._processor.configure(config.processor, now)
         for link in self._links:
@@ -349,6 +349,7 @@ class Node(metaclass=Slotted):
         retention_ns = int(self._clients.config.retention_s * SECOND)
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
         self._programs.keep_house(retention_ns, now)
+        self._clients.ask_for_new_tokens(now)
         for link in self._links:
             if link.end.peer.greet_if_unheard(now):
                 self._links.stirred[link] = None

@@ -52,6 +52,7 @@ class Requests:
             client.Operate: self._operate,
             client.RunProgram: programs.handle,
             client.Pong: self._pong,
+            client.ShowToken: clients.take_token,
             client.Hurry: lambda *_: None,
             client.Cancel: partial(cancels.handle, links, clients),
             client.Sync: self._sync,

@@ -30,7 +30,7 @@ MAX_WAITING_PROGRAMS = 256
 MAX_UNANSWERED_PINGS = 4096
 MAX_HELD_BYTES = 1 << 20
 
-_PING = b'{"type":"ping"}\n'
+_PING = b'{"type":"ping"'
 _ABOUT_AN_ORDER = re.compile(rb'\{"type":"(\w+)","order":"([^"]+)"')
 STALLED = client.Error("busy", "one of this node's workers does not keep up")
 _decode_request = msgspec.json.Decoder(client.Request).decode
@@ -148,6 +148,8 @@ class Switchboard:
             self._to_lane(self._pinging.popleft() if self._pinging else self._home, line, now)
         elif request is None or type(request) is client.Hello:
             self._to_lane(self._home, line, now)  # That lane says what is wrong with it.
+        elif type(request) is client.ShowToken:
+            self._to_lane(self._home, line, now)
         elif type(request) is client.RunProgram:
             self._queue_program(request, line, now)
         elif type(request) is client.Accept:
@@ -265,7 +267,7 @@ class Switchboard:
 
     def _is_held(self, worker: int, line: bytes) -> bool:
         if not (self._first_accept and (found := _ABOUT_AN_ORDER.match(line))):
-            return line == _PING and worker in self._held
+            return line.startswith(_PING) and worker in self._held
         if found[1] == b"incoming":
             self._held_orders.add(found[2])
         return found[2] in self._held_orders

@@ -28,7 +28,8 @@ class Welcome(BaseEvent):
 
 
 class Ping(BaseEvent):
-    pass
+    old_token: bool = False
+    """A rotation is about to retire this connection's token, so send `show_token` too."""
 
 
 class Ok(BaseEvent):

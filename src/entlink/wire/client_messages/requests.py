@@ -70,6 +70,12 @@ class Pong(_Request):
     """A fresh clock reading. Send it at once on `ping`: a hand-over may be waiting."""
 
 
+class ShowToken(_Request):
+    """The connection now rests on this token, if the node accepts it. It has no answer."""
+
+    token: Annotated[str, Meta(max_length=256)]
+
+
 class Accept(_Question):
     """Receive orders on this connection, including open ones that no connection is reading."""
 
@@ -306,7 +312,8 @@ class Drain(_Question, omit_defaults=True):
 
 
 Request = (
-    Hello | Pong | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
+    Hello | ShowToken | Pong
+    | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
     | GetUsage | Choose
 )  # fmt: skip
