@@ -95,3 +95,16 @@ def test_a_wrong_token_keeps_no_connection_open():
     accept_tokens(cluster, "a", "new")
     cluster.run(0.1)
     assert client.closed
+
+
+def test_a_refusal_that_a_closed_connection_lost_is_counted_once():
+    cluster, moments_us = Cluster([link()], seed=1), range(1000, 5000, 10)
+    cluster.app("b").accept_orders(accepting=False)
+    for us in moments_us:
+        cluster.run(0.5)
+        order = cluster.app("a").order("b", keep(1, 5000))
+        cluster.run(us / 1e6)
+        cluster.inject("disconnect", "a/app", for_s=0.0001)
+        run_to_end(cluster, order)
+        assert order.declined.reason == "not_accepting"
+    assert [each.count for each in cluster.inspect("a").links[0].setbacks] == [len(moments_us)]

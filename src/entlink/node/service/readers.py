@@ -352,7 +352,10 @@ class Readers(metaclass=Slotted):
                 earlier := self._tally.refusal_of(order.name)
             ) and earlier.answer.quote.reason is reason:
                 quote = earlier.answer.quote  # That knew the cause.
-            self._tally.refuse(connection, ticket, quote, now)
+            told = self._tally.earlier_refusal(
+                ticket, connection.client, order.record.submitted or 0
+            )
+            self._tally.refuse(connection, ticket, quote, now, is_counted=told is not None)
             self._unlink(order.name)
 
     def _send_period(self, order: LinkOrder, reader: _Reader, now: int) -> None:

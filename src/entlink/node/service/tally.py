@@ -79,6 +79,7 @@ class Tally:
         *,
         is_given_up: bool = False,
         stands_ns: int = 0,
+        is_counted: bool = False,
     ) -> None:
         """Give the request's `submitted` only if it has surely not been admitted.
 
@@ -100,7 +101,8 @@ class Tally:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
         refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
         self._refusals[flow].put(ticket.name, refusal, now)
-        self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
+        if not is_counted:
+            self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
 
     def count_withheld(self, app: str, orders: int) -> None:
         """The application's client has repeated a refusal for `cpu` to so many orders."""
