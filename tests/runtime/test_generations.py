@@ -161,6 +161,18 @@ def test_the_applications_of_a_node_that_is_added_again_are_new(layout):
     assert not inherits(start(layout), former)
 
 
+def test_a_new_network_in_the_same_folders_starts_without_removals(layout):
+    changes.remove_application(layout, "alice")
+    reload_here(layout)
+    reload_here(export(layout))
+    layout.network_file.unlink()
+    create_network(layout.directory, {("a", "b"): FAST}, {"b": ["alice"]})
+    former = start(export(layout))
+    changes.remove_application(layout, "alice")
+    changes.add_application(layout, "alice")
+    assert former.generation == 0 and inherits(start(export(layout)), former)
+
+
 def test_a_node_that_cannot_write_remembers_a_removal_while_it_runs(layout, monkeypatch):
     def refuse(*_):
         raise OSError("no space")

@@ -5,10 +5,12 @@ import pytest
 from entlink.monitor.hosts import survey_hosts
 from entlink.runtime.config import changes, generations, publishing
 from entlink.runtime.config.board import Board, HostReport, Version
+from entlink.runtime.config.export import export_host
 from entlink.runtime.config.hosts_keys import read_keys
 from entlink.runtime.config.network import Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
+from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, create_network
 from entlink.runtime.takeover import rules
@@ -77,6 +79,27 @@ def test_a_namesake_that_is_added_before_the_upgrade_is_a_new_application(first)
     start_hosts(first, reads_marks=True)
     publishing.name_secrets(first)
     assert span().first > former.generation
+
+
+@pytest.mark.parametrize("exports_removal", [False, True])
+def test_a_host_ends_a_removed_applications_orders_before_its_namesakes_export(
+    first, tmp_path, exports_removal
+):
+    def export():
+        return export_host(first, load_network(first).nodes["a"].host, tmp_path / "host")
+
+    def span_at(host):
+        read, network = generations.load_for(host, "a"), board_of(first).latest().network
+        usable = load_usable_keyring(host, network, "a")
+        return generations.take_on(host, network, "a", usable, read, None).spans["carol"]
+
+    changes.add_application(first, "carol")
+    former = span_at(host := export())
+    changes.remove_application(first, "carol")
+    if exports_removal:
+        export()
+    changes.add_application(first, "carol")
+    assert span_at(host).first > former.generation
 
 
 @pytest.fixture

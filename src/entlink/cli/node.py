@@ -28,7 +28,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     check_name("node", args.name)
     layout = layout_of(args)
-    if layout.holds():
+    if any(exists(layout.hold(args.name, state)) for state in ("stopped", "drained")):
         upkeep.tidy_up(layout, load_network(layout))
     if exists(hold := layout.hold(args.name, "stopped")):
         signal.signal(signal.SIGHUP, signal.SIG_IGN)  # it reads the files when it starts

@@ -136,9 +136,8 @@ def create_network(
             raise NetworkError(f"{directory} already holds a network")
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
-        files.remove(
-            [layout.rotation_file, layout.given_id, layout.generations, *layout.versions()]
-        )  # a former network's
+        former = layout.rotation_file, layout.given_id, layout.generations
+        files.remove([*former, *layout.removal_marks(), *layout.versions()])  # a former network's
         incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)

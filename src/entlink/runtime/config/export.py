@@ -67,11 +67,14 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
         network.placed_on(host)
     parts = network.parts_held_by(host)
     incarnations.note_export(layout, network, parts)
-    private = [*filter(exists, (layout.generations, layout.hosts_key, *layout.etcd_tls_files))]
+    private = [*filter(exists, (layout.hosts_key, *layout.etcd_tls_files))]
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(exists, credentials)
-    copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
+    copies = {target.generations: files.encode(generations.load(layout))}  # before any new token
+    copies |= {
+        directory / path.relative_to(layout.directory): path.read_bytes() for path in private
+    }
     copies |= {target.secrets(part): _secrets_of(layout, network, part) for part in parts}
     directory.mkdir(0o700, parents=True, exist_ok=True)
     files.flush([directory.absolute().parent])

@@ -130,8 +130,9 @@ def take_on(
     def is_namesakes(app: str) -> bool:
         """With etcd, a host hears of an application before it gets its token and generation."""
         held = {*keyring.token_digests.get(app, ())}
+        had_token = bool(held) or app in read.spans
         is_later = apps[app].since > keyring.exported_at
-        return bool(is_later and held and held.isdisjoint(usable.token_digests[app]))
+        return had_token and is_later and held.isdisjoint(usable.token_digests[app])
 
     present, marks = [app for app in apps if not is_namesakes(app)], _marks(layout, node)
     for app, span in old.spans.items() if old else ():

@@ -99,8 +99,9 @@ class Layout:
         """It exists once the generations before `first` are known to be removed for good."""
         return self.directory / "removals" / node / f"{app}.{first}"
 
-    def removal_marks(self, node: str) -> list[Path]:
-        found = matching(self.directory / "removals" / node, "*")
+    def removal_marks(self, node: str = "") -> list[Path]:
+        """Those of one node, or of all."""
+        found = matching(self.directory / "removals" / node, "*" if node else "*/*")
         return [path for path in found if path.suffix[1:].isdecimal()]
 
     def drafts(self) -> list[Path]:
