@@ -12,6 +12,7 @@ import pytest
 
 from entlink import Client
 from entlink.cli import steering
+from entlink.monitor.sweep import sweep
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import desk, disk_swap, locks
 from entlink.runtime.parts.desk import DeskAnswer, Question
@@ -96,6 +97,25 @@ def test_a_disk_from_which_a_neighbour_is_catching_up_stays(cluster, tmp_path, m
     assert command(layout, "restore", "b", tmp_path / "b", "--timeout", 0) == 2
     assert "catch-up with a" in capsys.readouterr().err
     assert disks.copy(layout.node_disk("b")) == before
+
+
+def test_a_stopped_nodes_disk_stays_while_a_distant_neighbour_needs_it(cluster, tmp_path, capsys):
+    layout = cluster.layout
+    assert command(layout, "backup", "b", tmp_path / "b") == 0
+    assert command(layout, "stop", "b") == command(layout, "stop", "a") == 0
+    (note := layout.loan("b", "a:b")).touch()
+    assert command(layout, "restore", "b", tmp_path / "b", "--timeout", 0) == 2
+    assert "catch-up with a" in capsys.readouterr().err
+    assert command(layout, "start", "a") == command(layout, "start", "b") == 0
+    eventually(lambda: not note.exists())
+
+
+@pytest.mark.parametrize("runs", [True, False])
+def test_no_running_node_is_removed_while_a_neighbour_copies_from_it(cluster, monkeypatch, runs):
+    readings = sweep(cluster.layout, ["a", "b"] if runs else ["a"], PATIENCE_S)
+    readings["a"].links[0].is_copying_archive = True
+    monkeypatch.setattr("entlink.cli.remove.sweep", lambda *_: readings)
+    assert command(cluster.layout, "remove", "b") == 2 * runs
 
 
 def test_an_order_that_two_backups_bring_back_is_not_fulfilled_after_it_failed(cluster, tmp_path):

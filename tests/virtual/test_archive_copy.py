@@ -339,3 +339,19 @@ def test_the_search_notices_an_end_that_takes_uncopied_orders_for_absent(monkeyp
         if not (unseen := unseen - {failure.kind for failure in result.failures}):
             break
     assert not unseen
+
+
+@either_end
+def test_the_lenders_host_knows_of_a_loan_until_its_end(node, peer):
+    cluster, loans = Cluster([link()]), {}
+    for core in cluster.nodes[peer].cores:
+        core.use_loan_notes(loans.__setitem__)
+    finish_orders(cluster, "a", "b")
+    emptied(cluster, node)
+    cluster.inject("kill", node, for_s=30)
+    cluster.run(29)
+    assert loans == {"a:b": True}
+    cluster.run(2)
+    copied(cluster, node)
+    cluster.run(2)
+    assert loans == {"a:b": False}

@@ -14,6 +14,7 @@ from entlink.cli import numbers
 from entlink.cli.init import read_calibrations, warn_of_exposed_links
 from entlink.cli.options import add_directory, confirm, layout_of
 from entlink.cli.reload import announce, reload_here
+from entlink.cli.remove import check_none_copies
 from entlink.runtime.config import changes
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
@@ -47,6 +48,7 @@ def _approve(args: argparse.Namespace, before: Network, after: Network) -> bool:
     warn_of_exposed_links(after)
     if args.dry_run:
         return False
+    check_none_copies(layout_of(args), before, before.nodes.keys() - after.nodes.keys())
     # With no differences, an earlier run may have been interrupted before it had reloaded.
     return args.yes or not lines or confirm("Make these changes?")
 

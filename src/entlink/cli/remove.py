@@ -5,9 +5,17 @@
 
 import argparse
 
+from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
+from entlink.model.names import ends_of
+from entlink.monitor.probe import DEFAULT_TIMEOUT_S
+from entlink.monitor.sweep import sweep
 from entlink.runtime.config import changes
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.config.network_file import load_network
+from entlink.wire.client_messages import Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -17,5 +25,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
+    check_none_copies(layout, load_network(layout), {args.node})
     announce(layout, changes.remove_node(layout, args.node))
     return 0
+
+
+def check_none_copies(layout: Layout, network: Network, leaving: set[str]) -> None:
+    """Raise while a neighbour copies from one of these nodes. One that is silent may be lost."""
+    links = [{*ends_of(link)} for link in (*network.links, *network.removed_links)]
+    near = sorted({end for ends in links if ends & leaving for end in ends})
+    readings = sweep(layout, near, DEFAULT_TIMEOUT_S) if near else {}
+    reports = {node: each for node, each in readings.items() if isinstance(each, Report)}
+    for node in sorted(reports.keys() - leaving):
+        for end in (*reports[node].links, *reports[node].removed_links):
+            if end.is_copying_archive and end.peer in leaving & reports.keys():
+                raise CommandError(
+                    f"nothing was changed, as {node} has yet to copy finished orders from "
+                    f"{end.peer}. Wait for that, or stop {end.peer} to give them up"
+                )

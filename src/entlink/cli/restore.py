@@ -76,7 +76,7 @@ def _stop(layout: Layout, network: Network, args: argparse.Namespace) -> bytes:
             steering.wait_for(
                 lambda: _catching_up(layout, network, node),
                 args.timeout,
-                f"nothing is replaced, as {node} has yet to finish a catch-up with",
+                f"nothing is replaced, as {node} must run until it has finished a catch-up with",
             )
         hold = _WAS_RUNNING if locks.is_running(layout, node) else _WAS_DOWN
         if exists(path):
@@ -88,17 +88,20 @@ def _stop(layout: Layout, network: Network, args: argparse.Namespace) -> bytes:
 
 
 def _catching_up(layout: Layout, network: Network, node: str) -> list[str]:
-    """The peers that may need its disk, by its own word or by theirs on this machine."""
+    """The peers that may need its disk, by its own word, its notes, or their word here."""
     ours = steering.report(layout, node, 0)
     peers = (
         {peer for peer, state in ours.histories.items() if state == "catching_up"}
         if ours
         else set()
     )
-    links = links_at(node, (*network.links, *network.removed_links))
-    for peer in {end for link in links for end in ends_of(link)} - {node}:
-        theirs = steering.report(layout, peer, 0)
-        if theirs and theirs.histories.get(node) in ("catching_up", "interrupted"):
+    for link in links_at(node, (*network.links, *network.removed_links)):
+        (peer,) = {*ends_of(link)} - {node}
+        if theirs := steering.report(layout, peer, 0):
+            is_behind = theirs.histories.get(node) in ("catching_up", "interrupted")
+        else:
+            is_behind = exists(layout.loan(node, link))
+        if is_behind:
             peers.add(peer)
     return sorted(peers)
 

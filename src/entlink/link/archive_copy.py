@@ -6,6 +6,7 @@ uncopied part lacks a name stays true.
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -41,6 +42,8 @@ class Copying:
     links: dict[str, None] = field(default_factory=dict)
     """The links that may lack orders: they are catching up, or copying their archives."""
     next_turn_at: int = 0
+    note_loan: Callable[[str, bool], None] = lambda *_: None
+    """It tells the node's host whether a link's peer has yet to copy some of this disk."""
 
 
 class ArchiveCopy:
@@ -146,6 +149,7 @@ class ArchiveCopy:
         last, limit = self._replica.lent_through, deferral.BOUNDS.entries_a_part
         if question.after >= last:  # The peer's disk has it all, so this end may leave.
             self._replica.lent_through = 0
+            self._copying.note_loan(self._book.link, False)
             return
         read = self._book.filed_after(question.after, limit)
         unsent = deque(entry for entry in read if entry.position <= last)

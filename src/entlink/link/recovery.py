@@ -31,6 +31,7 @@ def catch_up(end: End, message: Summary | ArchiveBacklog | Merged, now: int) -> 
         end.readout.forgo_unshared(merge.their_revisions)
     if isinstance(message, Summary):
         replica.lent_through = merge.lent_through
+        end.host.copying.note_loan(end.link, bool(merge.lent_through))
         if merge.cold or merge.has_lost_archive:
             replica.cold_at = now
         elif not replica.has_merged:

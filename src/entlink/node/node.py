@@ -190,6 +190,10 @@ class Node(metaclass=Slotted):
         """Only the node's own host can end a drain that was saved for the next start."""
         self._host.end_kept_drain = end_kept_drain
 
+    def use_loan_notes(self, note_loan: Callable[[str, bool], None]) -> None:
+        """A stopped node cannot say which peers still need its disk, so its host keeps notes."""
+        self._host.copying.note_loan = note_loan
+
     def use_express(self, send: Callable[[Output, int], None]) -> None:
         """With this, a grant's last pairs leave before the node takes the rest of its input."""
         self._send_pairs = send

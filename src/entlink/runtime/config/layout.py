@@ -158,6 +158,10 @@ class Layout:
         """It exists from a clean stop of the process with that ledger, until its next start."""
         return self.run / f"{node}.{ledger.name}.clean"
 
+    def loan(self, node: str, link: str) -> Path:
+        """It exists while that link's other end has yet to copy some of the node's archive."""
+        return self.run / f"{node}.{link}.loan"
+
     def last_host(self, node: str) -> Path:
         """It names the host that the node had when it last started from this folder."""
         return self.run / f"{node}.host"

@@ -71,6 +71,7 @@ class NodeHost:
         self._node.links.inherit(settings.baton.last)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain)
+        self._node.use_loan_notes(self._note_loan)
         self._node.use_stopwatch(time.thread_time_ns)
         self._node.use_wall_clock(time.time_ns)
         if machine:
@@ -174,6 +175,14 @@ class NodeHost:
         except OSError as error:
             return f"the node cannot remove {error.filename}: {error.strerror}"
         return None
+
+    def _note_loan(self, link: str, is_open: bool) -> None:
+        note = self._layout.loan(self._settings.name, link)
+        with suppress(OSError):
+            if is_open:
+                note.touch()
+            else:
+                note.unlink()
 
     def _remove_mark(self) -> None:
         with suppress(OSError):
