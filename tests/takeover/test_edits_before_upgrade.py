@@ -1,12 +1,14 @@
 """A new release's commands publish only what the running hosts can read."""
 
+import zlib
+
 import pytest
 
 from entlink.monitor.hosts import survey_hosts
 from entlink.runtime.config import changes, generations, publishing
 from entlink.runtime.config.board import Board, HostReport, Version
 from entlink.runtime.config.export import export_host
-from entlink.runtime.config.hosts_keys import read_keys
+from entlink.runtime.config.hosts_keys import RetiredSeal, read_keys
 from entlink.runtime.config.network import Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
@@ -115,20 +117,25 @@ def left_out(first, monkeypatch):
     assert board.latest().network.secret_marks
 
 
-def test_a_host_that_was_left_out_can_read_the_version_of_the_next_upgrade(first, left_out):
-    command(first, "upgrade", "--timeout", "0.1")
-    assert b"secret_marks" not in board_of(first).latest().data
-    start_hosts(first, reads_marks=True)
-    publishing.name_secrets(first)
-    assert board_of(first).latest().network.secret_marks
+def test_a_host_that_was_left_out_of_the_upgrade_can_read_the_next_version(first, left_out):
+    board = board_of(first)
+    packed = board.keys.unseal("file", board._etcd.get(f"{board._prefix}file"))
+    assert b"secret_marks" not in zlib.decompress(packed), "which is how 0.4.0 reads it"
+    assert board.latest().data == first.network_file.read_bytes()
 
 
-def test_no_upgrade_drops_the_marks_once_a_rotation_has_begun(first, left_out, capsys):
+def test_a_snapshot_from_before_many_rotations_counts_as_lost(first, left_out):
+    sealed = board_of(first).keys.seal("file", b"{}")
+    for phase in [*Phase] * 5:
+        rotate(first, phase)
+    with pytest.raises(RetiredSeal):
+        board_of(first).keys.unseal("file", sealed)
+
+
+def test_an_upgrade_names_a_left_out_host_that_a_rotation_has_made_deaf(first, left_out, capsys):
     rotate(first, Phase.PREPARE)
     assert command(first, "upgrade", "--timeout", "0.1") == 2
     assert f"cannot answer this one: {B}" in capsys.readouterr().err
-    command(first, "upgrade", "--force", "--timeout", "0.1")
-    assert board_of(first).latest().network.secret_marks
 
 
 def test_a_host_that_was_left_out_is_named_and_gets_no_part(first, left_out):

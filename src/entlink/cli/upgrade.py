@@ -43,8 +43,6 @@ def run(args: argparse.Namespace) -> int:
     hosts, upgrade = _running_hosts(board, args), Upgrade(secrets.token_hex(8))
     lasts_s = int(min(args.timeout, 3600)) + 2
     afterwards = None
-    if hosts & board.notices().left_behind and not args.dry_run:
-        publishing.reach_hosts_left_behind(board)
     try:
         board.announce(upgrade, lasts_s)
         before = _await_all(
@@ -85,9 +83,8 @@ def _running_hosts(board: Board, args: argparse.Namespace) -> set[str]:
         raise CommandError("no host is running")
     if (down := sorted(hosts - leased)) and not args.force:
         raise CommandError(f"these hosts are down: {', '.join(down)}. Start them, or add --force")
-    # The marks keep retired secrets out, and 0.4.0 cannot read what two keys have sealed.
-    keeps_marks = latest.network.secret_marks and (args.dry_run or len(board.keys.signing) > 1)
-    deaf = hosts & notices.left_behind if keeps_marks else set()
+    # 0.4.0 cannot read what two keys have sealed.
+    deaf = hosts & notices.left_behind if len(board.keys.signing) > 1 else set()
     if deaf and not args.force:
         raise CommandError(
             f"these hosts have missed an upgrade, and cannot answer this one: "

@@ -39,6 +39,22 @@ class Version(NamedTuple):
     def parse(cls, data: bytes, source: object) -> "Version":
         return cls(parse_network(data, source), data)
 
+    def packed(self) -> bytes:
+        """The marks follow the compressed file, where 0.4.0 does not see them."""
+        if not (marks := self.network.secret_marks):
+            return zlib.compress(self.data)
+        unmarked = encode_network(msgspec.structs.replace(self.network, secret_marks={}))
+        return zlib.compress(unmarked) + msgspec.msgpack.encode(marks)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Version":
+        stream = zlib.decompressobj()
+        version = cls.parse(stream.decompress(packed), "the file in etcd")
+        if not stream.unused_data:
+            return version
+        marks = msgspec.msgpack.decode(stream.unused_data, type=dict[str, bytes])
+        return cls.of(msgspec.structs.replace(version.network, secret_marks=marks))
+
     @property
     def revision(self) -> Revision:
         return self.network.revision
@@ -71,7 +87,7 @@ class HostReport(Struct, omit_defaults=True):
     awaits: dict[str, int] = {}
     """Those that lack only what has been added since their export, each with its first version."""
     reads_marks: bool = False
-    """A host that runs 0.4.0 can read no version with marks, and no second seal."""
+    """A host that runs 0.4.0 sees no marks, and can read nothing with a second seal."""
     disk_trouble: str = ""
     """Why its disk could take no further part."""
     holds: dict[str, tuple[Hold, ...]] = {}
@@ -188,7 +204,7 @@ class Board:
         if self._head_in(sealed) != head:
             return False
         puts = [
-            self._put("file", zlib.compress(version.data)),
+            self._put("file", version.packed()),
             self._notice("head", version.revision),
         ]
         if taken:
@@ -200,7 +216,7 @@ class Board:
 
     def offer(self, host: str, version: Version | None) -> None:
         """Show the operator a version that etcd has lost. None withdraws it."""
-        data = zlib.compress(version.data) if version else None
+        data = version.packed() if version else None
         notice = self._notice(f"offered/{host}", version and version.revision)
         self._etcd.change([self._put(f"offers/{host}", data), notice], {})
 
@@ -244,8 +260,7 @@ class Board:
         """A version that only a retired key has signed counts as lost, and so does its head."""
         with suppress(RetiredSeal):
             if (sealed := self._etcd.get(self._prefix + name)) is not None:
-                data = zlib.decompress(self.keys.unseal(name, sealed))
-                return Version.parse(data, "the file in etcd")
+                return Version.unpack(self.keys.unseal(name, sealed))
         return None
 
     def _head_in(self, sealed: bytes | None) -> Revision:

@@ -52,14 +52,6 @@ def name_secrets(layout: Layout) -> None:
         publish(layout)
 
 
-def reach_hosts_left_behind(board: Board) -> None:
-    """They answer an upgrade only if they can read the latest version. `name_secrets` follows."""
-    while board.notices().left_behind and (last := board.latest()) and last.network.secret_marks:
-        head = last.revision
-        unmarked = msgspec.structs.replace(last.network, revision=head.next(), secret_marks={})
-        board.append(Version.of(unmarked), head)
-
-
 def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | None:
     """Carry the operator's edits over to the latest version, and return that."""
     draft = load_network(layout)
