@@ -12,11 +12,6 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 
 **Clients**
 - qlink's `_number("")` would raise on a void without pair IDs.
-- `_only_watches` could yield to a living earlier receiver, if the disk lacks the successor's note. One try did not show it.
-- Seen: a sole receiver was told `in_doubt`, probably by `_note_reader`.
-- Seen: `entlink receive --orders 1` lets a second order at the same moment be acknowledged, and then fail. An ended order that was left over uses up its one place too.
-- Seen: a `receive` that is stopped just after its last acknowledgement prints no outcome, nor does its successor.
-- Seen once in 15 runs: after two disks went back without `restore`, a look-up said `unconfirmed`, but a replaced receiver had no outcome by the run's end.
 
 **Standing orders**
 - Seen: if the nodes restart while their station is paused, one makes the link refuse newcomers for about 5 s.

@@ -16,7 +16,6 @@ Each row gives two runs that the party which must act cannot tell apart, and in 
 | A holder that is cut off says `deadline` | Nothing happens, and it must say `deadline` by then. | The receiver cancels, and the order must fail as `cancelled`. Both say `failed`. |
 | A replaced holder that is cut off says `failed` | Nobody takes the order over, and it must say `failed` by its deadline. | Its application has called `resume`, which says that this client is gone. |
 | A new client is told that a fulfilled order's stored pairs are lost, and in doubt | The holder takes them and says `fulfilled`. It and both nodes crash before any disk has that. | They crash a moment sooner, and the pairs must be reported lost. |
-| After both nodes restart, a dead application's unsaved pairs are not voided | It dies before it has saved them. | It saves them and exits, and two old disks lose its acknowledgement. A void would be false. |
 | An ID is used on a second link | A node comes back with an old or empty disk while one neighbour is down. The ID was used with that neighbour. | It was not, and a fault must stay on its own links. |
 | A station that is silent past the deadline puts pairs in doubt (tests/link/test_grants.py) | A node restarts, and the station is dead for good. The receiver must hear of all the order's pairs, and then of its outcome. | The station is only silent, for longer than the nodes waited in the first run. "In doubt" is true in both. |
 | A void that is not in doubt later turns false | A client gives up measured pairs, and their void is told. That client exits, and both disks go back to before the loss. | Both nodes lose power at the moment of those copies, and a successor must get the pairs. |

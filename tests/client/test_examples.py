@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+import entlink
 from tests.support.cluster import PATIENCE_S
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -169,3 +170,12 @@ def test_order_explains_a_refusal_and_a_mistake(cluster):
     mistake = subprocess.run([*map(str, order), "-n", "0"], capture_output=True, text=True)
     assert mistake.returncode == 2
     assert re.fullmatch(r"entlink order: .*terms\.pairs.*\n", mistake.stderr)
+
+
+def test_receive_lets_no_more_orders_in_at_once_than_it_will_read(cluster):
+    terms = {"pairs": 10, "min_fidelity": 0.8, "deadline_ms": 60_000}
+    with receiver(cluster) as process, entlink.Client(cluster.credential("a", "alice")) as client:
+        process.send_signal(signal.SIGSTOP)
+        client.create_measure("b", "bob", **terms)
+        with pytest.raises(entlink.Refused, match="over_receiver_limit"):
+            client.create_measure("b", "bob", **terms)

@@ -11,6 +11,8 @@ from entlink.cli.printer import Printer
 from entlink.client.blocking import BlockingOrder
 from entlink.client.errors import ClientClosed, EntlinkError
 
+_MAX_OPEN = 256
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     pairs.add_arguments(parser)
@@ -40,7 +42,7 @@ def run(args: argparse.Namespace) -> int:
             client.close()
 
     def receive() -> None:
-        client.accept(*senders, bases=args.bases)
+        client.accept(*senders, bases=args.bases, max_open=min(args.orders or _MAX_OPEN, _MAX_OPEN))
         who = f"{client.credential.node}/{client.credential.app}"
         printer.say("accepting", f"{who} accepts orders from {', '.join(senders)}", senders=senders)
         readers: list[threading.Thread] = []
