@@ -330,3 +330,20 @@ def test_a_resume_that_is_given_up_just_after_its_answer_lets_go(script, monkeyp
     call.close()
     assert script.sent()[-1] == wire.LetGo(name, "b", name == INCOMING, now=script.now)
     assert script.session.resume(Cursor(name, "b"), script.now).resuming
+
+
+@pytest.mark.parametrize(("has_ended", "is_saved"), [(True, True), (True, False), (False, True)])
+def test_a_closing_client_leaves_late_pairs_only_after_a_whole_loop(
+    script, reading, has_ended, is_saved
+):
+    reader = reading(script.acknowledged(MEASURE), auto_ack=False)
+    script.say(measured(OWN, 0, 2))
+    script.wait(SECOND)
+    assert len(next_block(reader)) == 2
+    if has_ended:
+        assert next_block(reader) is None
+    if is_saved:
+        reader.acknowledge(None)
+    script.session.close(script.now)
+    said = [line.through for line in script.sent() if isinstance(line, wire.Ack) and line.last]
+    assert said == [2] * (has_ended and is_saved)

@@ -6,6 +6,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.link.lead import admissions
 from entlink.model.limits import MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
 from entlink.node.service import crowding
+from entlink.wire import client_messages as wire
 from tests.support.backlogs import idle_reader
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import key, link, run_to_end
@@ -110,3 +111,27 @@ def test_all_clients_of_an_application_share_the_room_for_late_pairs(
     clients[-1].send("ack", order="a/app/4", through=10)
     cluster.run(0.01)
     assert asked() == [False, True, False, False, False]
+
+
+@pytest.mark.parametrize("how", ["closed", "crashed", "was followed"])
+def test_late_pairs_make_room_only_if_their_last_client_has_allowed_it(cluster, monkeypatch, how):
+    monkeypatch.setattr(crowding, "MAX_LATE_ORDERS", 1)
+    for number in "01":
+        client, name = RawClient(cluster, "a", "app", number), f"a/app/{number}"
+        placing = {"id": number, "receiver": "app", "submitted": cluster.loop.now}
+        client.send("order", peer="b", terms=terms(pairs=10, deadline_ms=500), **placing)
+        cluster.run(0.5)
+        client.send("verdict", order=name, peer="b", outcome="failed", reason="deadline")
+        client.send("ack", order=name, through=4, last=how != "crashed")
+        client.close()
+        cluster.run(0.1)
+        if how == "was followed":
+            heir = RawClient(cluster, "a", "app", f"heir{number}")
+            heir.send("resume", order=name, peer="b", through=4, claim=1)
+            cluster.run_until(lambda heir=heir: heir.of_type("measured_pairs"))
+            heir.close()
+    cluster.run(5)
+    found = [cluster.operator("b").ask(wire.LookUp, order=f"a/app/{n}") for n in "01"]
+    voids = [[(run.position, run.end) for run in each.void] for each in found]
+    assert voids == [[(4, 10)] * (how == "closed"), []]
+    assert len(cluster.nodes["a"].node.links.get("a:b").end.book.open) == 2 - (how == "closed")

@@ -2,6 +2,8 @@
 
 from operator import index
 
+from msgspec.structs import replace
+
 from entlink.client import events
 from entlink.client.blocks import Block
 from entlink.client.errors import InvalidRequest
@@ -23,6 +25,8 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     active_at: int = -NEVER
     """When the order last did something that the nodes may have more to say about."""
     unsaved: Unsaved = KEPT
+    read_to: int = NEVER
+    """Once the application's loop over the order has ended, how far it has read."""
     _keeps: bool = False  # The order is known to be for stored pairs.
     _hold_ns: int = 0
     _reports_gap: bool = False  # The application is told of positions that it is moved past.
@@ -81,6 +85,11 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
             self.stream.disown_unsaved()
             self._send_ack(acknowledged, now)
             self._report_losses(now)
+
+    def leave_late_pairs(self, now: int) -> None:
+        """A client that closes cannot be asked for room, so it gives its answer beforehand."""
+        if not self._keeps and self.stream.acknowledged >= self.read_to:
+            self._out.send(replace(self.last_ack(now), peer=self.peer, last=True))
 
     def take_plea_for_room(self) -> bool:
         """Whether the node has asked, since the last call, that the unsaved pairs be forfeited."""

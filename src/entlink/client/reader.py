@@ -38,9 +38,8 @@ class Reader(Generic[B]):
         self.order = order = live(order)
         self._auto_ack = auto_ack
         self._given = order.unread_from
-        self._finished = False
         self._late: list[Block] = []
-        order.context = self
+        order.context, order.read_to = self, NEVER
 
     @property
     def cursor(self) -> Cursor:
@@ -58,14 +57,15 @@ class Reader(Generic[B]):
         self._acknowledge_given()
         order = self.order
         if self._late:
-            self._given = self._late[0].end
+            self._given = order.read_to = self._late[0].end
             return cast(B, self._late.pop(0))
         while not order.has_blocks or (block := self.session.take(order, now_ns())) is None:
             if order.outcome:
-                self._finished = True
+                order.read_to = self._given
                 return None
             yield self.wait()
         self._given = block.end
+        order.read_to = max(order.read_to, block.end)
         return cast(B, block)
 
     def outcome(self) -> Steps[Outcome]:
@@ -84,9 +84,9 @@ class Reader(Generic[B]):
         They are given up if it needs the room, unless earlier pairs have yet to be saved.
         """
         order, is_crowded = self.order, self.order.take_plea_for_room()
-        while self._finished and (block := self.session.take(order, now_ns())) is not None:
+        while order.read_to < NEVER and (block := self.session.take(order, now_ns())) is not None:
             self._late.append(block)
-        is_left = self._finished and order.stream.acknowledged >= self._given
+        is_left = order.stream.acknowledged >= order.read_to
         if is_crowded and is_left and self.session.knows(order):
             self._late.clear()
             order.forfeit(now_ns())

@@ -370,6 +370,9 @@ class Session:
         self._shut(Reason.CANCELLED, now, detach=detach)
         if not detach:
             self.release(self._out.still_held(now), now)
+        for order in self._orders.known.values():
+            if order.more_may_follow or order.unrecorded:
+                order.leave_late_pairs(now)
         self._reports.close(now)
 
     def unrecorded(self, now: int) -> list[Unrecorded]:

@@ -177,7 +177,7 @@ class ServedLink(metaclass=Slotted):
         for order in end.readout.keep_house(end.hardware.device, now):
             end.changed(order, now)
         self.receiving.adopt_orphans(now)
-        ask_for_room(end.book, self.readers)
+        ask_for_room(end.book, self.readers, self.progress, now)
         self.holders.cancel_for_removed_applications(now)
         self.verdicts.keep_house(retention_ns, now)
         if self.lead:

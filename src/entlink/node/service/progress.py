@@ -41,6 +41,8 @@ class Progress:
         through, lost = statements.progress(end.link, order, ack, end.replica.safe_stamp)
         if ack.settled > (known := order.cursor.through):
             return order  # Old disks have lost runs that the client no longer lists.
+        if type(ack) is Ack and ack.last and through == ack.through:
+            order.given_up_by = connection.client
         if through <= known and not _makes_room(order, through, ack):
             return order
         for_good = False
@@ -66,6 +68,16 @@ class Progress:
             end.fence(order, now)  # The next grant waits until both applications have caught up.
         self._steps.acknowledged(order, now)
         return order
+
+    def give_up(self, order: LinkOrder, now: int) -> None:
+        """Report the unacknowledged pairs lost, if the order's last client has allowed that."""
+        end, record, start = self._end, order.record, order.cursor.through
+        if order.given_up_by == order.seat.client and record.verdict and end.replica.is_safe(order):
+            rest = statements.named(end.link, record, Lost(start, record.committed - start, "", ""))
+            lost = union(order.cursor.lost, [rest])[-1:]
+            losses.note_reported(end, order, order.seat.client, lost, is_unanswered=False)
+            acked = Acked(order.name, order.side, AckCursor(record.committed, lost))
+            self._steps.acknowledged(end.replica.publish(acked, Pace.URGENT) or order, now)
 
     def save_early(
         self, order: LinkOrder, connection: ClientConnection, ack: Ack | Resume, now: int

@@ -138,6 +138,8 @@ class Ack(_Request, omit_defaults=True):
     """If given, it counts only on that link, and `sync` can say that the node has no such link."""
     submitted: Count | None = None
     """As in `resume`. The order had no answer, so the application has had none of its pairs."""
+    last: bool = False
+    """The application has read the failed order to its end. The rest may be given up for room."""
 
 
 class Resume(_Request, omit_defaults=True):
