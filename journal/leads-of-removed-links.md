@@ -16,3 +16,4 @@ in both, so `failed` could be false. On a live link the station's count or its c
 neither. A wall clock is no proof. Saying `unconfirmed` sooner would take the answer from a holder that comes back.
 
 **Cost.** A file that is put back across a removal which this end never saw no longer cancels its orders. The other end's record does.
+Until the ends meet, this one has the same file and disk as if the link had never been removed, so it can do nothing else.

@@ -43,4 +43,16 @@ Those gaps came every 100 ms or so, which is when the generator gives asyncio it
   With no freeze at all, 1,500 refusals just before an order's timer made its outcome 17 to 24 ms late. It now handles 4 kB at a time, and that outcome comes 2.6 to 3.1 ms early.
 
 The second half of a handshake is one call of 3 to 4 ms, and the least margin is 3 ms. So it waits up to 0.1 s for a lull between the timers, as long as the last such call took.
-If none comes, an outcome can still be late by a part of that call. A thread for handshakes would avoid that, but was not built, as it must also work at a fork and at the program's exit.
+If none comes, an outcome can still be late by a part of that call.
+
+## A thread for handshakes did not mend that
+
+We tried one, on a loop with a timer due every millisecond and 500 handshakes by 50 tasks. These are three alternating runs on a shared machine, with the server on a core of its own.
+
+| The client's cores | Timers over 3 ms late, with the lull | With a thread |
+|---|---|---|
+| 2 | 0, 12 and 13 | 0, 0 and 0 |
+| 1 | 22, 30 and 18 | 200, 178 and 175 |
+
+The thread helps only while a second core is free. Otherwise it competes with the loop, and about eight times as many outcomes are late. So we kept the lull.
+The single outcome that the independent check once saw 0.91 ms late (seed 55102) has not been traced.

@@ -8,6 +8,9 @@
 
 **Fix.** It pauses twice as long. A node that is short of CPU still pauses 32 times as long, as its admitted orders come first. No design closes the window altogether.
 
+**Why the rest is a limit.** From the loss of one disk until an order has been copied, only the other disk has it. If that goes too, nothing has it, whether or not the node served meanwhile.
+Only the window's length is chosen. It is longer under load, because a copy at full speed would fail admitted orders.
+
 **What failed.** With no longer pause at all, 60,000 orders took 2.1 to 2.4 s in place of 3.7 to 4.0 s. That leaves the node no idle time, so we did not keep it.
 
 **Cost.** These are three alternating runs of `python -m benchmarks.emptied_hub DIR 8 100000`, on four cores of a quiet machine. Every order was fulfilled.
