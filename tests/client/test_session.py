@@ -193,6 +193,18 @@ def test_garbage_from_the_node_is_a_protocol_error(line):
         script.session.data_received(line + b"\n", script.now)
 
 
+@pytest.mark.parametrize(
+    "why", ["Object contains unknown field `opened`", "Invalid value 'choose' - at `$.type`"]
+)
+def test_a_node_that_does_not_know_a_later_request_runs_an_earlier_release(why):
+    script = Script()
+    script.acknowledged(KEEP)
+    line = f'{{"type":"error","code":"malformed","message":"cannot read the request: {why}"}}\n'
+    script.session.data_received(line.encode(), script.now)
+    with pytest.raises(ProtocolError, match="earlier release"):
+        script.session.ensure_open()
+
+
 def test_verdicts_for_a_dead_node_are_bounded(monkeypatch):
     monkeypatch.setattr(book, "MAX_UNRECORDED", 10)
     script = Script()

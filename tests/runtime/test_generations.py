@@ -2,6 +2,7 @@
 
 import random
 import shutil
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from entlink.runtime.config.export import export_host
 from entlink.runtime.config.keyring import as_written
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network, save_network
+from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts.node_settings import read_node_settings
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
@@ -253,3 +255,12 @@ def test_a_name_that_the_last_release_removed_inherits_nothing_after_the_upgrade
     layout.generations.unlink()
     changes.add_application(layout, "alice", ask=lambda _: {"a": 0})
     assert not inherits(start(layout), former)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 does not say what it has read")
+def test_a_node_of_the_last_release_gets_no_namesake_after_its_hosts_reload(layout):
+    changes.remove_application(layout, "alice")
+    reload_here(export(layout))
+    with suppress(NetworkError):
+        changes.add_application(layout, "alice", ask=dict.fromkeys)
+    assert start(export(layout)) is None

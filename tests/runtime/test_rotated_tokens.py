@@ -1,5 +1,6 @@
 """A connection outlasts a rotation only if its client has the new token."""
 
+import queue
 import shutil
 import threading
 from contextlib import closing
@@ -36,3 +37,18 @@ def test_a_client_with_the_rewritten_credential_stays_connected(tmp_path, worker
             assert bob.open_orders() == []
             assert "Disconnected" not in [type(event).__name__ for event in events]
             assert was_dropped.wait(PATIENCE_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its certificate has been retired")
+def test_a_tls_connection_outlasts_two_rotations(tmp_path):
+    layout, events = create_network(tmp_path, CHAIN, {"b": ["bob"]}, tls=True), queue.Queue()
+    path = layout.credential("b", "bob")
+    with Supervisor(layout) as supervisor:
+        supervisor.wait_ready()
+        with Client(path, timeout_s=PATIENCE_S, on_event=events.put) as bob:
+            for phase in ("prepare", "switch", "retire") * 2:
+                assert command(layout, "rotate", phase) == command(layout, "reload") == 0
+                assert bob.links() and bob.links()
+            with pytest.raises(queue.Empty):
+                while True:
+                    assert type(events.get(timeout=PATIENCE_S)).__name__ != "Disconnected"

@@ -14,6 +14,7 @@ from tests.client.test_programs import without_processors
 from tests.runtime.test_setup import APPS
 from tests.support.cluster import CHAIN
 from tests.support.commands import command
+from tests.support.open_bugs import fails_if
 
 
 @pytest.mark.parametrize("is_exported", [False, True])
@@ -27,11 +28,12 @@ def test_the_next_export_undoes_nothing_that_an_upgrade_did(tmp_path, is_exporte
     assert load_network(again).processors == load_network(running).processors
 
 
-def test_a_folder_that_may_be_an_unmarked_export_gets_no_id_of_its_own(tmp_path):
+@fails_if("lacks_host", "an export of 0.2.0 then looks just like the first folder")
+def test_a_folder_that_may_be_an_unmarked_export_gets_no_id_of_its_own(tmp_path, lacks_host):
     layout = create_network(tmp_path, CHAIN, APPS)
     without_processors(layout)
     save_network(layout, old := replace(load_network(layout), id=""))
-    up._add_processors(layout, old, "127.0.0.1")
+    up._add_processors(layout, old, None if lacks_host else "127.0.0.1")
     assert load_network(layout) == old
 
 

@@ -134,8 +134,9 @@ def error_for(error: Error) -> EntlinkError:
 
 
 def other_release(answer: Error, node: str) -> ProtocolError | None:
-    """The exception for a node whose answer to `hello` shows that it lacks one of its fields."""
-    if answer.code != "malformed" or "unknown field" not in answer.message:
+    """The exception for a node that does not know a request's type, or one of its fields."""
+    is_unknown = "unknown field" in answer.message or answer.message.endswith("at `$.type`")
+    if answer.code != "malformed" or not is_unknown:
         return None
     return ProtocolError(
         f"node {node} runs an earlier release of entlink than this client: "

@@ -458,7 +458,7 @@ class Session:
     def _receive_error(self, error: wire.Error, now: int) -> None:
         if error.code in ("denied", "version"):
             self._reject(error_for(error), now)
-        elif not self.connected and (mismatch := other_release(error, self.credential.node)):
+        elif mismatch := other_release(error, self.credential.node):
             self._reject(mismatch, now)
         else:
             self.complaint = error.message
