@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from entlink.client import events
 from entlink.client.blocks import StoredBlock, StoredPair
+from entlink.client.calls.given_up import GivenUpQubits
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
 from entlink.client.errors import ClientClosed, InvalidRequest
@@ -43,8 +44,7 @@ class BaseClient(ABC):
         """By its pairs, each received set that the application takes to count."""
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
-        self._qubits_in_doubt: dict[int, set[str]] = {}
-        """By an unanswered program's `ref`, the qubits of earlier ones that were given up."""
+        self._given_up = GivenUpQubits()
         self._waiters: dict[object, list[Callable[[], object]]] = {}
         """By subject, what wakes each call that waits for news of it."""
 
@@ -130,6 +130,8 @@ class BaseClient(ABC):
         elif type(event) is events.Answered and event.ref in self._answers:
             self._answers[event.ref] = event.answer
             self._wake(event.ref)
+        elif type(event) is events.Answered and event.ref in self._given_up.releases:
+            self._given_up.answered(self.session, event.ref, event.answer, now_ns())
         elif type(event) is events.Rejected:
             self._wake_all()
         if self._on_event:

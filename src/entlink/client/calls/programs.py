@@ -2,7 +2,6 @@
 
 import secrets
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Any, Generic, Self
 
 from entlink.client.blocks import StoredPair
@@ -11,9 +10,9 @@ from entlink.client.calls.qubits import held_pairs
 from entlink.client.calls.waiting import answer_to
 from entlink.client.errors import (
     Denied,
-    EntlinkError,
     InvalidRequest,
     NodeBusy,
+    NodeUnreachable,
     OverLimit,
     QubitGone,
 )
@@ -152,18 +151,22 @@ class BaseProgram(Generic[T]):
         client, listed = self._client, self._operations
         if len(listed) > MAX_OPERATIONS:  # It might not even fit in a line.
             raise OverLimit(f"a program has at most {MAX_OPERATIONS} operations", "operations")
+        names = {qubit.name for qubit in self._handles}
+        in_doubt = client._given_up.among(names)
+        in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
         ref = client.session.ask(wire.RunProgram, now_ns(), operations=listed)
-        in_doubt = {qubit.name for qubit in self._handles if qubit._is_in_doubt}
-        client._qubits_in_doubt[ref] = in_doubt
+        client._given_up.by_program[ref] = in_doubt
         try:
             answer = yield from answer_to(client, ref, wire.ProgramResults)
-        except (InvalidRequest, NodeBusy, Denied):
-            raise
-        except BaseException:
-            self._give_up({qubit.name for qubit in self._handles}, ref)
+        except BaseException as error:
+            is_rejection = error is client.session.rejection
+            if is_rejection or not isinstance(error, InvalidRequest | NodeBusy | Denied):
+                self._give_up(names, ref)
+            if is_rejection:  # `Denied` would say that nothing was done.
+                raise NodeUnreachable(f"the node hung up before it answered: {error}") from error
             raise
         finally:
-            del client._qubits_in_doubt[ref]
+            del client._given_up.by_program[ref]
         gone: dict[str, None] = {}
         for place, (operation, answered) in enumerate(zip(listed, answer.results, strict=True)):
             if is_spoilt := not in_doubt.isdisjoint(qubits_of(operation)):
@@ -184,12 +187,10 @@ class BaseProgram(Generic[T]):
         """Nobody knows what was done to these qubits, so they are gone from this program on."""
         for qubit in self._handles:
             qubit._is_in_doubt |= qubit.name in names
-        for later, in_doubt in self._client._qubits_in_doubt.items():
-            if later > ref:
-                in_doubt |= names
-        releases = [operations.ReleaseQubit(name) for name in sorted(names)[:MAX_OPERATIONS]]
-        with suppress(EntlinkError):
-            self._client.session.ask(wire.RunProgram, now_ns(), operations=releases)
+        session, now = self._client.session, now_ns()
+        self._client._given_up.add(session, names, ref, now)
+        moved = (each.qubit for each in self._operations if type(each) is operations.MoveQubit)
+        session.release([pair for pair in moved if pair in names], now)
 
 
 class Program(BaseProgram[None]):

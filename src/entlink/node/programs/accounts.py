@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from itertools import chain
 
 from entlink.link.hardware.repeats import ForgottenRefs, RememberedRequest, Repeats
-from entlink.wire.program_messages import MoveQubit, NewQubit, Operation, qubits_of
+from entlink.wire.program_messages import MoveQubit, NewQubit, Operation, ReleaseQubit, qubits_of
 
 
 @dataclass(slots=True, eq=False)
@@ -34,6 +34,7 @@ class ProgramRun:
     allocates: bool = field(init=False)
     brings_in: bool = field(init=False)
     """It allocates or moves, and so may need room."""
+    only_releases: bool = field(init=False)
     is_in_doubt: bool = False
     """It may have been done before, and so its qubits are to be gone."""
     held_elsewhere: dict[int, set[str] | None] = field(default_factory=dict)
@@ -44,6 +45,8 @@ class ProgramRun:
     """So many qubits are set aside for it."""
     is_being_checked: bool = False
     """The processor has yet to say whether it fits, and none of it has been done."""
+    has_moved: bool = False
+    """Halves may have left their links for it, so it can no longer be refused."""
     moved_at: int = 0
     moving_on: set[str] = field(default_factory=set)
     """These links have yet to answer."""
@@ -56,6 +59,7 @@ class ProgramRun:
         kinds = {*map(type, self.operations)}
         self.allocates = NewQubit in kinds
         self.brings_in = self.allocates or MoveQubit in kinds
+        self.only_releases = kinds == {ReleaseQubit}
 
     @property
     def slots(self) -> dict[str, int]:
@@ -73,6 +77,8 @@ class Account:
     """These are of programs that allocate, whose repeat could bring back a qubit that is gone."""
     generation: int = 0
     """That of the application which last ran a program under this name."""
+    has_namesake: bool = False
+    """Its qubits and programs are still those of an earlier generation."""
     asked_at: int = 0
     paid_until: int = 0
     """Programs are paid for with time that passes."""
@@ -87,9 +93,11 @@ class Account:
 
     def may_have_done(self, program: ProgramRun) -> bool:
         """Returns whether it could be the repeat of a program that is no longer remembered."""
+        return any(program.ref in refs.get(program.client, ()) for refs in self.notes_on(program))
+
+    def notes_on(self, program: ProgramRun) -> list[ForgottenRefs]:
         notes = [self.qubits[name].forgotten_refs for name in program.names if name in self.qubits]
-        notes += [self.forgotten_refs] * program.allocates
-        return any(program.ref in refs.get(program.client, ()) for refs in notes)
+        return notes + [self.forgotten_refs] * program.allocates
 
     def idle_qubits(self) -> dict[str, ProcessorQubit]:
         """Those that no program names, least recently used first."""

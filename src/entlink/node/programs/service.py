@@ -31,6 +31,8 @@ from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees
 MAX_WAITING = 128
 MAX_STARTED = 16
 """Both count the programs of one application."""
+MAX_WAITING_WITH_RELEASES = 4 * MAX_WAITING
+"""A client follows each program that it gives up with a release, which must find room."""
 MAX_NOTED_CLIENTS = 4096
 MOVE_WITHIN_NS = SECOND
 """A half whose device has not answered by then is gone."""
@@ -71,10 +73,7 @@ class Programs:
             return
         app, asker, ref = connection.app, connection.client, request.ref
         account, operations = self._accounts[app], request.operations
-        if not self._clear_for(app, now):
-            why = "a removed application of this name still has programs"
-            connection.send(client.Error("busy", why, ref))
-            return
+        self._clear_for(app, now)
         asked = RememberedRequest(hash(msgpack.encode(operations)), now, connection.send)
         if account.repeats.answer_if_repeat(asker, ref, asked):
             return
@@ -85,12 +84,16 @@ class Programs:
         if len(noted := account.forgotten_refs) > MAX_NOTED_CLIENTS:
             del noted[next(iter(noted))]
         account.waiting.append(program)
+        most_waiting = MAX_WAITING_WITH_RELEASES if program.only_releases else MAX_WAITING
         if self._processor.config is None:
             why = "this node has no processor: its operator can run `entlink processor add`"
             self._refuse(program, client.Error("invalid", why, ref), now)
+        elif account.has_namesake:
+            why = "a removed application of this name still has programs"
+            self._refuse(program, client.Error("busy", why, ref), now)
         elif is_stalled:
             self._refuse(program, client.Error("busy", _STALLED, ref), now)
-        elif len(account.waiting) > MAX_WAITING:
+        elif len(account.waiting) > most_waiting:
             why = "this application has too many programs"
             self._refuse(program, client.Error("busy", why, ref), now)
         else:
@@ -104,15 +107,16 @@ class Programs:
             if account.asked_at < since and not account.is_in_use:
                 del self._accounts[app]
 
-    def _clear_for(self, app: str, now: int) -> bool:
-        """Free the qubits of a removed namesake. Returns whether nothing of it is left."""
+    def _clear_for(self, app: str, now: int) -> None:
+        """Forget the answers of a removed namesake, and free its qubits."""
         account = self._accounts[app]
         generation = self._clients.config.applications[app].first_generation
         if account.generation != generation:
+            account.generation, account.has_namesake = generation, True
+            account.repeats, account.forgotten_refs = Repeats(), {}
+        if account.has_namesake:
             self._reclaim(app, account.idle_qubits(), now)
-            if not (account.waiting or account.started):
-                account.generation, account.repeats = generation, Repeats()
-        return account.generation == generation
+            account.has_namesake = account.is_in_use
 
     def _review(self, now: int) -> None:
         """A run has begun or ended, or some time has passed."""
@@ -172,6 +176,8 @@ class Programs:
     def _refuse_overdue(self, account: Account, patience_ns: int, now: int) -> None:
         why = "earlier programs have yet to end" if self._processor.ready else _SILENT
         for program in [each for each in account.waiting if now - each.asked.at >= patience_ns]:
+            if program.only_releases and self._processor.ready:
+                continue
             is_stalled = None in program.held_elsewhere.values()
             self._refuse(
                 program, client.Error("busy", _STALLED if is_stalled else why, program.ref), now
@@ -277,7 +283,9 @@ class Programs:
         if program.is_in_doubt:
             self._lose_qubits(program, now)
         else:
-            self._accounts[program.app].waiting.remove(program)
+            account = self._accounts[program.app]
+            account.waiting.remove(program)
+            program.asked.notes = account.notes_on(program)
             program.asked.finish(error)
 
     def _lose_qubits(self, program: ProgramRun, now: int) -> None:
@@ -320,7 +328,7 @@ class Programs:
             self._move(program, self._moves_of(program, unmoved), ready.run, now)
 
     def _move(self, program: ProgramRun, moves: _Moves, run: int, now: int) -> None:
-        program.moved_at = now
+        program.moved_at, program.has_moved = now, bool(moves)
         self._reclaim(program.app, self._to_displace(program), now)
         for link, halves in moves.items():
             for half in halves:
@@ -354,7 +362,10 @@ class Programs:
         for pair in program.parcels:
             if next(results) is not None:
                 account.qubits[pair] = program.qubits[pair]
-        if executed.passed:
+        if executed.passed and program.has_moved:  # The node has outstayed its check.
+            self._reclaim(program.app, [n for n in program.names if n in account.qubits], now)
+            self._finish(program, [None] * len(program.operations), now)
+        elif executed.passed:
             self._withdraw(program, _over_state_limit(executed.passed, ready, program.ref), now)
         else:
             answers: list[Result] = []

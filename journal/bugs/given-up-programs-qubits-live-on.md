@@ -1,0 +1,15 @@
+# The qubits of a program that was given up lived on
+
+**Found by.** Two independent tests, of the clients and of the core, on real processes.
+
+**How it showed.** About 100 programs timed out or were cancelled together. The application repeated `move` and `x`, and got no error. The X had been done twice, so its bits were wrong.
+
+**Cause.** The client marked only the handles that the program had, and sent one release whose answer it never read. Those releases doubled the queue, so the node refused the later ones.
+
+**Fix.** The client keeps the names until a release of them has been done, and repeats a refused one. They count as gone in its programs meanwhile. It also releases the halves that the program was to move. That alone would not help an application that closes its client and tries again with another. So the node gives releases four times the room, and never refuses one for having waited.
+
+A node that never refuses a release was the first idea. It would need a queue without a bound. A client that ends while it is cut off cannot tell its node anything, so its qubits stay until `hold_s`.
+
+The same reading found two more mistakes. A credential that was withdrawn during a program raised `Denied`, which says that nothing was done, and now raises `NodeUnreachable`. And the releases were dropped if 1,024 calls were waiting.
+
+**Test.** tests/virtual/test_random_programs.py runs the library's programs on the virtual cluster, and compares each answer with a density matrix of its own. It fails without the fix.
