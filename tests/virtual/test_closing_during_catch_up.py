@@ -3,6 +3,7 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.model.time import MS, SECOND
 from entlink.node.api import parking
 from entlink.wire import client_messages as wire
 from tests.support.disks import ENDS
@@ -147,3 +148,42 @@ def test_what_is_meant_for_a_namesake_is_not_saved(kind):
     case.holder.send(kind, through=50, opened=1, **about)
     case.hang_up()
     assert case.status().acknowledged[0] == 0
+
+
+class Behind(RawClient):
+    @staticmethod
+    def now(cluster):
+        return cluster.loop.now - 700 * SECOND
+
+    def line(self, kind, **fields):
+        return super().line(kind, now=self.now(self.cluster), **fields)
+
+
+@ENDS
+def test_a_resume_from_the_log_does_not_move_the_deadline(requester, receiver):
+    cluster, name = Cluster([link()], seed=1), f"{requester}/app/k"
+    cluster.run(701)
+    placing = {"id": "k", "peer": receiver, "receiver": "app", "submitted": Behind.now(cluster)}
+    ordered = terms(pairs=1000, deadline_ms=600_000)
+    Behind(cluster, requester, "app").send("order", terms=ordered, **placing)
+    cluster.run(1)
+    opened = cluster.operator(requester).ask(wire.LookUp, order=name).opened
+    cluster.inject("pause_station", "a:b", for_s=30)
+    cluster.inject("pause", receiver, for_s=3)
+    cluster.inject("kill", requester, for_s=0.1)
+    cluster.run(0.5)
+    holder = Behind(cluster, requester, "app")
+    deadline = placing["submitted"] + 600 * SECOND
+    holder.send("resume", order=name, peer=receiver, through=0, opened=opened, deadline=deadline)
+    cluster.run(0.1)
+    holder.close()
+    cluster.run(0.5)
+    cluster.inject("kill", requester, for_s=0.1)
+    cluster.run(5)
+    heir = RawClient(cluster, requester, "app", "heir")
+    heir.answer_pings()
+    heir.send("resume", order=name, peer=receiver, through=0, take_over=True, claim=1)
+    asked_at = Behind.now(cluster)
+    cluster.run_until(lambda: heir.of_type("status"))
+    remaining_ns = heir.of_type("status")[0]["remaining_ms"] * MS
+    assert remaining_ns == pytest.approx(deadline - asked_at, abs=10 * SECOND)
