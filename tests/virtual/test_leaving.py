@@ -143,3 +143,18 @@ def test_a_node_returns_if_its_former_disk_has_the_removed_link_too(network):
     network.incarnations["b"] = 1
     del network.links["a:b"], network.links["a:c"], network.nodes["a"]
     assert returns.Returns(None, "")._may_leave(network, with_waiting_link(cluster, "b"))
+
+
+@either_end
+@pytest.mark.parametrize("is_move", [False, True])
+def test_a_planned_stop_lets_a_short_measured_order_finish(node, peer, is_move):
+    cluster = Cluster([link()])
+    order = cluster.app(peer).order(node, key(300, 3000))
+    cluster.run_until(lambda: order.chance)
+    cluster.operator(node).ask(wire.Drain, pause=is_move)
+    cluster.run(0.5)
+    waited_for = leaving.obstacles(cluster.inspect(node), is_move=is_move)
+    assert f"1 orders to finish on the link to {peer}" in waited_for
+    cluster.run(2)
+    assert order.is_over and order.outcome.fulfilled
+    assert not leaving.obstacles(cluster.inspect(node), is_move=is_move)

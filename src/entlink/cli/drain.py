@@ -1,4 +1,4 @@
-"""Make a node or a link refuse new orders, and wait until it has no stored order open.
+"""Make a node or a link refuse new orders, and wait until it has only orders that can wait.
 
 entlink drain n0007
 entlink drain n0007:n0012

@@ -27,7 +27,7 @@ def obstacles(report: Report, *, is_move: bool) -> list[str]:
         for link in report.links
         for count, what in (
             (link.held_qubits - link.standing_qubits, "qubits held"),
-            (link.stored_orders, "stored orders"),
+            (link.stored_orders, "orders to finish"),
             (link.far_qubits, "qubits held at the other end"),
         )
         if count != 0

@@ -43,7 +43,7 @@ class Lead(metaclass=Slotted):
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._reservations = self._admissions.reservations
         self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
-        self._is_drained = self._is_moving = False
+        self._is_paused = False
         self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
@@ -244,9 +244,7 @@ class Lead(metaclass=Slotted):
             reservations.pace(order, job, attended, now)
             is_announced = order.side == records.REQUESTER or order.far.is_announced
             if record.opened <= end.replica.safe_stamp and record.receiver_bases and is_announced:
-                waits = self._is_moving or (
-                    self._is_drained and waits_in_drain(record.ticket.terms)
-                )
+                waits = self._is_paused and waits_in_drain(record.ticket.terms)
                 self._streams.update(order, job, now, attended=attended and not waits)
                 reservations.streams(job, now)
             return
@@ -379,14 +377,14 @@ class Lead(metaclass=Slotted):
         self._follow_pauses(now)
 
     def _follow_pauses(self, now: int) -> None:
-        """Long measured orders wait while the link is drained, and all do while an end moves.
+        """Long measured orders wait while the link is drained, or an end moves.
 
         That end must be left with no outcomes that only its disk has.
         """
         end = self._end
-        pauses = end.drain.refuses, end.host.pauses or self._epochs.follower.pauses
-        if pauses != (self._is_drained, self._is_moving):
-            self._is_drained, self._is_moving = pauses
+        pauses = end.drain.refuses or end.host.pauses or self._epochs.follower.pauses
+        if pauses != self._is_paused:
+            self._is_paused = pauses
             for order in list(self._end.book.open.values()):
                 self.advance(order, now)
 

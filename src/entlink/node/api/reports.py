@@ -1,6 +1,7 @@
 """A node's account of its links, for applications and operators."""
 
 from entlink.link import troubles
+from entlink.link.drain import waits_in_drain
 from entlink.link.hardware.qubits import hold_ns_of
 from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
@@ -78,7 +79,7 @@ def probe_quiet_hardware(link: ServedLink, now: int) -> bool:
 def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     end = link.end
     running = [order for order in end.book.open.values() if not order.record.ended]
-    stored = _stored_orders(link, now)
+    to_finish = _orders_to_finish(link, now)
     rejected = sum(channel.rejected for channel in end.channels)
     channels = {"peer": end.peer, "station": end.hardware.station, "device": end.hardware.device}
     mismatches = {name: channel.mismatch(now) for name, channel in channels.items()}
@@ -92,7 +93,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         dict(link.tally.waits.buckets),
         link.tally.waits.sum_ms,
         held_qubits=len(end.qubits.by_pair),
-        stored_orders=len(stored),
+        stored_orders=len(to_finish),
         standing_qubits=sum(hold.recurs for hold in end.qubits.by_pair.values()),
         measured=link.lead.measurements if link.lead else None,
         station_run=link.lead.station_run % 2**48 if link.lead else 0,  # exact in any JSON
@@ -122,8 +123,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     if link.replaced_heard_at is not None:
         report.replaced_heard_s = (now - link.replaced_heard_at) / SECOND
     is_draining = end.host.draining or end.drain.is_on
-    if is_draining and stored:
-        end.far_holds.expect_more(max(map(hold_ns_of, stored.values())), now)
+    if is_draining and (stored := [t for t in to_finish.values() if t.mode == "keep"]):
+        end.far_holds.expect_more(max(map(hold_ns_of, stored)), now)
     elif is_draining:
         report.far_qubits, report.far_standing_qubits = end.far_holds.count(now)
     for (app, outcome, reason, cause), series in link.tally.setbacks.items():
@@ -157,7 +158,7 @@ def _unsaved_outcomes(link: ServedLink, order: LinkOrder) -> int:
     )
 
 
-def _stored_orders(link: ServedLink, now: int) -> dict[str, Terms]:
+def _orders_to_finish(link: ServedLink, now: int) -> dict[str, Terms]:
     """Only a lead ends an order, so without it one stays open long after it has failed."""
     tickets = [
         order.record.ticket
@@ -166,4 +167,4 @@ def _stored_orders(link: ServedLink, now: int) -> dict[str, Terms]:
     ]
     asked = link.placing.asked.values()
     tickets += [each.request.ticket for each in asked if each.connection and each.ref is None]
-    return {ticket.name: ticket.terms for ticket in tickets if not ticket.terms.is_resumable}
+    return {ticket.name: ticket.terms for ticket in tickets if not waits_in_drain(ticket.terms)}
