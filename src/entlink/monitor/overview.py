@@ -339,6 +339,8 @@ def _why_down(ends: Mapping[str, LinkReport]) -> str:
     for report in ends.values():
         if report.trouble is Reason.DISK_TROUBLE:
             return f"{report.peer}'s disk is full, failing or too slow"
+    if any(report.is_too_slow for report in ends.values()):
+        return "its messages or its ends' disks are too slow to admit an order within a second"
     for part, words in _PARTS.items():
         if nodes := [node for node, report in ends.items() if part in report.unreached]:
             return f"{' and '.join(nodes)} cannot reach {words}"

@@ -35,6 +35,10 @@ class Disks:
             return False
         return any(d.is_failing or d.sync_ns >= ANSWER_PATIENCE_NS for d in self._known(now))
 
+    def slowest_sync_ns(self, now: int) -> int:
+        """It is 0 if neither disk is slow enough to delay an answer."""
+        return max(disk.sync_ns for disk in self._known(now))
+
     def cause_of_delay(self, now: int) -> Cause | None:
         """`Cause.DISK` if a disk can explain why an order was not safe in time."""
         is_sound = all(disk == SOUND_DISK for disk in self._known(now))

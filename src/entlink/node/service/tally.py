@@ -19,6 +19,7 @@ _REMEMBERED_AS_LISTED = 256
 """So many refusals that reports have shown are kept too, as an operator may ask much later."""
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
+_LATE_IN_A_ROW = 3
 
 _BAD_LUCK = Reason.DEADLINE, Reason.HOPELESS, Reason.UNMATCHED
 
@@ -61,6 +62,12 @@ class Tally:
         self._listed: Recent[str, Refusal] = Recent(_REMEMBERED_AS_LISTED)
         self.waits, self._node_waits = WaitHistogram(), node_waits
         self._overloaded_at = -NEVER
+        self._acknowledged_when_late: tuple[int, ...] = ()
+
+    @property
+    def answers_late(self) -> bool:
+        """Whether several orders have had no answer in time since the last that was admitted."""
+        return self._acknowledged_when_late == (self.counters["acknowledged"],) * _LATE_IN_A_ROW
 
     def is_overloaded(self, now: int) -> bool:
         return now - self._overloaded_at < SECOND
@@ -94,6 +101,9 @@ class Tally:
             answer.needs_verdict = is_given_up
         connection.send(answer)
         self.answered(quote, now)
+        if is_given_up:
+            counts = *self._acknowledged_when_late, self.counters["acknowledged"]
+            self._acknowledged_when_late = counts[-_LATE_IN_A_ROW:]
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
         kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
         refused_at = connection.clock.at_least(now + US)

@@ -115,6 +115,8 @@ class LinkReport(Struct):
     """The peer's incarnation, if that answers and has all the orders and usage of this end."""
     ended_outcomes: int = 0
     """Of `unsaved_outcomes`, those of orders that have ended."""
+    is_too_slow: bool = False
+    """The round trip to the peer and the syncs take longer than an order waits for its answer."""
 
 
 class Report(BaseEvent):

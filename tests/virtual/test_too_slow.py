@@ -1,0 +1,37 @@
+"""A slow link says that it serves only if it admits orders."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.monitor.overview import SERVING, assess
+from tests.monitor.test_overview import PAIR
+from tests.support.virtual import key, link
+
+
+def shown(cluster):
+    return assess(PAIR, {node: cluster.inspect(node) for node in "ab"}).links[0]
+
+
+@pytest.mark.parametrize("ends", ["ab", "ba"])
+@pytest.mark.parametrize(
+    ("delay_ms", "sync_ms", "admits"),
+    [(400, 0, True), (100, 300, True), (700, 0, False), (2000, 0, False), (200, 400, False)],
+)
+def test_a_slow_link_admits_easy_orders_or_is_down_until_it_is_quick(
+    ends, delay_ms, sync_ms, admits
+):
+    cluster, orders, views = Cluster([link()], seed=1), [], []
+    cluster.inject("delay", "a:b", 60, delay_ms)
+    for node in "ab" if sync_ms else "":
+        cluster.inject("disk_slow", node, 60, sync_ms)
+    for _ in range(25):
+        terms = replace(key(1, 3_600_000), confidence=0.01)
+        orders.append(cluster.app(ends[0]).order(ends[1], terms))
+        cluster.run(1)
+        views.append(shown(cluster))
+    assert any(order.chance for order in orders[15:]) == admits
+    assert {view.state in SERVING for view in views[15:]} == {admits}
+    assert admits or any("too slow" in view.why for view in views[15:])
+    cluster.run(45)
+    assert shown(cluster).state in SERVING
