@@ -353,9 +353,6 @@ def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
     return left
 
 
-# If it is added again, it serves.
-
-
 def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}

@@ -10,11 +10,7 @@ from entlink.model.config import is_drained
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.runtime import setup
-from entlink.runtime.config import (
-    addresses,
-    placement,
-    standbys,
-)
+from entlink.runtime.config import addresses, placement, standbys
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.network import (
     DEFAULT_DRIVER,
@@ -71,7 +67,7 @@ def move(network: Network, part: str, host: str) -> None:
 def remove_link(network: Network, link: str) -> None:
     remove_unused(network, network.links.pop(link))
     network.removals[link] = network.removals.get(link, 0) + 1
-    count_drain(network, link, False)
+    count_drain(network, link, False)  # If it is added again, it serves.
 
 
 def count_drain(network: Network, link: str, draining: bool, at_least: int = 0) -> int:
