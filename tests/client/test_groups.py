@@ -104,34 +104,41 @@ def test_a_sensor_that_trusts_a_void_set_is_told_by_its_next_call(clients, way):
         sensor.receive_group(timeout_s=0.2)
 
 
-@pytest.mark.xfail(reason="only a next call tells", raises=pytest.fail.Exception, strict=True)
-def test_a_sensor_that_trusts_its_last_set_is_told_that_it_is_void(clients):
-    hub, (_, sensor) = clients
-    with ThreadPoolExecutor() as pool, pytest.raises(entlink.GroupFailed):
+@pytest.mark.parametrize("way", ["measures", "computes"])
+def test_a_sensor_that_trusts_its_last_set_gets_no_result_of_a_void_one(clients, way):
+    hub, (sensor, _) = clients
+    with ThreadPoolExecutor() as pool:
         ordering = pool.submit(failed_group, hub)
-        sensor.measure(sensor.receive_group(timeout_s=PATIENCE_S).blocks[0])
+        (block,) = sensor.receive_group(timeout_s=PATIENCE_S).blocks
+        if way == "measures":
+            bits = sensor.measure(block)
+        else:
+            with pytest.raises(entlink.QubitGone), sensor.program() as program:
+                bits = program.measure(*map(program.move, block))
         ordering.result()
-        sensor.close()
+    assert bits == [None] * 4
 
 
-@pytest.mark.xfail(reason="each awaits the other's call", raises=entlink.GroupFailed, strict=True)
 def test_sensors_that_await_each_outcome_serve_two_groups_at_once(clients, monkeypatch):
-    (hub, sensors), first = clients, {}
+    (hub, sensors), first = clients, set()
 
     def next_chosen(original, inbox):
-        """The two choices reach the sensors in opposite orders."""
-        for leg in [leg for leg in inbox if leg.has_chosen_set and inbox not in first.values()]:
-            if first.setdefault(group_of(leg.name), inbox) is inbox:
+        """The two choices reach the sensors together, and in opposite orders."""
+        if inbox not in first:
+            if len(chosen := [leg for leg in inbox if leg.has_chosen_set]) < 2:
+                return None
+            for leg in sorted(chosen, key=lambda leg: group_of(leg.name), reverse=bool(first)):
                 inbox.remove(leg)
-                return leg
-        return original(inbox) if inbox in first.values() else None
+                inbox.add(leg, None)
+            first.add(inbox)
+        return original(inbox)
 
     def sense(sensor):
         sensor.group_outcome(sensor.receive_group(timeout_s=PATIENCE_S))
-        sensor.receive_group(timeout_s=0.3)
+        sensor.receive_group(timeout_s=1)
 
     wrap(monkeypatch, groups, "next_chosen", next_chosen)
-    order = partial(hub.create_group, RECEIVERS, **TERMS | {"pairs": 1, "hold_ms": 20})
+    order = partial(hub.create_group, RECEIVERS, **TERMS | {"pairs": 1, "hold_ms": 1000})
     with ThreadPoolExecutor(4) as pool:
         for sensor in sensors:
             pool.submit(sense, sensor)

@@ -22,6 +22,8 @@ class Leg(LiveOrder, eq=False):
     """The set, once the application has taken it."""
     is_chosen: bool = False
     """Whether the holder has chosen the round, as far as this client knows."""
+    is_early: bool = False
+    """Whether the holder has chosen the round, and has not yet given this receiver its turn."""
     is_complete: bool = False
     """Whether the holder knows that the receiving application has the set."""
     _has_had_set: bool = False
@@ -38,10 +40,16 @@ class Leg(LiveOrder, eq=False):
         """Whether the nodes have sent the set again. It lasts until `stream.expires_at`."""
         return bool(self.waiting_set and self.waiting_set.chosen)
 
-    def choose(self, now: int, *, came_last: bool) -> None:
+    def choose(self, now: int, *, came_last: bool, is_early: bool) -> None:
         """The holder has a set waiting on every link of the round."""
         self.is_chosen, self.stream.expires_at = True, now + HANDOVER_LIMIT_NS
-        self._out.send(wire.Choose(self.name, self.peer, came_last, now=now))
+        self.is_early = is_early
+        self._out.send(wire.Choose(self.name, self.peer, came_last, is_early, now=now))
+
+    def give_turn(self, now: int) -> None:
+        """Every receiver before this one has its set."""
+        self.is_early = False
+        self._out.send(wire.Choose(self.name, self.peer, now=now))
 
     def count(self, now: int) -> None:
         """Every application has its sets of the round."""
@@ -79,7 +87,7 @@ class Leg(LiveOrder, eq=False):
 
     def _has_waited_for_other_legs(self, reason: Reason | None) -> bool:
         if self.is_chosen:
-            was_ready = self.is_complete and self._has_had_chosen_set
+            was_ready = (self.is_complete or self.is_early) and self._has_had_chosen_set
             return was_ready and reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         return self.holding and self._has_had_set and reason is Reason.DEADLINE
 

@@ -128,6 +128,8 @@ class Chosen(Struct, frozen=True, array_like=True, tag=83):
 
     name: str
     limit: int
+    is_early: bool
+    """It is not yet the receiver's turn. Another `Chosen` follows when it is."""
 
 
 class Strain(Struct, frozen=True, array_like=True, tag=36):

@@ -62,9 +62,9 @@ def receive_group(
 ) -> Steps[Group]:
     """This end's set of the next round that a hub chooses. Other rounds' sets are given up.
 
-    The round can still fail, which `group_outcome` tells. Unless the set is `provisional`, a later
-    call raises `GroupFailed` if the application has missed that. Raises `NoOrder` after
-    `timeout_s`. From the first call on, `receive` passes over groups' legs.
+    The round can still fail, which `group_outcome` tells. Unless the set is `provisional`, its
+    results wait for that outcome. A void set's are None, and a later call raises `GroupFailed`.
+    Raises `NoOrder` after `timeout_s`. From the first call on, `receive` passes over groups' legs.
     """
     session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     client._receives_groups = True

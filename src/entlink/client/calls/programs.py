@@ -7,6 +7,7 @@ from typing import Any, Generic, Self
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.qubits import held_pairs
+from entlink.client.calls.rounds import void_among
 from entlink.client.calls.waiting import answer_to
 from entlink.client.errors import (
     Denied,
@@ -156,8 +157,10 @@ class BaseProgram(Generic[T]):
         in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
         ref = client.session.ask(wire.RunProgram, now_ns(), operations=listed)
         client._given_up.by_program[ref] = in_doubt
+        trusted = dict(client._trusted_legs)
         try:
             answer = yield from answer_to(client, ref, wire.ProgramResults)
+            in_doubt.update((yield from void_among(client, trusted, names)))
         except BaseException as error:
             is_rejection = error is client.session.rejection
             if is_rejection or not isinstance(error, InvalidRequest | NodeBusy | Denied):

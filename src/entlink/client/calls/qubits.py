@@ -7,6 +7,7 @@ from itertools import count, takewhile
 
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient, Pairs
+from entlink.client.calls.rounds import void_among
 from entlink.client.calls.waiting import answer_to, patiently
 from entlink.client.codec import check
 from entlink.client.errors import EntlinkError, InvalidRequest
@@ -32,8 +33,27 @@ def operate(
     """Act on qubits in order. Each result is a bit, 0 for a rotation, or None if it was gone.
 
     With `after_ms`, the node acts that long after each pair's herald: one instant at both ends.
+    The bits of a received group wait for its round, and are None unless that counts.
     """
-    listed, results = list(actions), list[int | None]()
+    listed, trusted = list(actions), dict(client._trusted_legs)
+    if not trusted:
+        return (yield from _operate(client, listed, after_ms))
+    measured = [each.pair if isinstance(each, wire.Measurement) else "" for each in listed]
+
+    def without_void(results: Sequence[int | None]) -> Steps[list[int | None]]:
+        void = yield from void_among(client, trusted, measured[: len(results)])
+        return [None if pair in void else bit for pair, bit in zip(measured, results, strict=False)]
+
+    try:
+        results = yield from _operate(client, listed, after_ms)
+    except EntlinkError as error:
+        error.results = yield from without_void(error.results)
+        raise
+    return (yield from without_void(results))
+
+
+def _operate(client: BaseClient, listed: list[Action], after_ms: float) -> Steps[list[int | None]]:
+    results = list[int | None]()
     if after_ms and len(listed) > ACTIONS_PER_LINE and (parts := _independent_parts(listed)):
         return (yield from _operate_at_once(client, listed, parts, after_ms))
 

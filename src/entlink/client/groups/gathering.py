@@ -171,7 +171,9 @@ class Gathering:
             return None
         if not legs[0].is_chosen:
             self._choose(legs)
-        if not all(leg.is_complete for leg in legs):
+        if due := _in_turn(legs):
+            if due.is_early:
+                due.give_turn(self._clock())
             return None
         if group := hand_over(self._session, legs, self.chance, now := self._clock()):
             self._winner = legs
@@ -181,8 +183,10 @@ class Gathering:
 
     def _choose(self, legs: Sequence[Leg]) -> None:
         last = max(legs, key=lambda leg: leg.waiting_set.born[-1] if leg.waiting_set else 0)
+        due = _in_turn(legs)
         for leg in legs:
-            leg.choose(self._clock(), came_last=leg is last)
+            is_early = not (leg is due or leg.is_complete)
+            leg.choose(self._clock(), came_last=leg is last, is_early=is_early)
             self._session.review(leg)
 
     def _count_the_winner(self, now: int) -> None:
@@ -332,6 +336,11 @@ def _has_had_no_answer(leg: Leg) -> bool:
 
 def _is_whole(legs: Sequence[Leg]) -> bool:
     return all(leg.waiting_set and not leg.is_over for leg in legs)
+
+
+def _in_turn(legs: Sequence[Leg]) -> Leg | None:
+    """All hubs give turns in one order, so no receivers can wait for each other in a circle."""
+    return min((leg for leg in legs if not leg.is_complete), key=lambda leg: leg.peer, default=None)
 
 
 def _chance(legs: Sequence[Leg]) -> float:

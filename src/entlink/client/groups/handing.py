@@ -52,8 +52,16 @@ def hand_over(
 
 
 def next_chosen(inbox: Inbox) -> Leg | None:
-    """Take the oldest leg with a chosen set out of the inbox, and the ended ones before it."""
-    for leg in [order for order in inbox if isinstance(order, Leg)]:
+    """Take the oldest leg with a chosen set out of the inbox, and the ended ones before it.
+
+    The application may wait for this round's outcome before it calls again. So it gets a set
+    before its turn only if no other group needs it.
+    """
+    legs = [order for order in inbox if isinstance(order, Leg)]
+    for leg in legs:
+        is_early = leg.waiting_set and leg.waiting_set.early and not leg.is_over
+        if is_early and len({group_of(each.name) for each in legs if not each.is_over}) > 1:
+            continue
         if leg.is_over or leg.is_chosen:
             inbox.remove(leg)
         if leg.has_chosen_set:

@@ -293,6 +293,8 @@ class Chosen(_AboutOrder):
     """The hub chose this leg's round. With `confirmed`, its node has sent the set again."""
 
     confirmed: bool = False
+    early: bool = False
+    """The hub had not given the receiver its turn, as another link's receiver lacked its set."""
 
 
 class Outcome(_AboutOrder):

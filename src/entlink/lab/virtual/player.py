@@ -235,7 +235,8 @@ class QuirkyPlayer(Player):
             if leg.is_requester and leg.is_chosen:
                 is_confirmed = leg.has_chosen_set
                 if is_confirmed or isinstance(event, events.OrderEnded):
-                    self._record(records.Chosen(*self._about(leg.name, event.at_ns), is_confirmed))
+                    about = self._about(leg.name, event.at_ns)
+                    self._record(records.Chosen(*about, is_confirmed, leg.is_early))
         if isinstance(event, events.PairsVoided):
             self._notebook.voids.append((event.order.name, event.positions))
         elif isinstance(event, events.OrderEnded) and _is_cancelled_by_its_group(event):

@@ -58,6 +58,8 @@ class Hold:
     """Of a leg: the name of the link's clock, without which its set's age is unknown."""
     chosen_limit: int = 0
     """A leg's holder has chosen its round, so either end may hand the set over until then."""
+    is_early: bool = False
+    """The chosen set's receiver may wait for its turn."""
     chosen_at: int = NEVER
     """When this end sent that set to its client again."""
     waived_here: bool = False

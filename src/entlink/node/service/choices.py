@@ -5,6 +5,8 @@
 Each end tells the other in `Chosen` that it will keep its halves until a new T. An end that has
 given its word and has the other's sends the set to its client again. An end that cannot give its
 word stays silent, so the set is lost at both ends.
+
+An early choice stays open until the receiver's turn has come. The receiver then gets the set anew.
 """
 
 from dataclasses import dataclass
@@ -33,6 +35,7 @@ _LOOK_AGAIN_NS = MS // 2
 class _Choice:
     limit: int
     """The new T, on the link's clock."""
+    is_early: bool
     has_peers_word: bool
     has_own_word: bool = False
     asked_about: int | None = None
@@ -59,13 +62,17 @@ class Choices:
             self._end.qubits.sent_set(order),
             self._readers.connection_of(order) is connection,
         )
+        if is_reader and (choice := self._open.get(order)) and choice.is_early > request.early:
+            choice.is_early = False
+            if choice.has_own_word:
+                self._end.peer.send(Chosen(order.name, choice.limit, is_early=False), Pace.URGENT)
         if not is_reader or self._was_chosen(order):
             return
         if hold and request.came_last:
             said_at = min(connection.clock.local_after(request.now), now)
             self._lags.taken(order.app, said_at - hold.since, said_at, in_time=True)
         limit = min(self._end.clock.at_least(now) + HANDOVER_LIMIT_NS, order.due)
-        self._open[order] = _Choice(limit, has_peers_word=False)
+        self._open[order] = _Choice(limit, request.early, has_peers_word=False)
         self._advance(order, now)
 
     def taken(self, order: LinkOrder, connection: ClientConnection, ack: Ack, now: int) -> None:
@@ -78,7 +85,9 @@ class Choices:
         order = self._end.book.open.get(chosen.name)
         is_new = order and order.side == RECEIVER and not self._was_chosen(order)
         if order and (is_new or order in self._open):
-            choice = self._open.setdefault(order, _Choice(chosen.limit, has_peers_word=True))
+            new = _Choice(chosen.limit, chosen.is_early, has_peers_word=True)
+            choice = self._open.setdefault(order, new)
+            choice.is_early &= chosen.is_early
             choice.limit, choice.has_peers_word = min(choice.limit, chosen.limit), True
             self._advance(order, now)
 
@@ -99,8 +108,16 @@ class Choices:
             if not (is_agreed and self._send_again(order, hold, choice, now)):
                 end.alarms[self._advance, order] = now + _LOOK_AGAIN_NS
                 return
+            if choice.is_early:
+                end.alarms.pop((self._advance, order), None)
+                end.alarms[self._close, order] = end.clock.local_before(choice.limit)
+                return
+        self._close(order, now)
+
+    def _close(self, order: LinkOrder, _: int) -> None:
         del self._open[order]
-        end.alarms.pop((self._advance, order), None)
+        self._end.alarms.pop((self._advance, order), None)
+        self._end.alarms.pop((self._close, order), None)
 
     def _was_chosen(self, order: LinkOrder) -> bool:
         hold = self._end.qubits.sent_set(order)
@@ -131,7 +148,7 @@ class Choices:
         if hold:
             latest = now + int(HANDOVER_LIMIT_NS * (1 + MAX_DRIFT))
             hold.chosen_limit = min(end.clock.local_after(choice.limit), latest)
-        end.peer.send(Chosen(order.name, choice.limit), Pace.URGENT)
+        end.peer.send(Chosen(order.name, choice.limit, choice.is_early), Pace.URGENT)
 
     def _send_again(self, order: LinkOrder, hold: Hold | None, choice: _Choice, now: int) -> bool:
         """Returns False if the set waits for a fresh reading of its client's clock."""
@@ -146,7 +163,8 @@ class Choices:
         pairs = handover.stored_pairs(self._end, hold, limit, connection, now)
         usable_ns = terms.hold_ns - int((terms.use_within_ms or 0) * MS)
         pairs.deliver_by = min(pairs.deliver_by, pairs.born[-1] + usable_ns)
-        pairs.chosen, hold.chosen_at = True, now
+        pairs.chosen, hold.chosen_at = True, min(hold.chosen_at, now)
+        pairs.early = hold.is_early = choice.is_early and order.side == RECEIVER
         connection.send(pairs)
         return True
 

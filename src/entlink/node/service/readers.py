@@ -185,7 +185,7 @@ class Readers(metaclass=Slotted):
             in_time = not (lost and covers(lost, hold.position))
             if at >= hold.chosen_at:
                 hold.taken_at = hold.since
-                if order.side == RECEIVER:
+                if order.side == RECEIVER and (in_time or not hold.is_early):
                     self._lags.taken(order.app, at - hold.chosen_at, at, in_time=in_time)
             elif in_time:
                 hold.taken_at = max(at, hold.since)

@@ -134,6 +134,8 @@ class StoredPairs(_Pairs):
     """Of a standing order: the set's period, and how long that has left, as in `period`."""
     chosen: bool = False
     """Of a leg: its holder has chosen the round, and the set comes again with a new limit."""
+    early: bool = False
+    """Of a chosen set: it is not yet this receiver's turn. The set comes again when it is."""
 
 
 class MeasuredPairs(_Pairs):

@@ -194,6 +194,8 @@ class Choose(_Request, omit_defaults=True):
     peer: Name
     came_last: bool = False
     """This set has just made the round whole, so the node can tell how quickly the holder reads."""
+    early: bool = False
+    """A receiver whose node's name sorts sooner lacks its set. Choose again when all have one."""
 
 
 class Verdict(_Request, omit_defaults=True):

@@ -236,6 +236,7 @@ class History:
         story = self._story(record.order)
         story.was_chosen = True
         story.was_confirmed |= record.confirmed
+        story.had_its_turn |= not record.early
 
     def _outcome(self, record: records.Outcome) -> None:
         _, end = self._end(record)

@@ -143,6 +143,7 @@ class Story(Struct, gc=False):
     was_chosen: bool = False
     was_confirmed: bool = False
     """Whether a leg's set came to the hub again, after the hub had chosen its round."""
+    had_its_turn: bool = False
 
     shared: int = 0
     """How many pairs both applications have. Set by the comparison of the two ends."""
@@ -163,7 +164,7 @@ class Story(Struct, gc=False):
         if self.verdict and self.verdict.reason == "unmatched" and (terms := self.terms):
             if self.was_chosen:
                 taken = len(self.receiver.handed()) if self.receiver else 0
-                return self.was_confirmed and taken >= terms.pairs
+                return self.was_confirmed and (taken >= terms.pairs or not self.had_its_turn)
             return terms.round is not None and len(self.requester.reported) >= terms.pairs
         return self.fulfilled
 
