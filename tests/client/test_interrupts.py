@@ -53,6 +53,8 @@ class Node:
                 return [wire.Welcome("a", wire.VERSION)]
             case wire.GetLinks(ref=ref):
                 return [wire.Links(ref, [wire.Neighbour("b", LINK, "idle")])]
+            case wire.GetReceiver(ref=ref):
+                return [wire.Receiver(ref)]
             case wire.GetQuote(ref=ref):
                 return [wire.Quoted(ref, Quote(0.99))]
             case wire.Order():

@@ -24,6 +24,7 @@ from entlink.link.ration import Ration
 from entlink.model.orders import Cause, Quote, Reason, Terms, group_of
 from entlink.model.time import MS
 from entlink.node.service.choices import Choices
+from entlink.wire import client_messages as wire
 from entlink.wire.records import REQUESTER
 from tests.support.defects import wrap
 from tests.support.groups import (
@@ -140,12 +141,7 @@ def test_the_audit_finds_a_hubs_node_that_withholds_chosen_sets(links, blames_ot
     assert "chances_overstated" in {violation.kind for violation in cluster.audit().violations}
 
 
-OWN_LINK_ONLY = pytest.mark.xfail(
-    reason="a leg allows only for its own link's trip", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("one_way_ns", [MS // 10, pytest.param(20 * MS, marks=OWN_LINK_ONLY)])
+@pytest.mark.parametrize("one_way_ns", [MS // 10, 20 * MS])
 def test_a_slow_sets_chance_allows_for_a_far_sensor_on_another_link(one_way_ns, monkeypatch):
     def accept(original, node, client):
         if (stream := original(node, client)) and node.name == "c":
@@ -260,7 +256,26 @@ def test_idle_links_admit_the_offers_to_random_groups(seed):
         assert isinstance(run_group(cluster, peers, offer.terms), Group | GroupFailed)
 
 
-@pytest.mark.xfail(reason="a quote names no receiver", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("peer", "az")
+def test_a_hopeless_group_is_refused_although_its_first_round_was_too_short_for_an_answer(peer):
+    far = replace(link(*sorted((peer, "h")), success_prob=1e-4, decay_ms=40), km=600)
+    cluster = Cluster([far], seed=1)
+    results = run_groups(cluster, [peer], group_terms(8, 1000, 0.95), 3)
+    assert {(type(each), each.reason) for each in results} == {(Refused, "hopeless")}
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_receiver_is_described_only_to_those_that_it_accepts(workers):
+    cluster, (peer, _) = star(2, seed=1, timing=Timing(workers=workers))
+    sensor, question = cluster.app(peer), {"peer": peer, "receiver": "app"}
+    sensor.post(lambda: sensor.session.accept(["h/app"], sensor.now(), max_open=3))
+    cluster.run(0.1)
+    told, untold = (cluster.app("h", a).ask(wire.GetReceiver, **question) for a in ("app", "other"))
+    assert (told.places, untold.places, untold.trip_ms) == (3, None, 0) and told.trip_ms > 0
+    cluster.inject("kill", peer, for_s=5)
+    assert cluster.app("h").ask(wire.GetReceiver, **question).code == "busy"
+
+
 def test_an_offer_allows_for_the_receivers_places():
     cluster, peers = star(3, seed=8)
     sensor = cluster.app(peers[0])

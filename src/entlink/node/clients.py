@@ -37,8 +37,14 @@ def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
         and (terms.periods is None or takes_periods(connection, terms))
         and (limits.timed or (terms.start_ms is None and not terms.fresh))
         and terms.hold_ms <= limits.max_hold_ms
-        and len(connection.incoming) + connection.incoming_elsewhere() < limits.max_open
+        and places_of(connection) > 0
     )
+
+
+def places_of(connection: ClientConnection) -> int:
+    """For how many more orders its `max_open` has room."""
+    most = connection.acceptance.max_open if connection.acceptance else 0
+    return max(most - len(connection.incoming) - connection.incoming_elsewhere(), 0)
 
 
 class Clients(metaclass=Slotted):

@@ -20,6 +20,7 @@ from entlink.node.clients import Clients
 from entlink.node.service.choices import Choices
 from entlink.node.service.claims import Claims
 from entlink.node.service.crowding import ask_for_room
+from entlink.node.service.far_receivers import FarReceivers
 from entlink.node.service.holders import Holders
 from entlink.node.service.last_words import OwedReports
 from entlink.node.service.losses import void_through
@@ -45,6 +46,7 @@ class ServedLink(metaclass=Slotted):
         self.tally = Tally(clients.waits)
         self.readers = Readers(end, self.tally, clients.lags)
         self.choices = Choices(end, self.readers, clients.lags)
+        self.far_receivers = FarReceivers(end, clients)
         self.placing = Placing(end, self.readers, self.tally, parking)
         self.verdicts = Verdicts(end, self.steps, self.readers, self.tally, clients)
         self.holders = Holders(end, self.readers, clients)
@@ -60,7 +62,8 @@ class ServedLink(metaclass=Slotted):
         self.objection = self.receiving.objection
         self.heralded = self.readers.hand_over
         self.sealed = self.readers.sealed
-        end.join(self.lead or Follower(end), self, self.steps.handlers() | self.choices.handlers())
+        handlers = self.steps.handlers() | self.choices.handlers() | self.far_receivers.handlers()
+        end.join(self.lead or Follower(end), self, handlers)
 
     # What its end tells it
 

@@ -132,6 +132,22 @@ class Chosen(Struct, frozen=True, array_like=True, tag=83):
     """It is not yet the receiver's turn. Another `Chosen` follows when it is."""
 
 
+class AskReceiver(Struct, frozen=True, array_like=True, tag=104):
+    """The sender's application `app` asks about a receiver at the other end."""
+
+    number: int
+    app: str
+    receiver: str
+
+
+class OfReceiver(Struct, frozen=True, array_like=True, tag=105):
+    number: int
+    places: int | None
+    """It is None if the receiver does not accept that application's orders."""
+    taking_ns: int
+    """The receiver's usual lag. Unless it shares its node's clock, that includes the way back."""
+
+
 class Strain(Struct, frozen=True, array_like=True, tag=36):
     """How short of CPU the sender is, until it says otherwise. A session starts with none."""
 
@@ -330,6 +346,8 @@ PeerMessage = (
     | QubitsHeld
     | Echo
     | Chosen
+    | AskReceiver
+    | OfReceiver
     | Strain
     | UsageRows
     | Drains

@@ -32,6 +32,12 @@ class Asker:
         ask = partial(self._session.ask_aside, wire.GetQuote, terms=terms)
         return [self._await(ask(self._clock(), peer=peer)) for peer in peers]
 
+    def ask_receiver(self, peer: str, receiver: str) -> int:
+        now = self._clock()
+        return self._await(
+            self._session.ask_aside(wire.GetReceiver, now, peer=peer, receiver=receiver)
+        )
+
     def has_time(self, until: int) -> bool:
         return self._clock() < until
 

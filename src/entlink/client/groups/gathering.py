@@ -16,6 +16,7 @@ from entlink.client.groups import rounds
 from entlink.client.groups.asking import Answers, Asker, GroupSteps
 from entlink.client.groups.handing import Group, hand_over
 from entlink.client.groups.offers import OfferSearch
+from entlink.client.groups.receivers import Receivers
 from entlink.client.leg import Leg
 from entlink.client.order import ClientOrder
 from entlink.client.session import Session
@@ -28,7 +29,7 @@ MAX_LINKS = 64
 _DISMISS_AFTER_NS = 10 * MS
 """Rounds that are left over are cancelled this much later, after the first work on the sets."""
 _HEAD_START_NS = 20 * MS
-_RETRY_MS = 250.0
+_TOO_SLOW = Quote(0.0, Reason.OVERLOADED, 250.0, cause=Cause.DELAY)
 _BUSY = 0.9
 """A round met busy links if it has less than this part of its chance on free ones."""
 _IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
@@ -60,11 +61,11 @@ class Gathering:
         self._leftovers = leftovers
         self._id = id
         self._submitted = now = clock()
-        self._receivers = _by_peer(receivers)
-        for peer, receiver in self._receivers.items():
+        for peer, receiver in (by_peer := _by_peer(receivers)).items():
             terms = check(wire.Order(id, peer, receiver, terms, now, now=now)).terms
         self._terms = terms
         self._answer_by = now + terms.deadline_ns - terms.unanswered_margin_ns
+        self._receivers = Receivers(self._asker, by_peer, self._answer_by)
         self._links: dict[str, Calibration] = {}
         self._rounds: list[list[Leg]] = []
         self._winner: list[Leg] = []
@@ -98,9 +99,9 @@ class Gathering:
         if not isinstance(answer := self._asker.answer(ref), wire.Links):
             raise Unanswered(self.name, Reason.NODE_UNREACHABLE)
         known = {link.peer: link.calibration for link in answer.links}
-        if missing := [peer for peer in self._receivers if peer not in known]:
+        if missing := [peer for peer in self._receivers.by_peer if peer not in known]:
             raise Refused(self.name, Quote(0.0, Reason.NO_SUCH_LINK), missing[0])
-        self._links = {peer: known[peer] for peer in self._receivers}
+        self._links = {peer: known[peer] for peer in self._receivers.by_peer}
 
     def _book(self) -> GroupSteps[None]:
         """The first round goes alone, or the nodes' work on the others would delay its start."""
@@ -109,6 +110,7 @@ class Gathering:
         if not (table := list(filter(self._has_time_for, table))):
             raise Unanswered(self.name, Reason.DEADLINE)
         first, *later = table
+        self._receivers.ask()
         if first.deadline_ms + first.hold_ms > MAX_START_MS:  # The links would not be free then.
             self._probe(first)
         self._place(first)
@@ -131,14 +133,14 @@ class Gathering:
         return self._clock() < self._submitted + leg.deadline_ns - leg.unanswered_margin_ns
 
     def _place(self, terms: Terms) -> None:
-        for number, (peer, receiver) in enumerate(self._receivers.items()):
+        for number, (peer, receiver) in enumerate(self._receivers.by_peer.items()):
             id, now = f"{self._id}.{terms.round}-{number}", self._clock()
             leg = self._session.place(
                 peer, receiver, terms, now, id=id, submitted=self._submitted, new_id=True
             )
             assert isinstance(leg, Leg)
             self.legs.append(leg)
-        self._rounds.append(self.legs[-len(self._receivers) :])
+        self._rounds.append(self.legs[-len(self._links) :])
 
     def _gather(self) -> GroupSteps[Group]:
         while True:
@@ -222,7 +224,10 @@ class Gathering:
         is_final = not awaits_answers or self._clock() >= self._answer_by
         if not (is_final or any(map(_is_whole, self._rounds))):
             return
-        chances, if_free = [_chance(legs) for legs in self._rounds], self._chance_if_free()
+        chances, allow_for = [], self._receivers.allow_for
+        for legs in self._rounds:
+            chances.append((yield from allow_for(_chance(legs), legs[0].terms)))
+        if_free = yield from allow_for(self._chance_if_free(), self.legs[0].terms)
         chance = rounds.chance_of(chances, if_free or 1.0)  # Without quotes, assume the worst.
         if chance >= self._terms.confidence and chance > 0:
             self.chance = chance
@@ -238,6 +243,8 @@ class Gathering:
     ) -> GroupSteps[Refused | Unanswered]:
         terms = self._terms
         is_unanswered = any(map(_has_had_no_answer, self.legs))
+        heard = {leg.peer for leg in self.legs if leg.chance is not None or leg.declined}
+        is_silent = is_unanswered and (heard != {*self._links} or self._clock() >= self._answer_by)
         self._abandon(self.legs)
         busy = [legs for legs, p in zip(self._rounds, chances, strict=True) if p < _BUSY * if_free]
         waits_ms = [(legs[0].terms.start_ms or 0) + 1 for legs in busy]
@@ -249,17 +256,21 @@ class Gathering:
         peer: str | None
         if objection := self._objection(is_hopeless):
             peer, quote = objection
-        elif is_unanswered or self._asker.unanswered(self._probes):
+        elif (is_silent and not is_hopeless) or self._asker.unanswered(self._probes):
             return Unanswered(self.name, Reason.DEADLINE)
         elif is_hopeless:
             peer, quote = yield from self._why_hopeless()
+        elif is_unanswered:  # The first rounds were over before the links could admit them.
+            peer, quote = None, _TOO_SLOW
         elif busy and busy == self._rounds[1:][-1:] and self._ends_with_a_short_round():
             peer, quote = None, Quote(0.0, Reason.HOPELESS)
         else:
             peer, quote = None, Quote(0.0, Reason.OVERLOADED, free_ms, cause=Cause.QUEUE)
         quote = replace(quote, chance=chance, counter_offers=())
         if quote.reason in _MAY_HAVE_OFFERS:
-            search = OfferSearch(self._asker, self._links, free_ms, self._answer_by)
+            search = OfferSearch(
+                self._asker, self._receivers, self._links, free_ms, self._answer_by
+            )
             quote = replace(quote, counter_offers=(yield from search.offers(terms, chance)))
         return Refused(self.name, quote, peer)
 
@@ -277,8 +288,7 @@ class Gathering:
         passing = {peer: quote for peer, quote in answers.items() if _may_pass(quote)}
         if self._is_hopeless_at_best(refs):
             return None, Quote(0.0, Reason.HOPELESS)
-        has_passed = None, Quote(0.0, Reason.OVERLOADED, _RETRY_MS, cause=Cause.DELAY)
-        return next(iter(passing.items()), has_passed)
+        return next(iter(passing.items()), (None, _TOO_SLOW))
 
     def _is_hopeless(self, if_free: float) -> bool:
         return rounds.chance_of([if_free] * len(self._rounds), if_free) < self._terms.confidence

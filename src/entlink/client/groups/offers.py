@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from entlink.client.groups import rounds
 from entlink.client.groups.asking import Asker, GroupSteps
+from entlink.client.groups.receivers import Receivers
 from entlink.model.orders import CounterOffer, Terms
 from entlink.model.physics import Calibration, werner_fidelity
 
@@ -18,10 +19,16 @@ _ENTANGLED = 0.5
 
 class OfferSearch:
     def __init__(
-        self, asker: Asker, links: dict[str, Calibration], free_ms: float, until: int
+        self,
+        asker: Asker,
+        receivers: Receivers,
+        links: dict[str, Calibration],
+        free_ms: float,
+        until: int,
     ) -> None:
         """The links are taken to be busy for `free_ms`. The search ends by `until`."""
         self._asker = asker
+        self._receivers = receivers
         self._links = links
         self._free_ms = free_ms
         self._until = until
@@ -65,6 +72,9 @@ class OfferSearch:
                     if not self._asker.has_time(self._until):
                         return None
                     chances[leg.hold_ms] = yield from self._chance_of_round(leg)
+            if any(chances.values()):
+                places = yield from self._receivers.places()
+                table = [leg for leg in table if (leg.round or 0) < places]
             chance = rounds.chance_of([chances[leg.hold_ms] for leg in table], 0.0)
             if 1 - chance <= (1 - terms.confidence) * (1 - _SPARE_RISK):
                 return CounterOffer(near, chance)
@@ -73,4 +83,5 @@ class OfferSearch:
     def _chance_of_round(self, leg: Terms) -> GroupSteps[float]:
         refs = self._asker.ask_quotes([*self._links], rounds.on_a_free_link(leg))
         yield from self._asker.wait(refs, self._until)
-        return math.prod(0.0 if each.reason else each.chance for each in self._asker.quotes(refs))
+        chance = math.prod(0.0 if each.reason else each.chance for each in self._asker.quotes(refs))
+        return (yield from self._receivers.allow_for(chance, leg))

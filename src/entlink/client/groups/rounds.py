@@ -81,10 +81,14 @@ def needed_of_a_leg(confidence: float, rounds: int, links: int) -> float:
     return math.pow(1 - math.pow(1 - confidence, 1 / rounds), 1 / links)
 
 
-def on_a_free_link(leg: Terms) -> Terms:
+def length_ms(leg: Terms) -> float:
+    return leg.deadline_ms - leg.verdict_margin_ns / MS - (leg.start_ms or 0)
+
+
+def on_a_free_link(leg: Terms, shorter_ms: float = 0) -> Terms:
     """This leg with the latest start, by which the link has finished nearly all its orders."""
-    length_ms = leg.deadline_ms - leg.verdict_margin_ns / MS - (leg.start_ms or 0)
-    return replace(leg, start_ms=MAX_START_MS, deadline_ms=_with_margin(MAX_START_MS + length_ms))
+    end_ms = MAX_START_MS + max(length_ms(leg) - shorter_ms, 0)
+    return replace(leg, start_ms=MAX_START_MS, deadline_ms=_with_margin(end_ms))
 
 
 def _leg(terms: Terms, number: int, start_ms: float, end_ms: float) -> Terms:

@@ -58,6 +58,7 @@ class Requests:
             client.Sync: self._sync,
             client.Accept: self._accept,
             client.GetQuote: self._quote,
+            client.GetReceiver: self._get_receiver,
             client.LookUp: _contained(partial(answer_look_up, links, clients)),
             client.GetOrders: _contained(self._get_orders),
             client.GetLinks: _contained(self._get_links),
@@ -157,6 +158,14 @@ class Requests:
     def _quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         if _is_valid(connection, request.terms.objection, request.ref):
             self.ordering.quote(connection, request, now)
+
+    def _get_receiver(
+        self, connection: ClientConnection, request: client.GetReceiver, now: int
+    ) -> None:
+        if link := self._links.to(request.peer):
+            link.far_receivers.ask(connection, request, now)
+        else:
+            connection.send(client.Receiver(request.ref))
 
     def _get_orders(
         self, connection: ClientConnection, request: client.GetOrders, now: int

@@ -77,6 +77,16 @@ class Quoted(BaseEvent):
     quote: Quote
 
 
+class Receiver(BaseEvent):
+    """What a group must allow for. Of a receiver that does not accept the asker, it has nothing."""
+
+    ref: int
+    places: int | None = None
+    """Its `max_open` has room for so many more orders."""
+    trip_ms: float = 0
+    """How long a round's choice usually takes from the asker's node to the receiver and back."""
+
+
 class Incoming(BaseEvent):
     """An order for this receiver. Its pairs follow, from `position`."""
 

@@ -120,6 +120,11 @@ class GetQuote(_Question):
     terms: Terms
 
 
+class GetReceiver(_Question):
+    peer: Name
+    receiver: Name
+
+
 class Ack(_Request, omit_defaults=True):
     """The application has the pairs before position `through`, except for all those in `lost`."""
 
@@ -319,5 +324,5 @@ Request = (
     Hello | ShowToken | Pong
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
-    | GetUsage | Choose
+    | GetUsage | Choose | GetReceiver
 )  # fmt: skip
