@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.client.errors import GroupFailed
-from entlink.client.groups import handing
+from entlink.client.groups import handing, rounds
 from entlink.client.groups.handing import Group
 from entlink.client.leg import Leg
 from entlink.lab.audit import records
@@ -128,6 +128,31 @@ def test_a_holder_that_takes_its_set_at_once_has_chosen_the_round(workers, monke
     cluster.run(0.2)
     assert all(hub.session.known_order(leg.name).is_complete for leg in legs)
     assert all(cluster.app(peer).notebook.received for peer in peers)
+
+
+def test_a_receiver_that_two_groups_need_gets_no_set_before_its_turn():
+    cluster, peers = star(2, seed=1)
+    cluster.inject("pause_app", f"{peers[0]}/app", for_s=0.5)
+    groups = [
+        cluster.app("h").group(peers, replace(group_terms(1, 400), min_fidelity=0.3)) for _ in "12"
+    ]
+    cluster.run(1)
+    assert [type(group.result) for group in groups] == [GroupFailed] * 2
+    assert not cluster.app(peers[1]).notebook.received
+    assert {group.gathering.legs[1].outcome.reason for group in groups} == {"unmatched"}
+    groups = [cluster.app("h").group(peers, group.terms) for group in groups]
+    cluster.run(1)
+    assert successes(group.result for group in groups) == 2
+    audited(cluster)
+
+
+def test_the_audit_finds_a_groups_hold_cut_short_although_its_legs_had_theirs(monkeypatch):
+    wrap(monkeypatch, rounds, "_leg", lambda original, *args: replace(original(*args), hold_ms=90))
+    cluster, peers = star(2, seed=1)
+    cluster.app("h").group(peers, replace(group_terms(1, 200), hold_ms=1000))
+    cluster.run(2)
+    cluster.finish()
+    assert {each.kind for each in cluster.audit().violations} == {"reset_within_hold"}
 
 
 def acknowledged_on_arrival(patch):

@@ -295,6 +295,8 @@ class Chosen(_AboutOrder):
     confirmed: bool = False
     early: bool = False
     """The hub had not given the receiver its turn, as another link's receiver lacked its set."""
+    hold_ms: float = 0
+    """The round counted, and its group's sets are to be held for so long from their delivery."""
 
 
 class Outcome(_AboutOrder):

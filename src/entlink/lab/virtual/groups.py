@@ -72,4 +72,4 @@ class VirtualGroup:
             self._player.note_leg(leg)
         self._noted = len(self.gathering.legs)
         if isinstance(self.result, Group):
-            self._player.keep_group(self.result, self.gathering.legs)
+            self._player.keep_group(self.result, self.gathering.legs, self.terms.hold_ms)

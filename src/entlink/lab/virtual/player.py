@@ -27,7 +27,7 @@ from entlink.lab.virtual import computing
 from entlink.lab.virtual.computing import basis_for
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis, Z
-from entlink.model.time import NEVER, US
+from entlink.model.time import MS, NEVER, US
 from entlink.wire import client_messages as wire
 from entlink.wire.program_messages import Operation
 
@@ -158,13 +158,16 @@ class QuirkyPlayer(Player):
         self._open[leg.name] = leg
         self._record_submission(leg, self._app, leg.terms, leg.submitted_ns)
 
-    def keep_group(self, group: Group, legs: Sequence[Leg]) -> None:
+    def keep_group(self, group: Group, legs: Sequence[Leg], hold_ms: float = 0) -> None:
         """A call has returned the group. Whatever its blocks say, this is their delivery."""
         terms = next(leg.terms for leg in legs if leg.terms.round == group.round)
         for block in group.blocks:
             pairs = block.prefix, block.seqs, bytes(block.bells), block.fidelities
             self._record(records.Stored(*self._about(block.order), *pairs, None))
             release_at = self._came_at.get(block.order, block.at_ns) + terms.hold_ns
+            if hold_ms:  # Only the hub knows the group's own hold.
+                self._record(records.Chosen(*self._about(block.order), hold_ms=hold_ms))
+                release_at = max(release_at, block.at_ns + int(hold_ms * MS))
             heapq.heappush(self._holds, (release_at, block.order, block.ids))
             self.wake_at = min(self.wake_at, release_at)
 

@@ -237,6 +237,7 @@ class History:
         story.was_chosen = True
         story.was_confirmed |= record.confirmed
         story.had_its_turn |= not record.early
+        story.group_hold_ms = max(story.group_hold_ms, record.hold_ms)
 
     def _outcome(self, record: records.Outcome) -> None:
         _, end = self._end(record)

@@ -144,6 +144,7 @@ class Story(Struct, gc=False):
     was_confirmed: bool = False
     """Whether a leg's set came to the hub again, after the hub had chosen its round."""
     had_its_turn: bool = False
+    group_hold_ms: float = 0
 
     shared: int = 0
     """How many pairs both applications have. Set by the comparison of the two ends."""

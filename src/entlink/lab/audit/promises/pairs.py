@@ -211,7 +211,8 @@ def check_doubts(story: Story, disruptions: Disruptions, findings: ViolationLog)
 def check_holds(story: Story, disruptions: Disruptions, findings: ViolationLog) -> None:
     """Promise 2. The service leaves a delivered half alone for the order's `hold_ms`.
 
-    A leg's hold includes its wait for the other legs, and so counts from its last pair.
+    A leg's hold includes its wait for the other legs, and so counts from its last pair. Its
+    group's hold counts from the delivery.
     """
     assert story.terms is not None
     for end in story.ends:
@@ -219,8 +220,8 @@ def check_holds(story: Story, disruptions: Disruptions, findings: ViolationLog) 
             least_ns, most_ns = disruptions.clocks.elapsed(at, reset_at)
             since = at if story.terms.round is None else end.last_born or at
             held_ns = disruptions.clocks.elapsed(since, reset_at)[1]
-            is_early = least_ns >= 0 and held_ns < story.terms.hold_ms * MS
-            if is_early and not disruptions.memory_upset(story, at, reset_at):
+            is_early = held_ns < story.terms.hold_ms * MS or most_ns < story.group_hold_ms * MS
+            if least_ns >= 0 and is_early and not disruptions.memory_upset(story, at, reset_at):
                 assert end.link is not None
                 detail = f"{end.link.pair_id(key)} was reset at {end.node} after {most_ns / MS} ms"
                 findings.violation(Kind.RESET_WITHIN_HOLD, detail, story.name)
