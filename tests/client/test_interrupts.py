@@ -100,7 +100,7 @@ def no_error_stays_current(request):
 
 
 @contextmanager
-def interrupt_at(line_count, unless=bool):
+def interrupt_at(line_count, unless=bool, error=KeyboardInterrupt):
     """Yields a list, which gets an item if the library has run so many lines."""
     lines, struck = itertools.count(), []
 
@@ -110,13 +110,13 @@ def interrupt_at(line_count, unless=bool):
             return None
         if event == "line" and next(lines) == line_count and not unless():
             struck.append(f"{name}:{frame.f_lineno}")
-            raise KeyboardInterrupt
+            raise error
         return trace
 
     earlier = sys.gettrace()
     sys.settrace(trace)
     try:
-        with suppress(KeyboardInterrupt):
+        with suppress(error):
             yield struck
     finally:
         sys.settrace(earlier)
@@ -126,12 +126,13 @@ def placed(client):
     return client.create("b", "bob", Terms("keep", 2, 0.9, 60_000, hold_ms=1000), id="1")
 
 
-def test_the_node_hears_the_outcome_wherever_a_delivery_is_interrupted(node):
+@pytest.mark.parametrize("error", [KeyboardInterrupt, TimeoutError])
+def test_the_node_hears_the_outcome_wherever_a_delivery_is_interrupted(node, error):
     for line_count in itertools.count():
         node.heard.clear()
         with Client(node.credential) as client:
             order = placed(client)
-            with interrupt_at(line_count) as struck:
+            with interrupt_at(line_count, error=error) as struck:
                 next(order)
             with client._lock:
                 client.session.abandon(order._order, now_ns())
@@ -187,6 +188,22 @@ def test_a_release_outlasts_an_interrupt_of_its_write(node, monkeypatch):
             client.release(block)
         eventually(lambda: node.said(wire.Release))
         assert node.said(wire.Release)[0].pairs == block.ids
+
+
+def test_an_alarm_just_after_a_write_is_not_taken_for_a_full_socket(node):
+    class Ringing(socket.socket):
+        __slots__ = ()
+
+        def send(self, data):
+            self.__class__ = socket.socket
+            self.send(data)
+            raise TimeoutError
+
+    with Client(node.credential) as client:
+        block = next(placed(client))
+        with client._lock, pytest.raises(TimeoutError):
+            client._connection._line._sock.__class__ = Ringing
+            client.release(block)
 
 
 def test_an_order_that_reached_the_node_gets_a_verdict_wherever_its_placing_is_interrupted(node):

@@ -7,7 +7,7 @@ import entlink
 from entlink.client import events
 from entlink.wire import client_messages as wire
 from tests.client.test_lifetime import Node, decode, in_background
-from tests.support.cluster import PATIENCE_S
+from tests.support.cluster import PATIENCE_S, eventually
 
 TERMS = entlink.Terms("measure", 9, 0.9, 50)
 
@@ -46,3 +46,25 @@ def test_an_order_keeps_its_deadline_while_on_event_waits_for_its_caller():
     with stuck_client() as (client, _, _):
         error = in_background(lambda: client.create("b", "bob", TERMS))
         assert isinstance(error(), entlink.Unanswered)
+
+
+def test_a_call_that_on_event_may_not_make_sends_nothing():
+    errors = []
+
+    def on_event(event):
+        if isinstance(event, events.Answered):
+            for call in lambda: client.create("b", "bob", TERMS), lambda: client.cancel("1"):
+                try:
+                    call()
+                except entlink.InvalidRequest as error:
+                    errors.append(error)
+
+    with ExitStack() as stack:
+        node = Node(stack)
+        client = stack.enter_context(node.client(on_event=on_event))
+        lines = stack.enter_context(node.line.makefile("rb", buffering=0))
+        client._act(ask := lambda: client.session.ask(wire.GetLinks, entlink.now_ns()))
+        node.line.sendall(b'{"type":"ok","ref":%d}\n' % decode(lines.readline()).ref)
+        eventually(lambda: len(errors) == 2)
+        client._act(ask)
+        assert type(decode(lines.readline())) is wire.GetLinks

@@ -21,7 +21,7 @@ from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import Program
 from entlink.client.connection import LINGER_S, Connection
 from entlink.client.credential import CredentialSource
-from entlink.client.errors import ClientClosed, InvalidRequest
+from entlink.client.errors import ClientClosed, InvalidRequest, may_be_interrupt
 from entlink.client.events import Event, Outcome
 from entlink.client.order import ClientOrder
 from entlink.client.reader import B, BaseOrder, Reader, Steps, T
@@ -35,8 +35,17 @@ from entlink.system.clock import now_ns
 
 P = ParamSpec("P")
 CLOSE_WITHIN_S = 2 * LINGER_S
-_INTERRUPTS = KeyboardInterrupt, SystemExit
-"""A signal's handler can raise these between any two instructions of the main thread."""
+_LISTENING = frozenset(
+    [
+        orders.receive,
+        orders.receive_keep,
+        orders.receive_measure,
+        groups.receive_group,
+        groups.group_outcome,
+        voids.await_voids,
+    ]
+)
+"""These calls need not wait, and have changed nothing when they begin to."""
 _Connected = SimpleQueue[Exception | None]
 """Its first item says why `connect` has failed, if it has."""
 
@@ -73,7 +82,8 @@ def _method(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(call)
     def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return self._run(call(self, *args, **kwargs))
+        run = self._run if call in _LISTENING else self._ask
+        return run(call(self, *args, **kwargs))
 
     return method
 
@@ -83,7 +93,8 @@ def _order_method(
 ) -> Callable[Concatenate["Client", P], BlockingOrder[B]]:
     @functools.wraps(call)
     def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> BlockingOrder[B]:
-        return BlockingOrder(self._run(call(self, *args, **kwargs)), self)
+        run = self._run if call in _LISTENING else self._ask
+        return BlockingOrder(run(call(self, *args, **kwargs)), self)
 
     return method
 
@@ -144,7 +155,7 @@ class Client(BaseClient):
 
     def program(self) -> Program:
         """Collect operations on the node's processor in `with`, and send them as one request."""
-        return Program(self, self._run)
+        return Program(self, self._ask)
 
     def connect(self) -> Self:
         """Reach the node for the first time. From then on the client reconnects by itself."""
@@ -261,8 +272,8 @@ class Client(BaseClient):
             try:
                 action()
                 self._flush()
-            except _INTERRUPTS:
-                self._recover()
+            except BaseException as error:
+                self._recover(error)
                 raise
 
         run_locked(self._lock, act)
@@ -277,6 +288,15 @@ class Client(BaseClient):
             self._connection.write_from_thread()
         if self._connection.needs_flush:
             self._in_loop(self._connection.flush)
+
+    def _ensure_may_wait(self) -> None:
+        if self._thread and self._thread.is_current:
+            raise InvalidRequest("`on_event` must not make a call that waits")
+
+    def _ask(self, steps: Steps[T]) -> T:
+        """Run a call that sends a request. It sends none if it may not wait for the answer."""
+        self._ensure_may_wait()
+        return self._run(steps)
 
     def _run(self, steps: Steps[T]) -> T:
         subject: object = None
@@ -307,14 +327,13 @@ class Client(BaseClient):
                     return 0
                 if self._on_event:
                     until = min(until, max(_due_at(subject), now_ns() + MS))
-                if self._thread and self._thread.is_current:
-                    raise InvalidRequest("`on_event` must not make a call that waits")
+                self._ensure_may_wait()
                 waiter.acquire(blocking=False)
                 self._waiters.setdefault(subject, []).append(wake)
                 self._flush()
                 return until
-            except _INTERRUPTS:
-                self._recover()
+            except BaseException as error:
+                self._recover(error)
                 raise
 
         try:
@@ -330,9 +349,9 @@ class Client(BaseClient):
     def _unless_returned(self, undo: Callable[[], object]) -> None:
         self._undoings.append(undo)
 
-    def _recover(self) -> None:
-        """An interrupt has struck under the lock, so any step or write may be half done."""
-        if self._session:
+    def _recover(self, error: BaseException) -> None:
+        """If an interrupt has struck under the lock, any step or write may be half done."""
+        if self._session and may_be_interrupt(error):
             self._connection.start_afresh()
             for order in self._session.unanswered_orders():
                 if order.context is not None:  # The call that awaits this order cleans it up.

@@ -142,3 +142,8 @@ def other_release(answer: Error, node: str) -> ProtocolError | None:
         f"node {node} runs an earlier release of entlink than this client: "
         "stop its process, and start it with this release"
     )
+
+
+def may_be_interrupt(error: BaseException) -> bool:
+    """A signal's handler can raise any other error than ours, between any two instructions."""
+    return not isinstance(error, EntlinkError)

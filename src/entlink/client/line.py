@@ -106,8 +106,9 @@ class Line:
             try:
                 if not (data := data[self._sock.send(data) :]):
                     return
-            except OSError:
-                pass  # The loop will wait for room, or meet the same trouble.
+            except OSError as error:  # The loop will wait for room, or meet the same trouble.
+                if error.errno is None:  # A signal's handler raised it, perhaps after the send.
+                    raise
             self._in_loop(self._await_room)
         self._unsent += data
         if len(self._unsent) > MAX_UNSENT_BYTES:  # A new connection will be told the state.

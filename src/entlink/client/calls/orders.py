@@ -27,6 +27,7 @@ from entlink.client.errors import (
     NoOrder,
     Refused,
     Unanswered,
+    may_be_interrupt,
 )
 from entlink.client.live_order import LiveOrder
 from entlink.client.reader import Reader, Steps
@@ -159,8 +160,9 @@ def create(
             yield order, now_ns() + MS
         while order.chance is None and not order.is_over:
             yield reader.wait()
-    except (GeneratorExit, KeyboardInterrupt, SystemExit):  # Nobody will read the order.
-        session.abandon(order, now_ns())
+    except BaseException as error:
+        if may_be_interrupt(error):  # Nobody will read the order.
+            session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
         if order.declined.reason is Reason.ID_IN_USE and start_ns is not None:
