@@ -11,9 +11,11 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.timing import Timing
+from entlink.link.lead.standing import StandingOrders
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import MS
 from tests.node.test_small_print import answer, greeted
+from tests.support.defects import wrap
 from tests.support.virtual import SENSING, audited, key, link, recorded, run_to_end
 
 LINK = link(success_prob=1e-4, decay_ms=517)
@@ -176,6 +178,27 @@ def test_standing_orders_share_a_phase_although_their_links_clocks_drift(
     apart = [period for period, ms in phase_spreads_ms(cluster, orders).items() if ms >= 2]
     # The restart empties a memory, so the first set after it can come later in its period.
     assert not apart or (restarted and len(apart) == 1 and 47 <= apart[0] <= 50)
+
+
+@pytest.mark.parametrize("period_ms", [20, 100, 1000])
+def test_a_corrected_phase_does_not_wait_for_the_next_grant(period_ms, monkeypatch):
+    stale = []
+
+    def rephased(original, standing, order, now):
+        def look():
+            grants = standing._end.grants.queue.values()
+            stale.extend(each.slot.cadence.starts != order.record.starts for each in grants)
+
+        original(standing, order, now)
+        cluster.at(cluster.now_s + 0.15, look)
+
+    wrap(monkeypatch, StandingOrders, "rephased", rephased)
+    links = [link(peer, "h") for peer in "abc"]
+    cluster = Cluster(links, seed=1, timing=Timing(max_drift_ppm=200))
+    terms = replace(Terms.standing(1, 0.9, period_ms, 10_000 // period_ms), start_ms=400)
+    run_to_end(cluster, *(cluster.app("h").order(peer, terms) for peer in "abc"))
+    audited(cluster)
+    assert stale and not any(stale)
 
 
 def test_a_standing_order_that_cannot_be_ready_for_its_start_is_refused():

@@ -14,7 +14,8 @@ from entlink.wire.records import Grant, Record
 _PATIENCE_NS = 2 * SECOND
 """A standing order's first period may start this late."""
 _LAST_WAIT_NS = SECOND // 2
-_REGRANT_AHEAD_NS = SECOND
+_CLEARANCE_NS = 50 * MS
+"""A phase is corrected at least this far from a period's start, or else in its middle."""
 _RETIME_EVERY = 4
 """Delays are read again after so many periods, as other orders' chances depend on the holds."""
 
@@ -98,17 +99,24 @@ class StandingOrders:
             end.fence(order, now)
 
     def rephased(self, order: LinkOrder, now: int) -> None:
-        """Only a new grant has the new phase. One that is made near a turn could cost a period."""
+        """Only a new grant has the new phase. It is made when no set is due or on its way."""
         end, grant = self._end, order.record.grant
         queued = end.grants.queue.get(grant.stamp) if grant else None
-        if queued and (cadence := queued.slot.cadence):
-            link_now = end.clock.at_least(now)
-            if cadence.turn(queued.period, link_now).wakes > link_now + _REGRANT_AHEAD_NS:
-                end.fence(order, now)
+        cadence = queued.slot.cadence if queued else None
+        job = self._reservations.jobs.get(order.name)
+        if not (cadence and job and self._epochs.is_equipped()):
+            return
+        if cadence.starts != order.record.starts:
+            link_now, period_ns = end.clock.at_least(now), cadence.period_ns
+            clear_ns = min(_CLEARANCE_NS + 2 * job.delays.hand_over_ns, period_ns // 2)
+            near_for_ns = link_now + clear_ns - cadence.starts
+            wait_ns = 0 if near_for_ns < 0 else max(2 * clear_ns - near_for_ns % period_ns, 0)
+            end.alarms[end.fence, order] = now + wait_ns
 
     def drop(self, order: LinkOrder) -> None:
         self._end.alarms.pop((self._advance, order), None)
         self._end.alarms.pop((self._plan_anew, order), None)
+        self._end.alarms.pop((self._end.fence, order), None)
 
     def set_rate(self, rate: float, now: int) -> None:
         """Each order is granted anew, or on a dim link its turns would take the reserve."""
