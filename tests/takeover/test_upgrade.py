@@ -1,13 +1,16 @@
 """All hosts switch together to the release that is installed on them."""
 
+import asyncio
 import os
 import subprocess
 import sys
 from contextlib import ExitStack
 
+from entlink.monitor.usage import Question
+from entlink.monitor.usage_survey import UsageSurvey
 from entlink.runtime.config.board import Board
 from entlink.runtime.parts import control, locks
-from tests.support.cluster import eventually
+from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, link_state
 from tests.support.sites import SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
@@ -38,10 +41,19 @@ def run_up(site, tmp_path, stack, *options):
     return ups
 
 
+def unvouched_restarts(site):
+    await_link(site.first, "b", "c")
+    survey = UsageSurvey(site.first, site.latest, Question(), PATIENCE_S)
+    (usage,) = asyncio.run(survey.of(["b:c"], only_at="b"))
+    assert usage.is_verified
+    return usage.restarts
+
+
 def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, capsys, monkeypatch):
     site = make_site(KEY_CHAIN)
     with ExitStack() as stack:
         ups = run_up(site, tmp_path, stack)
+        unvouched = unvouched_restarts(site)
         with key_order(site.first, KEY_PAIRS, restarts=True) as key:
             key.await_progress()
             for host in HOSTS[1:]:
@@ -53,6 +65,7 @@ def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, c
             assert '"is_upgrading":true' in site.said(capsys, "status", "--json", status=0)
         await_link(site.first, "b", "c")
         assert {report.release for report in site.board.notices().reports.values()} == {"99.0"}
+        assert unvouched_restarts(site) == unvouched
         assert site.latest.incarnations == {} and [up.poll() for up in ups] == [None] * 4
 
 

@@ -141,6 +141,8 @@ class UsageSummary(Struct, frozen=True, array_like=True):
     set_aside: list[SetAside] = []
     is_backup: bool = False
     """The end knows that its disk is old."""
+    is_current: bool = False
+    """The end knows that its disk is not old, even if it has restarted."""
 
 
 class UsagePage(Struct, array_like=True):

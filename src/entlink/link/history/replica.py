@@ -174,6 +174,7 @@ class Replica:
                 since_cold_ns=min(now - self.cold_at, NEVER),
                 paired=self._succession.paired,
                 may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
+                is_current=self.has_had_history,
             )
 
     def go_alone(self) -> None:

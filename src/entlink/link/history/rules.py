@@ -388,7 +388,7 @@ def _join_verdicts(
 
 def _rank(verdict: RecordedVerdict) -> tuple[int, bool, str, bool]:
     state, reason = _VERDICT_RANK[verdict.state], verdict.reason or ""
-    return state, not verdict.refused, reason, not verdict.may_be_refused
+    return state, not verdict.refused, reason, verdict.may_be_refused
 
 
 def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:

@@ -34,7 +34,7 @@ _BYTES_A_MESSAGE = 32 << 10
 
 
 class UsageExchange:
-    def __init__(self, book: Book, save: Callable[[Entry], object]) -> None:
+    def __init__(self, book: Book, save: Callable[[Entry], object], *, is_current: bool) -> None:
         self._book = book
         self._save = save
         self._meter = meter = book.meter
@@ -47,6 +47,7 @@ class UsageExchange:
             dropped=meter.dropped,
             set_aside=[_as_it_stands(each, book) for each in meter.aside.values()],
             is_backup=book.lacks.is_restored,
+            is_current=is_current,
         )
         self._theirs = UsageSummary()
         span = book.lacks.uncopied
@@ -175,7 +176,7 @@ class UsageExchange:
             gaps = ((EVER, now_s), (0, now_s)) if may_have_lost else ((EVER, now_s),)
         elif may_have_lost:
             gaps = joined(gaps, (self._unwitnessed(gaps[0][1], now_s),))
-        elif have_both_restarted:
+        elif have_both_restarted and not (self.summary.is_current or theirs.is_current):
             restarts = joined(restarts, (self._unwitnessed(gaps[0][1], now_s),))
         missing = {day: each for day, each in theirs.unreadable.items() if day not in meter.labels}
         times = gaps, restarts, fused(meter.dropped, theirs.dropped)

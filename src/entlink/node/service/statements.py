@@ -81,7 +81,8 @@ def progress(
 
 def verdict(end: End, order: LinkOrder, stated: client.Verdict, now: int) -> RecordedVerdict:
     """The holder's verdict if it can be true, and otherwise a failure with a reason that is."""
-    record, may_be_refused = order.record, not (order.acknowledged or stated.opened)
+    record, is_unanswered = order.record, stated.submitted is not None
+    may_be_refused = is_unanswered or not (order.acknowledged or stated.opened)
     if stated.outcome == "fulfilled":
         if _can_be_fulfilled(order) or end.old_disks.may_hide_fulfilment(order):
             return RecordedVerdict("fulfilled")
