@@ -104,6 +104,12 @@ def test_the_banner_says_what_is_unverified(bench, tampered):
     assert "verdict qualified" in shown and "It left unverified 3 timings undecided." in shown
 
 
+def test_the_banner_says_that_orders_got_no_answer(bench):
+    _, figures, page = bench(sets(10, 0.2, deadline_ms=300), [Fault(0.1, "pause", "a", 1.5)])
+    count = figures["orders"]["unanswered"]
+    assert count and f"No answer came to {count} of" in banner(page) and "qualified" in banner(page)
+
+
 def test_refusals_are_counted_by_cause(bench):
     text, figures, page = bench(sets(30, 0.01, deadline_ms=300))
     queued = figures["refusal_causes"]["overloaded/queue"]

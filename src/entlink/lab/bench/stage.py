@@ -155,7 +155,8 @@ class ReplayStage:
         tally = sum((Counter(report.tally) for report in reports), Counter[str]())
         if now_s >= self._next_progress_s + PROGRESS_EVERY_S:
             self._next_progress_s = now_s - now_s % PROGRESS_EVERY_S
-            counts = (f"{tally[key]:,} {key}" for key in ("fulfilled", "failed", "refused", "open"))
+            kinds = "fulfilled", "failed", "refused", "unanswered", "open"
+            counts = (f"{tally[key]:,} {key}" for key in kinds)
             say(f"{now_s:5.0f} s of {self._scenario.last_order_s:.0f}: {', '.join(counts)}")
         are_over = all(map(Future.done, faults))
         return are_over and not tally["open"] and not any(r.unsubmitted for r in reports)

@@ -169,7 +169,8 @@ class Player:
                 self._failures.add(now)
             name = order.name
             self._note(records.Outcome(now, self._node, self._app, name, state, reason, behind))
-        self._close(order, state)
+        is_unanswered = order.is_requester and order.chance is None and not order.resumed
+        self._close(order, "unanswered" if is_unanswered else state)
 
     def _on_refused(self, event: events.OrderRefused) -> None:
         self._record(_refused(self._about(event.order.name), event.quote))

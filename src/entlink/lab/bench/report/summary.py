@@ -45,7 +45,9 @@ def reservations(figures: Figures) -> list[str]:
         ),
         "outcomes that came late to a frozen application": figures.late_while_frozen,
     }
+    unanswered = figures.orders.unanswered
     sentences = {
+        "No answer came to": unanswered and f"{unanswered:,} of the orders",
         "It excused": "; ".join(f"{n:,} {what}" for what, n in excused.items() if n),
         "Its test of chances left out": untested and f"{untested:,} failed orders",
         "It left unverified": _counts(figures.unverified).replace("_", " "),
