@@ -123,6 +123,12 @@ def test_the_rounds_that_sound_groups_miss_fire_none(tmp_path):
     assert_fired(tmp_path, hour, [])
 
 
+def test_a_link_that_misses_every_round_of_its_groups_fires(tmp_path):
+    counters = "acknowledged", "failed:deadline", "rounds_missed"
+    hour = [scrape(counters=dict.fromkeys(counters, 30 * minute)) for minute in HOUR]
+    assert_fired(tmp_path, hour, ["OrdersFailing"])
+
+
 @pytest.mark.parametrize("work", WORK)
 def test_planned_work_is_no_outage_and_fires_none_however_long_it_takes(tmp_path, work):
     assert snapshot(**WORK[work]).overview.health == "maintenance"

@@ -324,3 +324,53 @@ def test_hosts_moves_and_workers_are_listed_and_a_host_singles_out_its_links(das
     page.locator("#hosts a").first.click()
     expect(page.locator("#focus")).to_contain_text("taken over from h9")
     expect(page.locator("#focus")).to_contain_text("Workers4")
+
+
+def test_a_tooltip_and_a_selected_row_follow_the_state(dashboard, page):
+    answer = made_up(dashboard, page, ["a:b"])
+    sign_in(page, dashboard)
+    page.locator("#ranking tbody tr").evaluate("e => getSelection().selectAllChildren(e)")
+    page.locator('#map [data-name="a"]').hover()
+    expect(page.locator("#tip .pill")).to_have_text("idle")
+    for views in "nodes", "links":
+        answer["overview"][views][0]["state"] = "overloaded"
+    answer["time_s"] += 1
+    expect(page.locator("#tip .pill")).to_have_text("overloaded")
+    expect(page.locator("#ranking .pill.overloaded")).to_have_text("overloaded")
+
+
+def test_a_burst_of_failures_stays_in_the_heading_and_marks_its_link(dashboard, page):
+    answer = made_up(dashboard, page, ["a:b", "b:c"])
+    refused = {"draining": 1, "not_accepting": 1, "over_receiver_limit": 1}
+    sample = {"known": True, "fulfilled": 9, "pairs": 9, "refused": refused, "failed": {}}
+    answer |= {"history": [sample | {"time_s": n} for n in range(30)], "interval_s": 1}
+    answer["history"][20]["failed"] = {"deadline": 30}
+    answer["rates"] = {"a:b": {"fulfilled": 9, "pairs": 9}, "b:c": {"failed:deadline": 1}}
+    sign_in(page, dashboard)
+    expect(page.locator("#figures")).to_contain_text("Promises kept90% in 30 s")
+    expect(page.locator("#health.overloaded")).to_contain_text("orders failing on 1 link")
+    expect(page.locator("#ranking .pill")).to_have_text(["failing", "idle"])
+    colours = page.locator("#refusals .key").evaluate_all("es => es.map(e => e.style.cssText)")
+    assert len(set(colours)) == 3
+
+
+def test_a_link_s_panel_has_the_state_of_its_own_latest_poll(cluster, dashboard, page):
+    made_up(dashboard, page, ["b:c"])
+    page.unroute("**/api/links/*")
+    sign_in(page, dashboard)
+    page.locator("#ranking td a").click()
+    cluster.supervisor.kill("c")
+    expect(page.locator("#focus .pill")).to_have_text("down")
+
+
+def test_a_dashboard_that_falls_silent_does_not_stay_green(dashboard, page):
+    page.clock.install()
+    sign_in(page, dashboard)
+    expect(page.locator("#health")).to_have_text("All links serving")
+    unanswered = []
+    page.route("**/api/network", lambda route: unanswered.append(route))
+    while not unanswered:
+        page.wait_for_timeout(50)
+    page.clock.fast_forward(2100)
+    assert page.locator("#health").text_content() == "The dashboard does not answer"
+    unanswered[0].continue_()

@@ -101,6 +101,12 @@ class ServedNode(NamedTuple):
     parties: Parties = UNMOVED
 
 
+class Start(NamedTuple):
+    follows_clean_stop: bool = False
+    unplanned: int = 0
+    """How many of the node's starts have followed no clean stop, with this one."""
+
+
 class NodeConfig(Struct, frozen=True):
     name: str
     links: tuple[LinkEnd, ...]
@@ -118,7 +124,7 @@ class NodeConfig(Struct, frozen=True):
     incarnation: int = 0
     last_generation: int = 0
     """The highest that any application had been given when these files were written."""
-    follows_clean_stop: bool = False
+    start: Start = Start()
     clock: str = ""
     """The name of the node's clock, if a client can tell that it reads the same one."""
 

@@ -6,36 +6,40 @@ from collections.abc import Mapping
 from entlink.monitor.hosts import TakeoverView
 from entlink.monitor.probe import STOPPED, NoAnswer, Reading
 from entlink.runtime.config.network import Network
-from entlink.wire.client_messages import Report
+from entlink.wire.client_messages import LinkReport, Report
 
 
 def planned_absences(
     network: Network, readings: Mapping[str, Reading], takeover: TakeoverView | None
 ) -> dict[str, str]:
     """The reason of each node that is away for planned work, if it is away at all."""
-    last_words: defaultdict[str, set[bool]] = defaultdict(set)
-    etcd_shows_stops = takeover is not None and not takeover.trouble
+    words: defaultdict[str, list[LinkReport]] = defaultdict(list)
     for reading in readings.values():
         for link in reading.links if isinstance(reading, Report) else ():
-            knows_better = etcd_shows_stops or _is_expected(readings.get(link.peer))
-            if link.peer_is_stopped and not knows_better:
-                last_words[link.peer].add(True)
-            elif link.peer_leaves is not None:
-                last_words[link.peer].add(link.peer_leaves)
-    drained = (node for node, words in last_words.items() if words == {True})
-    absences = dict.fromkeys(drained, "an operator has drained it, and stopped or moved it")
-    if takeover:
-        absences |= dict.fromkeys(takeover.stopped, STOPPED.why)
-        absences |= {
-            name: why for name, at in network.nodes.items() if (why := takeover.work_on(at.host))
-        }
-    for node, reading in readings.items():
-        if isinstance(reading, NoAnswer) and reading.is_planned:
-            absences[node] = reading.why
-        elif isinstance(reading, Report):
-            absences.pop(node, None)
+            words[link.peer].append(link)
+    absences = {}
+    for name, node in network.nodes.items():
+        if isinstance(silence := readings.get(name), Report):
+            continue
+        if _is_kept_stopped(name, silence, takeover, words[name]):
+            absences[name] = STOPPED.why
+        elif takeover and (why := takeover.work_on(node.host)):
+            absences[name] = why
+        elif {link.peer_leaves for link in words[name]} - {None} == {True}:
+            absences[name] = "an operator has drained it, and stopped or moved it"
     return absences
 
 
-def _is_expected(reading: Reading | None) -> bool:
-    return isinstance(reading, NoAnswer) and reading.is_expected
+def _is_kept_stopped(
+    node: str, silence: NoAnswer | None, takeover: TakeoverView | None, words: list[LinkReport]
+) -> bool:
+    """Only this excuses an absence for good, so the best source that knows decides it alone.
+
+    That is the node's own folder, then etcd, and then its last word to its neighbours.
+    """
+    if silence and (silence.is_planned or silence.is_expected):
+        return silence.is_planned
+    if takeover and not takeover.trouble:
+        return node in takeover.stopped
+    has_run_since = any(link.peer_leaves is False and not link.peer_is_stopped for link in words)
+    return any(link.peer_is_stopped for link in words) and not has_run_since

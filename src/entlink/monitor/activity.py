@@ -83,10 +83,13 @@ class ActivitySample(Struct, frozen=True):
     """The failed orders that were legs of a group's unlucky round, and so broke no promise."""
 
 
-def between(old: Report, new: Report) -> Activity:
-    """The node's own clock times the interval, so a late answer does not distort a rate."""
+def between(old: Report, new: Report, apart_s: float = 0) -> Activity:
+    """The node's own clock times the interval, so a late answer does not distort a rate.
+
+    Across a restart only the monitor's clock can, by which the reports came `apart_s` apart.
+    """
     restarted = has_restarted(old, new)
-    seconds = new.uptime_s if restarted else new.uptime_s - old.uptime_s
+    seconds = max(new.uptime_s, apart_s) if restarted else new.uptime_s - old.uptime_s
     earlier = {} if restarted else {link.peer: link for link in old.links}
     by_link, waits, long_wait_ms = {}, [], 0.0
     for link in new.links if seconds > 0 else ():

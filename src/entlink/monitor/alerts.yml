@@ -75,10 +75,12 @@ groups:
           summary: The pairs of {{ $labels.link }} are poorer than its calibration, or untested.
           action: Mend the hardware or the calibration, and warn the link's applications.
 
+      # A group's missed rounds are bad luck, unless the link fulfils nothing at all.
       - alert: EntlinkOrdersFailing
         expr: |
           sum without (node, reason) (increase(entlink_orders_failed_total{reason!="cancelled"}[5m]))
             - sum without (node) (increase(entlink_rounds_missed_total[5m]))
+              * (sum without (node) (increase(entlink_orders_fulfilled_total[5m])) > bool 0)
             > clamp_min(0.2 * sum without (node) (increase(entlink_orders_acknowledged_total[5m])), 10)
           unless min_over_time(entlink_link_up[5m]) == 0
         for: 10m

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from entlink.model.names import ends_of
 from entlink.model.physics import Calibration
+from entlink.monitor.hosts import TakeoverView
 from entlink.monitor.overview import VERSION, LinkView, assess
 from entlink.monitor.probe import Reading
 from entlink.runtime.config.network import Network
@@ -27,7 +28,12 @@ class LinkDetail(Struct, frozen=True):
     version: int = VERSION
 
 
-def link_detail(network: Network, name: str, readings: Mapping[str, Reading]) -> LinkDetail:
+def link_detail(
+    network: Network,
+    name: str,
+    readings: Mapping[str, Reading],
+    takeover: TakeoverView | None = None,
+) -> LinkDetail:
     """`readings` are from the link's watched ends, each asked about the other."""
     lead, follower = ends_of(name)
     reports = {
@@ -35,9 +41,10 @@ def link_detail(network: Network, name: str, readings: Mapping[str, Reading]) ->
         follower: _report_on(lead, readings.get(follower)),
     }
     best = reports[lead] or reports[follower]
+    links = assess(network, readings, takeover=takeover).links
     hardware = network.links[name].calibration
     return LinkDetail(
-        next(link for link in assess(network, readings).links if link.name == name),
+        next(link for link in links if link.name == name),
         hardware,
         best.queue if best else [],
         [EndDetail(node, end.held_qubits if end else None) for node, end in reports.items()],

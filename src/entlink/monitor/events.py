@@ -1,7 +1,6 @@
 """What has happened to nodes and links, so that trouble between two looks is not missed."""
 
 import logging
-import math
 from collections import Counter, deque
 from collections.abc import Collection
 
@@ -14,8 +13,6 @@ from entlink.wire.client_messages import LinkReport, Report
 
 MAX_EVENTS = 500
 _OF_A_NODE = ("catching_up", "draining")
-_AFTERMATH_S = 30
-"""A station's restart this soon after planned work on its link is taken for a part of that."""
 
 logger = logging.getLogger("entlink.monitor")
 
@@ -27,9 +24,11 @@ class NetworkEvent(Struct, frozen=True):
     """A node, a link, another part or a host."""
     kind: str
     """`restarted`, `station_restarted`, `planned_restart`, `reset`, `moved`, `taken_over`,
-    `serving`, or the state that the subject has entered.
+    `interrupted`, `stalled`, `serving`, or the state that the subject has entered.
     """
     detail: str | None = None
+    times: int = 1
+    """A node can restart several times between two polls."""
 
 
 def has_restarted(old: Report, new: Report) -> bool:
@@ -39,7 +38,14 @@ def has_restarted(old: Report, new: Report) -> bool:
 def _kind_of_restart(old: Report, new: Report) -> str:
     if old.links and new.links and old.links[0].incarnation != new.links[0].incarnation:
         return "reset"  # The move or the take-over is an event of its own.
-    return "planned_restart" if new.counters.get("clean_starts") == new.workers else "restarted"
+    is_clean = new.counters.get("clean_starts") == new.workers and _crashes_between(old, new) <= 0
+    return "planned_restart" if is_clean else "restarted"
+
+
+def _crashes_between(old: Report, new: Report) -> int:
+    """Each worker reports its node's count. A node of 0.4.0 reports none."""
+    before, after = (each.counters.get("unplanned_starts") for each in (old, new))
+    return 0 if before is None or after is None else after // new.workers - before // old.workers
 
 
 def _station_of(link: LinkReport) -> tuple[str, int, int]:
@@ -53,7 +59,7 @@ class Events:
         """Newest first."""
         self.unplanned_restarts: Counter[str] = Counter()
         self._states: dict[str, str] = {}
-        self._worked_on_s: dict[str, float] = {}  # when each was last seen in planned work
+        self._worked_on: set[str] = set()  # the links that have not served since planned work
         self._host_states: dict[str, str] = {}
         self._moves: set[Move] | None = None
         self._station_runs: dict[str, dict[tuple[str, int, int], int]] = {}
@@ -64,9 +70,7 @@ class Events:
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
         if is_new_run := has_restarted(old, new):
-            kind = _kind_of_restart(old, new)
-            self.unplanned_restarts[new.node] += kind == "restarted"
-            self._add(NetworkEvent(time_s, new.node, kind, "its counters begin again"))
+            self._note_restart(old, new, time_s)
         earlier = {link.peer: link for link in old.links}
         named = {_station_of(each): each.station_run for each in old.links if each.station_run}
         heard, runs = self._station_runs.get(new.node, {}) | named, {}
@@ -75,8 +79,7 @@ class Events:
             last_run = heard.get(key := _station_of(link), 0)
             runs[key] = link.station_run or last_run
             if last_run not in (0, runs[key]):
-                is_planned = self._was_worked_on(name, time_s)
-                kind = "planned_restart" if is_planned else "station_restarted"
+                kind = "planned_restart" if name in self._worked_on else "station_restarted"
                 self._add(NetworkEvent(time_s, name, kind))
             has_fallen = any(link.counters.get(key, 0) < n for key, n in before.counters.items())
             if has_fallen and not is_new_run:
@@ -84,6 +87,20 @@ class Events:
                     NetworkEvent(time_s, name, "reset", f"its counters at {new.node} begin again")
                 )
         self._station_runs[new.node] = runs
+
+    def note_stall(self, node: str, took_s: float, time_s: float) -> None:
+        self._add(NetworkEvent(time_s, node, "stalled", f"it took {took_s:.1f} s to answer"))
+
+    def _note_restart(self, old: Report, new: Report, time_s: float) -> None:
+        kind, node = _kind_of_restart(old, new), new.node
+        crashes = max(_crashes_between(old, new), 1) if kind == "restarted" else 0
+        self.unplanned_restarts[node] += crashes
+        times = f"{crashes} times; " if crashes > 1 else ""
+        detail = f"{times}its counters begin again"
+        self._add(NetworkEvent(time_s, node, kind, detail, max(crashes, 1)))
+        for name in (link_name(node, link.peer) for link in new.links if crashes):
+            if self._states.get(name) == "serving":  # No poll saw it down.
+                self._add(NetworkEvent(time_s, name, "interrupted", f"{node} has restarted"))
 
     def follow(self, overview: Overview, time_s: float, unsettled: Collection[str]) -> None:
         """Of the `unsettled` links, the two ends' readings may be about different times."""
@@ -93,11 +110,15 @@ class Events:
         self._follow_places(overview, time_s)
         views: list[NodeView | LinkView] = [*overview.nodes, *overview.links]
         is_upgrading = overview.takeover and overview.takeover.is_upgrading
-        self._worked_on_s = {
-            view.name: time_s
-            if is_upgrading or view.state in PLANNED
-            else self._worked_on_s.get(view.name, -math.inf)
+        self._worked_on = {
+            view.name
             for view in overview.links
+            if is_upgrading
+            or view.state in PLANNED
+            or (
+                view.name in self._worked_on
+                and (view.state not in SERVING or view.name in unsettled)
+            )
         }
         for view in views:
             was = before.get(view.name, "serving")
@@ -107,9 +128,6 @@ class Events:
             self._states[view.name] = state
             if state != was:
                 self._add(NetworkEvent(time_s, view.name, state, view.why))
-
-    def _was_worked_on(self, subject: str, time_s: float) -> bool:
-        return time_s - self._worked_on_s.get(subject, -math.inf) < _AFTERMATH_S
 
     def _follow_places(self, overview: Overview, time_s: float) -> None:
         for host in overview.takeover.hosts if overview.takeover else ():

@@ -13,7 +13,7 @@ _REASONS = {
     Reason.LINK_DOWN: "the other end or the station could not be reached",
     Reason.CATCHING_UP: "a node had just started, and had yet to learn what it missed",
     Reason.DISK_TROUBLE: "a node's disk was full, failing or too slow",
-    Reason.DRAINING: "an operator had told a node to take no new orders",
+    Reason.DRAINING: "an operator had drained the link or one of its nodes",
     Reason.TOO_MANY_ORDERS: "the link or the application had too many orders open",
     Reason.NO_SUCH_LINK: "the node has no link to that peer",
     Reason.NOT_ACCEPTING: "no client of the receiving application was accepting this sender",

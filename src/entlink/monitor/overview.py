@@ -343,7 +343,11 @@ def _why_down(ends: Mapping[str, LinkReport]) -> str:
         return "its messages or its ends' disks are too slow to admit an order within a second"
     for part, words in _PARTS.items():
         if nodes := [node for node, report in ends.items() if part in report.unreached]:
-            return f"{' and '.join(nodes)} cannot reach {words}"
+            why = f"{' and '.join(nodes)} cannot reach {words}"
+            # A station ignores a moved node that its files do not know, so nobody can be sure.
+            if part == "station" and len(nodes) < len(ends) and ends[nodes[0]].incarnation:
+                return f"{why}, which runs: if its files predate {nodes[0]}'s move, export them"
+            return why
     return "its parts answer, and do not yet agree: if this lasts, see their logs, or reload"
 
 

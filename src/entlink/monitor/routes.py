@@ -59,7 +59,7 @@ class Routes:
             return error(HTTPStatus.UNAUTHORIZED, "this needs the dashboard's token")
         snapshot = self._snapshot()
         if snapshot is None:
-            return error(HTTPStatus.SERVICE_UNAVAILABLE, "the first round of polls is not over")
+            return error(HTTPStatus.SERVICE_UNAVAILABLE, "a round of polls has yet to end")
         match route:
             case ["metrics"]:
                 text = metrics.exposition(snapshot, traffic=trusted)

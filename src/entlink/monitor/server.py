@@ -39,7 +39,7 @@ async def serve(
         return asyncio.run_coroutine_threadsafe(watcher.detail(link), loop).result()
 
     try:
-        server = _Server(host, port, token, Routes(lambda: watcher.snapshot, detail))
+        server = _Server(host, port, token, Routes(watcher.fresh_snapshot, detail))
     except OSError as failure:
         raise NetworkError(f"cannot listen on {host} port {port}: {failure.strerror}") from failure
     with server:

@@ -41,7 +41,11 @@ OVERDUE_S = 0.5
 """A node that takes longer to answer may be paused, so its last reading tells nothing of now."""
 MAX_DETAILS = 16
 """Links polled closely in that time."""
+STALE_S = 5
+"""A snapshot is withheld once the next is this late, as after a pause of the dashboard."""
+_PAUSED_S = 2
 _ETCD_EVERY_S = 2
+_STEPS = 5
 
 logger = logging.getLogger("entlink.monitor")
 
@@ -80,6 +84,12 @@ def is_settled(ends: Collection[Polling], now_s: float) -> bool:
     return all(end.asked_s >= settled_s and not end.is_overdue(now_s) for end in ends)
 
 
+async def _become_overdue() -> None:
+    """The time is counted in steps, so that a pause of the dashboard is not blamed on a node."""
+    for _ in range(_STEPS):
+        await asyncio.sleep(OVERDUE_S / _STEPS)
+
+
 class TooManyDetails(Exception):
     """Too many different links are being looked at."""
 
@@ -88,6 +98,7 @@ class Watcher:
     def __init__(self, layout: Layout, interval_s: float | None, timeout_s: float) -> None:
         self.snapshot: NetworkSnapshot | None = None
         """None until every node has answered or timed out once."""
+        self._stale_s = -math.inf
         self._layout = layout
         self._network_stamp = self._stamp()
         self._network = load_network(layout)
@@ -111,14 +122,19 @@ class Watcher:
         gentle_s = max(SHORTEST_DEFAULT_INTERVAL_S, len(self._watched) / POLLS_PER_S)
         return self._chosen_interval_s or gentle_s
 
+    def fresh_snapshot(self) -> NetworkSnapshot | None:
+        return self.snapshot if time.monotonic() < self._stale_s else None
+
     async def run(self) -> None:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_etcd())
             while True:
                 self._match_pollers(group)
+                due_s = time.monotonic() + self.interval_s
                 await asyncio.sleep(self.interval_s)
-                if self.snapshot or self._readings.keys() == self._pollers.keys():
+                are_fresh = time.monotonic() < due_s + _PAUSED_S
+                if are_fresh and (self.snapshot or self._readings.keys() == self._pollers.keys()):
                     self._publish()
                 self._follow_folder()
 
@@ -140,7 +156,7 @@ class Watcher:
         network, (lead, follower) = self._network, ends_of(link)
         peers = {a: b for a, b in ((lead, follower), (follower, lead)) if a in self._probes}
         readings = await asyncio.gather(*(self._probes[a].inspect(b) for a, b in peers.items()))
-        return link_detail(network, link, dict(zip(peers, readings, strict=True)))
+        return link_detail(network, link, dict(zip(peers, readings, strict=True)), self._takeover)
 
     def _match_pollers(self, group: asyncio.TaskGroup) -> None:
         for node in self._pollers.keys() - self._watched:
@@ -166,7 +182,7 @@ class Watcher:
     async def _read(self, node: str, probe: NodeProbe, last: Report | None) -> Reading:
         """If a hub is silent, only its neighbours can tell which of its links still serve."""
         is_witness = any(node in neighbours for neighbours in self._hubs.values())
-        reading = await (probe.inspect_afresh() if is_witness else probe.inspect())
+        reading = await (probe.inspect_afresh() if is_witness else self._inspect(node, probe))
         if isinstance(reading, Report):
             self._hubs.pop(node, None)
         elif node not in self._hubs and (last is None or last.workers > 1):
@@ -174,6 +190,19 @@ class Watcher:
             self._hubs[node] = near - {node}
             await asyncio.gather(*map(self._read_afresh, self._hubs[node]))
         return reading
+
+    async def _inspect(self, node: str, probe: NodeProbe) -> Reading:
+        """A pause that is shorter than the time-out shows only in a late answer."""
+        last, asked_s = self._readings.get(node), time.monotonic()
+        overdue = asyncio.create_task(_become_overdue())
+        try:
+            new = await probe.inspect()
+        finally:
+            is_late = not overdue.cancel()
+        is_same_run = isinstance(last, Report) and isinstance(new, Report) and last.run == new.run
+        if is_late and is_same_run:
+            self._events.note_stall(node, time.monotonic() - asked_s, time.time())
+        return new
 
     async def _read_afresh(self, node: str) -> None:
         if isinstance(self._readings.get(node), Report):
@@ -184,7 +213,7 @@ class Watcher:
     async def _poll(self, node: str, probe: NodeProbe, delay_s: float) -> None:
         async with aclosing(probe):
             await asyncio.sleep(delay_s)
-            old, polling = None, self._pollings[node]
+            old, old_s, polling = None, 0.0, self._pollings[node]
             while True:
                 polling.asking_since_s = asked_s = time.monotonic()
                 new = self._readings[node] = await self._read(node, probe, old)
@@ -193,9 +222,10 @@ class Watcher:
                 if isinstance(new, Report):
                     if old:
                         self._events.compare_reports(old, new, time.time())
-                        self._windows.setdefault(node, Window()).add(activity.between(old, new))
+                        latest = activity.between(old, new, time.monotonic() - old_s)
+                        self._windows.setdefault(node, Window()).add(latest)
                         was_away |= has_restarted(old, new)
-                    old = new
+                    old, old_s = new, time.monotonic()
                     polling.back_s = time.monotonic() if was_away else polling.back_s
                 else:
                     polling.back_s = math.inf
@@ -224,6 +254,7 @@ class Watcher:
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
         restarts = dict(self._events.unplanned_restarts)
         self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past, restarts)
+        self._stale_s = time.monotonic() + self.interval_s + STALE_S
 
     def _is_sure(self, link: str, now_s: float) -> bool:
         """Whether the link's state can be told. A silent end stops it, whatever the other says."""

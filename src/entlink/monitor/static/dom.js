@@ -40,8 +40,9 @@ export function figure(label, value, unit = "") {
 }
 
 /** Gives `parent` these children by changing what it has, so that nothing jumps under the pointer.
- * Text that is selected, or that may be about to be, stays as it is. */
+ * Text that is selected, or that may be about to be, stays as it is. A state never does. */
 export function patch(parent, ...children) {
+  if (parent.matches(".pill")) return parent.replaceChildren(...children);
   if (parent.matches(":active")) return;
   const selection = getSelection();
   const isSelected = (node) => !selection.isCollapsed && selection.containsNode(node, true);
@@ -54,7 +55,8 @@ export function patch(parent, ...children) {
     if (node.nodeName !== fresh.nodeName || node.nodeType === Node.TEXT_NODE) {
       return isSelected(node) || node.replaceWith(fresh);
     }
-    if (node.matches("tr, .order") && isSelected(node)) return;
+    const isSameSubject = node.querySelector(".pill") && node.firstChild.isEqualNode(fresh.firstChild);
+    if (node.matches("tr, .order") && isSelected(node) && !isSameSubject) return;
     for (const name of node.getAttributeNames()) fresh.hasAttribute(name) || node.removeAttribute(name);
     for (const { name, value } of fresh.attributes) {
       if (name === "style") node.style.cssText = value;

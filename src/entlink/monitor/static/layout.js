@@ -6,6 +6,7 @@ const MAX_PUSHES = 6e7; // over all steps, so that a huge network does not freez
 const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
 const PULL = 5;
 const GRAVITY = 0.35;
+const FLAT = 0.3; // below the length of a lone link, which is about 0.43
 
 /** Gives each node `x` and `y` between 0 and 1. Each link has the nodes `a` and `b`. */
 export function arrange(nodes, links) {
@@ -63,7 +64,7 @@ function spread(nodes, axis) {
   const low = sorted[0][axis], span = sorted.at(-1)[axis] - low;
   const evenness = Math.min(0.55, nodes.length / 400);
   sorted.forEach((node, rank) => {
-    const place = span < 0.5 ? 0.5 : (node[axis] - low) / span;
+    const place = span < FLAT ? 0.5 : (node[axis] - low) / span;
     node[axis] = (1 - evenness) * place + (evenness * (rank + 0.5)) / nodes.length;
   });
 }

@@ -6,12 +6,13 @@ import { showHosts } from "./hosts.js";
 import { showEvents, showSetbacks } from "./lists.js";
 import { NetworkMap } from "./map.js";
 import { LINK_STATES, MARKS, PLANNED, RECENT_S, has, search, update } from "./network.js";
-import { clock, number, plural } from "./numbers.js";
+import { clock, number, plural, sum } from "./numbers.js";
 import { linkPanel, nodePanel, showRanking, summary } from "./panels.js";
 import { Trends } from "./trends.js";
 
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 10_000;
+const STALE_MS = 2000;
 const MAX_FOUND = 24;
 const HEALTH = {
   ok: ["busy", "All links serving"],
@@ -60,23 +61,35 @@ async function get(path) {
 async function refreshNetwork() {
   if (!sessionStorage.token) return;
   let answer;
+  const silence = setTimeout(showStale, STALE_MS);
   try {
     answer = await get("api/network");
   } catch ({ status }) {
-    if (status === 401) return signIn("", "That is not the token");
-    showHealth(status ? "idle" : "down", status ? "Polling the nodes" : "The dashboard does not answer");
-    document.body.classList.add("stale");
-    return;
+    return status === 401 ? signIn("", "That is not the token") : showStale(status);
+  } finally {
+    clearTimeout(silence);
   }
   document.body.classList.remove("stale");
   if (answer.time_s !== shownAt) showNetwork(answer);
-  const { health } = answer.overview, [colour, text] = HEALTH[health], { length } = network.restarts;
+  const { health } = answer.overview, [colour, text] = HEALTH[health], length = sum(network.restarts.map((event) => event.times));
   const shaken = network.links.filter((link) => link.restarted).length;
   const unrest = [length && plural(length, "restart"), shaken && `a station's restart on ${plural(shaken, "link")}`];
   const lost = answer.overview.takeover?.hosts.filter((host) => host.state === "lost").length;
   const lately = unrest.some(Boolean) && `${unrest.filter(Boolean).join(" and ")} in the last ${RECENT_S / 60} min`;
-  const worries = [lost && `${plural(lost, "host")} lost`, lately].filter(Boolean);
+  const failing = network.links.filter((link) => has(link, "failing")).length, stalling = network.stalling.size;
+  const worries = [
+    lost && `${plural(lost, "host")} lost`,
+    failing && `orders failing on ${plural(failing, "link")}`,
+    stalling && `repeated stalls of ${plural(stalling, "node")}`,
+    lately,
+  ].filter(Boolean);
   showHealth(worries.length && health !== "down" ? "overloaded" : colour, [text, ...worries].join(" · "));
+}
+
+function showStale(status) {
+  showHealth(status ? "idle" : "down", status ? "Polling the nodes" : "The dashboard does not answer");
+  document.body.classList.add("stale");
+  hideTip();
 }
 
 function signIn(token, complaint = "Not signed in") {

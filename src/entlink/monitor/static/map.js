@@ -20,6 +20,7 @@ export class NetworkMap {
   #shapes = new Map();
   #selected = null;
   #hovered = null;
+  #pointer = null;
   #only = null;
   #drag = null;
 
@@ -41,6 +42,7 @@ export class NetworkMap {
   show(network, selected, only) {
     if (network !== this.#network) this.#build(network);
     [this.#selected, this.#only] = [selected, only];
+    if (this.#hovered) this.on.hover(this.#hovered, this.#pointer);
     this.#draw();
   }
 
@@ -49,6 +51,7 @@ export class NetworkMap {
   }
 
   #build(network) {
+    if (this.#hovered) this.on.hover(null);
     [this.#network, this.#hovered] = [network, null];
     arrange(network.nodes, network.links);
     this.#shapes.clear();
@@ -104,7 +107,7 @@ export class NetworkMap {
         y1: link.a.py,
         x2: link.b.px,
         y2: link.b.py,
-        class: `${link.state}${link.restarted && !isTrouble(link) ? " restarted" : ""}${link === this.#selected ? " chosen" : ""}`,
+        class: `${link.state}${has(link, "failing") ? " failing" : ""}${link.restarted && !isTrouble(link) ? " restarted" : ""}${link === this.#selected ? " chosen" : ""}`,
         opacity: faded ? 0.22 * strength : strength,
         "stroke-width": (crowded ? 0.8 : 2) + 1.8 * load + (loud ? 0.4 : 0),
       });
@@ -164,6 +167,7 @@ export class NetworkMap {
   }
 
   #hover(item, event) {
+    this.#pointer = event;
     this.on.hover(item, event);
     if (item === this.#hovered) return;
     this.#hovered = item;

@@ -7,15 +7,17 @@ export const PLANNED = ["draining", "drained", "stopped"];
 export const RECENT_S = 300;
 /** What else a link can be singled out by, with a warning about such links. */
 export const MARKS = {
+  failing: "Over a fifth of its latest admitted orders have failed.",
   waiting: "It waits after a move, until a lost host returns, or `entlink vouch` gives up that host's orders.",
   exposed: "Both ends are on one host, so losing that host loses the link's orders.",
   replaced_part: "A part that had been replaced was told to stop in the last hour. Export to its former host.",
 };
+const FAILING = { share: 0.2, orders: 5 };
 const RANK_SLACK = 0.15;
 const UNTROUBLED = ["idle", "busy", "overloaded", "unwatched"];
 
 /** Planned work counts too, as it also needs to be seen. */
-export const isTrouble = (item) => !UNTROUBLED.includes(item.state);
+export const isTrouble = (item) => !UNTROUBLED.includes(item.state) || Boolean(item.marks?.includes("failing"));
 
 /** Whether a link has this state or mark, or an end on this host. Every link has null. */
 export const has = (link, trait) => !trait || link.state === trait || link.marks.includes(trait) ||
@@ -24,7 +26,7 @@ export const has = (link, trait) => !trait || link.state === trait || link.marks
 export const hostTrait = (host) => `on ${host}`;
 
 /** Brings `network` up to date. It is replaced only if nodes or links have come or gone. */
-export function update(network, { overview, rates, window_s, events, time_s }) {
+export function update(network, { overview, rates, window_s, events, time_s, history, interval_s }) {
   const unwatched = overview.unwatched.map((name) => ({ name, state: "unwatched" }));
   const views = [...overview.nodes, ...unwatched, ...overview.links];
   const shape = views.map((view) => view.name).join();
@@ -33,10 +35,13 @@ export function update(network, { overview, rates, window_s, events, time_s }) {
   const lately = (kind) => events.filter((e) => e.kind === kind && e.time_s > time_s - RECENT_S);
   const subjects = (kind) => new Set(lately(kind).map((event) => event.subject));
   const restarted = new Set([...subjects("restarted"), ...subjects("station_restarted")]);
-  Object.assign(network, { restarts: lately("restarted"), window_s, overview });
+  const stalls = lately("stalled").map((event) => event.subject);
+  const stalling = new Set(stalls.filter((node, index) => stalls.indexOf(node) < index));
+  Object.assign(network, { restarts: lately("restarted"), stalling, window_s, overview });
   const moves = new Map(overview.moves.map((move) => [move.part, move]));
   for (const node of network.nodes) node.move = moves.get(node.name);
   for (const item of network.named.values()) item.restarted = restarted.has(item.name);
+  const covered_s = Math.min(window_s, history.length * interval_s);
   const exposed = new Set(overview.exposed), replaced = new Set(overview.replaced_heard);
   for (const link of network.links) {
     const own = rates[link.name] ?? {};
@@ -44,10 +49,17 @@ export function update(network, { overview, rates, window_s, events, time_s }) {
     link.pairs = own.pairs ?? 0;
     link.refused = total(own, "refused");
     link.rank = [link.pairs, link.fulfilled + link.refused].map((rate, i) => steadied(link.rank?.[i], rate));
-    const marked = { waiting: link.awaits_operator, exposed: exposed.has(link.name), replaced_part: replaced.has(link.name) };
+    const marked = { failing: isFailing(own, covered_s), waiting: link.awaits_operator, exposed: exposed.has(link.name), replaced_part: replaced.has(link.name) };
     link.marks = Object.keys(MARKS).filter((mark) => marked[mark]);
   }
   return network;
+}
+
+/** As the alert OrdersFailing, but over the last `seconds`. */
+function isFailing(rates, seconds) {
+  const { fulfilled = 0, rounds_missed = 0, "failed:cancelled": cancelled = 0 } = rates;
+  const failed = total(rates, "failed") - cancelled - (fulfilled ? rounds_missed : 0);
+  return failed * seconds >= FAILING.orders && failed > FAILING.share * (failed + fulfilled);
 }
 
 /** Ignores a small change, so that links with about the same load do not keep changing places. */

@@ -41,7 +41,7 @@ export function showRanking(network, selected, only) {
     { class: item === selected ? "chosen" : "", title: item.why ?? "" },
     [
       anchor(item.name),
-      pill(item.state),
+      pill(item.marks?.includes("failing") && !isTrouble({ state: item.state }) ? "failing" : item.state),
       ...[item.fulfilled, item.refused, item.pairs].map((value) => rate(item, value)),
     ],
   ]);
@@ -67,7 +67,8 @@ export function nodePanel(node) {
 export function linkPanel(link, detail) {
   if (!detail?.link) return [heading(link), quiet(detail?.failure ?? "Asking both ends")];
   const { calibration, ends, queue } = detail;
-  const { counters, open_orders, silent } = detail.link;
+  const { counters, open_orders, silent, state, why } = detail.link;
+  const isBetweenOrders = state === "idle" && link.state === "busy";
   const count = (value) => (silent.length ? UNKNOWN : number(value));
   const ages = [link.a, link.b].filter((end) => end.uptime_s != null);
   const since = ages.map((end) => `${duration(1000 * end.uptime_s)} at ${end.name}`).join(" and ");
@@ -81,7 +82,7 @@ export function linkPanel(link, detail) {
   const nothing = quiet(open_orders === null ? "Neither end answers." : "Nothing is waiting at this moment.");
   const keys = [["held", "held"], ["free", "not held"]].map(([use, text]) => html("span", { class: `key ${use}` }, text));
   return [
-    heading(link),
+    heading(isBetweenOrders ? link : { ...link, state, why }),
     html("h3", {}, `Queue: ${open_orders === null ? UNKNOWN : plural(open_orders, "open order")}`),
     html("div", { class: "queue scroll" }, queue.length ? queue.map(order) : nothing),
     html("h3", {}, `Memory: ${plural(calibration.qubits, "qubit")}`, html("span", { class: "keys" }, keys)),

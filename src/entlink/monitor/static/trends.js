@@ -5,16 +5,9 @@ import { byId, figure, patch, words } from "./dom.js";
 import { number, sum } from "./numbers.js";
 
 const NAMED_REASONS = 3;
-const REASON_COLOURS = {
-  overloaded: "overloaded",
-  over_share: "rose",
-  link_down: "down",
-  link_dark: "dark",
-  link_noisy: "lime",
-  catching_up: "catching_up",
-  too_few_qubits: "steel",
-  hopeless: "sand",
-};
+/** These reasons have the colour of the link's state. Each other one gets a spare colour. */
+const REASON_COLOURS = { overloaded: "overloaded", link_down: "down", link_dark: "dark", link_noisy: "rose", catching_up: "catching_up" };
+const SPARE_COLOURS = ["sand", "lime", "text"];
 
 const all = (rates) => sum(Object.values(rates));
 const ifKnown = (read) => (sample) => (sample.known ? read(sample) : null);
@@ -36,23 +29,26 @@ export class Trends {
     const count = (sample, some) => sum(some.map((reason) => sample.refused[reason] ?? 0));
     const others = series("other", "idle", (sample) => count(sample, reasons.slice(NAMED_REASONS)));
     this.#refusals.show(times, [
-      ...named.map((r) => series(words(r), REASON_COLOURS[r] ?? "lime", (s) => count(s, [r]))),
+      ...named.map((r, i) => series(words(r), REASON_COLOURS[r] ?? SPARE_COLOURS[i], (s) => count(s, [r]))),
       ...(reasons.length > NAMED_REASONS ? [others] : []),
     ]);
 
     const percentiles = [["median", "busy"], ["p90", "catching_up"], ["p99", "rose"]];
     const wait = ([name, colour], i) => series(name, colour, (s) => s.wait_ms?.[i] ?? null);
     this.#waits.show(times, percentiles.map(wait));
-    if (history.length) showFigures(history.at(-1), delivered(history, window_s));
+    if (history.length) showFigures(history.at(-1), overWindow(history, window_s));
   }
 }
 
-/** Measured pairs come in batches seconds apart, so one sample has none and the next too many. */
-function delivered(history, window_s) {
+/** Measured pairs and failures come in bursts, so one sample has none and the next too many. */
+function overWindow(history, window_s) {
   const last = history.at(-1);
   const recent = history.filter((s) => s === last || (s.known && s.time_s > last.time_s - window_s));
   const pairs = sum(recent.map((sample) => sample.pairs)) / recent.length;
-  return { label: `Delivered, ${window_s} s`, pairs, isPartial: recent.some((sample) => sample.left_out) };
+  const kept = sum(recent.map((sample) => sample.fulfilled));
+  const broken = sum(recent.map((s) => all({ ...s.failed, cancelled: 0 }) - (s.rounds_missed ?? 0)));
+  const ended = kept + (broken > 1e-9 ? broken : 0); // The rates have rounding errors.
+  return { window_s, pairs, kept, ended, isPartial: recent.some((sample) => sample.left_out) };
 }
 
 function commonestReasons(history) {
@@ -63,17 +59,15 @@ function commonestReasons(history) {
   return [...totals.keys()].sort((a, b) => totals.get(b) - totals.get(a));
 }
 
-function showFigures({ known, fulfilled, refused, failed, wait_ms, left_out, rounds_missed = 0 }, mean) {
-  const broken = all({ ...failed, cancelled: 0 }) - rounds_missed;
-  const ended = fulfilled + (broken > 1e-9 ? broken : 0); // The rates have rounding errors.
+function showFigures({ known, fulfilled, refused, failed, wait_ms, left_out }, mean) {
   const rate = (label, value, unit, isPartial = left_out) =>
     known ? figure(label, `${isPartial ? "≥ " : ""}${number(value)}`, unit) : figure(label, "unknown");
   patch(
     byId("figures"),
     rate("Fulfilled", fulfilled, "orders/s"),
-    rate(mean.label, mean.pairs, "pairs/s", mean.isPartial),
+    rate(`Delivered, ${mean.window_s} s`, mean.pairs, "pairs/s", mean.isPartial),
     rate("Refused", all(refused), "orders/s"),
-    figure("Promises kept", ended ? String(Math.floor(1000 * (fulfilled / ended)) / 10) : "–", "%"),
+    figure("Promises kept", mean.ended ? String(Math.floor(1000 * (mean.kept / mean.ended)) / 10) : "–", `% in ${mean.window_s} s`),
     figure("Median wait", wait_ms ? number(wait_ms[0]) : "–", "ms"),
   );
 }

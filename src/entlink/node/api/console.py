@@ -43,7 +43,8 @@ class Console:
         self._host = host
         self._roll_call = RollCall(links)
         self._started_at = started_at
-        self._clean_starts = int(clients.config.follows_clean_stop)
+        is_clean, unplanned = clients.config.start
+        self._starts = {"clean_starts": int(is_clean), "unplanned_starts": unplanned}
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
     def handle(
@@ -171,7 +172,7 @@ class Console:
             len(self._clients.connections),
             self._host.draining,
             self._host.log.complaint,
-            {"syncs": self._host.log.syncs, "clean_starts": self._clean_starts},
+            {"syncs": self._host.log.syncs, **self._starts},
             reports_of(self._links.present),
             self._run,
             dict(self._clients.waits.buckets),

@@ -46,6 +46,8 @@ def is_loopback(host: str) -> bool:
 
 def machine(host: str) -> str:
     """The same for two hosts that are known to share their ports."""
+    if ":" in host and _is_numeric(host):
+        return ipaddress.ip_address(host).compressed
     return LOOPBACK if host == "localhost" else host.lower()
 
 

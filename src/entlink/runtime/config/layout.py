@@ -158,6 +158,10 @@ class Layout:
         """It exists from a clean stop of the process with that ledger, until its next start."""
         return self.run / f"{node}.{ledger.name}.clean"
 
+    def unplanned_starts(self, node: str) -> Path:
+        """It counts the node's starts that followed no clean stop."""
+        return self.run / f"{node}.unplanned"
+
     def loan(self, node: str, link: str) -> Path:
         """It exists while that link's other end has yet to copy some of the node's archive."""
         return self.run / f"{node}.{link}.loan"

@@ -5,8 +5,6 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from entlink.model.config import NodeConfig
 from entlink.model.machine import Machine
 from entlink.model.time import SECOND
@@ -54,9 +52,6 @@ class NodeHost:
         self._settings = settings
         self._names = NameBook(loop, settings.address.host, self._configure)
         config, self._clean_stop = self._config(), layout.clean_stop(settings.name, folder)
-        with suppress(OSError):
-            self._clean_stop.unlink()
-            config = replace(config, follows_clean_stop=True)
         owner, self._started_at = settings.network.owner_of_disk(settings.name), now_ns()
         try:
             self._restored = folder / disk_swap.RESTORED

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.model.config import NodeConfig
+from entlink.model.config import NodeConfig, Start
 from entlink.runtime.config import generations
 from entlink.runtime.config.addresses import Endpoint, is_loopback
 from entlink.runtime.config.incarnations import check_is_current
@@ -38,7 +38,8 @@ class NodeSettings(NamedTuple):
     cpus: int = 1
     workers: int = 1
     baton: Baton = Baton()
-    """These three are as they were at its start."""
+    start: Start = Start()
+    """These four are as they were at its start."""
 
     def config(self, locate: Locate) -> NodeConfig:
         config = node_config(self.network, self.name, self.keyring, locate, self.baton.unused_since)
@@ -49,6 +50,7 @@ class NodeSettings(NamedTuple):
             )
         return replace(
             config,
+            start=self.start,
             last_generation=_EVERY_EDIT if self.network.takeover else self.generations.last,
             max_clients=max_clients(),
             starts_drained=self.starts_drained,
@@ -87,5 +89,5 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
-    at_start = (old.cpus, old.workers, old.baton) if old else (1, 1, Baton())
+    at_start = (old.cpus, old.workers, old.baton, old.start) if old else ()
     return NodeSettings(name, network, keyring, numbers, address, tls, drained, *at_start)

@@ -11,6 +11,7 @@ from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.node_host import NodeHost
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
+from entlink.runtime.parts.starts import note_start
 from entlink.runtime.workers import count, ledgers
 from entlink.runtime.workers.foreman import Foreman
 from entlink.storage.disk import ForeignDisk, NewerFormat
@@ -26,13 +27,15 @@ def start_node(
     settings, folder = read_node_settings(layout, name), layout.node_disk(name)
     cpus = count.usable_cpus(is_supervised=is_supervised)
     try:
+        former_homes = ledgers.homes_in(folder)
         _prepare(folder, settings, cpus)
         homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
         raise NetworkError(str(error)) from error
+    start = note_start(layout, name, former_homes)
     since = options.baton.unused_since or settings.network.revision.number
     baton = options.baton._replace(unused_since=since)
-    settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton)
+    settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton, start=start)
     if len(homes) == 1:
         return NodeHost(loop, layout, settings, homes[0], options.machine)
     return Foreman(loop, layout, settings, options, cpus)
