@@ -54,7 +54,10 @@ async def sense(sensor: entlink.AsyncClient, axes: list[str]) -> list[int | None
     """The one hub orders one group at a time, so a sensor can wait for each outcome."""
     while True:
         group = await sensor.receive_group(provisional=True)
-        bits = await sensor.measure(group.blocks[0], [BASES[axis] for axis in axes])
+        try:
+            bits = await sensor.measure(group.blocks[0], [BASES[axis] for axis in axes])
+        except (entlink.NodeBusy, entlink.NodeUnreachable):
+            bits = [None] * len(axes)  # The hub may order again, so the sensor must go on.
         if (await sensor.group_outcome(group)).fulfilled:
             return bits
 

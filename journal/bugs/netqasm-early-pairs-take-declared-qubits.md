@@ -6,6 +6,8 @@
 
 **Cause.** `NetqasmRole.has_room` ignores a `max_qubits` that fills the processor, so that a requester can still be ahead. The manual says so.
 
-**Fix.** This bug is open. A pair beyond the spare room could be made only once every role waits.
+**Fix.** Early pairs get only the room beyond `max_qubits`. Each role notes which others it waits for. A requester goes beyond that room only if its receiver waits for it in turn, or after half of its timeout, since the run would otherwise fail. A receiver that has no connection yet is given a second to declare its qubits.
 
-**Test.** `test_early_pairs_leave_a_role_the_qubits_that_it_declared` is an expected failure, and passes without the trigger.
+A wait with a timeout ends by itself, so it does not count if the receiver's `max_qubits` fits its processor. Such a receiver, if it declares all its room and waits for word of an early pair, now times out. The runner cannot tell it from one that goes on to use those qubits.
+
+**Test.** `test_early_pairs_leave_a_role_the_qubits_that_it_declared` and `test_a_careless_application_runs_too`.

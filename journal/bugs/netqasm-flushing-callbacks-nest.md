@@ -6,6 +6,6 @@
 
 **Cause.** On the worker's thread, `NetqasmConnection.block` runs the later subroutines together with their callbacks.
 
-**Fix.** The later callbacks wait until the present one has returned. That [failed too](netqasm-callback-reads-later-measurement.md), so such a flush is now refused. The script of this bug demands that it be served, and so still reports it.
+**Fix.** The later callbacks wait until the present one has returned. That also needs [each subroutine's registers to be saved](netqasm-callback-reads-later-measurement.md).
 
 **Test.** `test_callbacks_run_one_after_another`.

@@ -14,7 +14,7 @@ HEADER = """\
 from netqasm.qlink_compat import RandomBasis
 from netqasm.sdk import EPRSocket, Qubit
 from netqasm.sdk.build_epr import EprMeasBasis
-from netqasm.sdk.external import NetQASMConnection, Socket, get_qubit_state
+from netqasm.sdk.external import BroadcastChannel, NetQASMConnection, Socket, get_qubit_state
 from netqasm.sdk.qubit import QubitMeasureAxes, QubitMeasureBasis
 
 def main(app_config):

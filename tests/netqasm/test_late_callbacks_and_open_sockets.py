@@ -1,22 +1,20 @@
 """Callbacks that wait behind one which flushes, and sockets that outlive their role."""
 
+from threading import current_thread
 from types import SimpleNamespace
 
 import pytest
 
+from entlink.netqasm.roles import NetqasmRole
 from entlink.netqasm.sockets import SocketHub
 from tests.netqasm.running import run, write
-
-
-def failing(*values, reason):
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-    return pytest.param(*values, marks=mark)
 
 
 @pytest.mark.parametrize(
     ("action", "store_array"),
     [
         ("pass", False),
+        ("conn.flush()", False),
         ("conn.flush(False)", True),
         ("conn.flush(False)", False),
     ],
@@ -44,7 +42,7 @@ def test_a_callback_reads_its_own_subroutines_measurement(tmp_path, action, stor
     assert run(write(tmp_path, alice=body))[0]["alice"] == [1, 0]
 
 
-@pytest.mark.parametrize("is_closed", [True, failing(False, reason="an open socket seems alive")])
+@pytest.mark.parametrize("is_closed", [True, False])
 def test_a_socket_with_a_name_of_its_own_ends_with_its_role(is_closed):
     def socket(near, far):
         keys = {"key": (near, far, 0), "remote_key": (far, near, 0)}
@@ -52,7 +50,9 @@ def test_a_socket_with_a_name_of_its_own_ends_with_its_role(is_closed):
             app_name=near, remote_app_name=far, id=0, use_callbacks=False, **keys
         )
 
-    hub = SocketHub([SimpleNamespace(name=name, has_ended=name == "b") for name in "ab"])
+    a, b = (NetqasmRole(name, 0, name, None, 32) for name in "ab")
+    b.thread, b.has_ended = current_thread(), True
+    hub = SocketHub([a, b])
     hers, his = socket("Alice", "Bob"), socket("Bob", "Alice")
     with pytest.raises(TimeoutError):
         hub.connect(hers, timeout=0)

@@ -62,7 +62,8 @@ def test_a_pair_meets_the_minimum_of_the_receiving_socket_too(tmp_path, is_open)
 
 def test_roles_of_one_qubit_get_their_pairs(tmp_path):
     hers = one_by_one("a", ["b"], "create", 10, "max_qubits=1, node_name='delft'")
-    results, _ = run(write(tmp_path, a=hers, b=one_by_one("b", ["a"], "recv", 10, "max_qubits=1")))
+    write(tmp_path, a=hers, b=one_by_one("b", ["a"], "recv", 10, "max_qubits=1"))
+    results, _ = run(tmp_path, "--node=a=delft")
     assert results["a"]["b"] == results["b"]["a"]
 
 
@@ -167,6 +168,16 @@ def test_a_seed_fixes_a_lone_roles_bits_which_it_can_return_as_an_array(tmp_path
         ("pass", "epr.recv_keep(); conn.flush(False); import time; time.sleep(600)", "has ended"),
         ('Socket("alice", "bob")', 'Socket("bob", "alice").recv()', "for alice, which has ended"),
         ("pass", 'Socket("bob", "alice")', "for alice, which has ended"),
+        (
+            'global s; s = Socket("A", "B")',
+            'Socket("B", "A").recv()',
+            "for A, which has ended",
+        ),
+        (
+            'BroadcastChannel("alice", ["bob"])',
+            'BroadcastChannel("bob", ["alice"]).recv()',
+            "for alice, which has ended",
+        ),
         ("pass", 'Socket("bob", "carol")', "for carol, which has ended"),
         ("epr.create_measure()", "epr.recv_keep()", "alice has created a pair for it to measure"),
         ("epr.create_keep()", "epr.recv_measure()", "alice has created a pair for it to keep"),
@@ -211,7 +222,7 @@ def test_a_callbacks_flush_follows_what_was_posted_before_it(tmp_path):
     """
     assert run(write(tmp_path, alice=body))[0]["alice"] == [1]
     blocking = body.replace("flush(False)", "flush()")
-    assert "a callback cannot wait" in failure(write(tmp_path, alice=blocking))
+    assert run(write(tmp_path, alice=blocking))[0]["alice"] == [1]
 
 
 def test_a_careless_application_runs_too(tmp_path):

@@ -7,15 +7,11 @@ from tests.netqasm.test_sdk import on
 from tests.support.cluster import FAST
 
 
-def failing(*values, reason):
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
-    return pytest.param(*values, marks=mark)
-
-
 @pytest.mark.parametrize(
     ("action", "count"),
     [
         ("pass", 300),
+        ("conn.flush()", 300),
         ("conn.flush(False)", 3),
         ("conn.flush(False)", 300),
     ],
@@ -55,7 +51,7 @@ def test_two_threads_of_a_role_can_share_a_socket(tmp_path, timeout):
     assert run(write(tmp_path, alice=body))[0]["alice"] == "done"
 
 
-@pytest.mark.parametrize("declared", [31, failing(32, reason="early pairs take half of the room")])
+@pytest.mark.parametrize("declared", [31, 32])
 def test_early_pairs_leave_a_role_the_qubits_that_it_declared(make_cluster, tmp_path, declared):
     cluster = make_cluster({("a", "b"): FAST})
     hers = """
@@ -73,7 +69,7 @@ def test_early_pairs_leave_a_role_the_qubits_that_it_declared(make_cluster, tmp_
         with NetQASMConnection("b", epr_sockets=[epr], max_qubits={declared}) as conn:
             line = Socket("b", "a")
             with contextlib.suppress(TimeoutError):
-                word = line.recv(timeout={1 if declared < 32 else 60})
+                word = line.recv(timeout=1)
             for qubit in [Qubit(conn) for _ in range(31)]:
                 qubit.measure()
             conn.flush()

@@ -81,7 +81,7 @@ class Register:
                 else:
                     gone.update(operation[1])
             assert reported >= named & gone, "a qubit that counts as gone was used"
-            if reported - gone:
+            if reported - gone or any(result in ([], [None]) for *_, result in done):
                 counts["lost by the node"] += 1
                 return
             for each in done:

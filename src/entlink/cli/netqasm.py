@@ -86,7 +86,7 @@ def run(args: argparse.Namespace) -> int:
             for number, (role, node) in enumerate(nodes.items()):
                 client = stack.enter_context(entlink.Client(credential_of(args, node, args.app)))
                 room = _qubits_at(Layout(args.dir), node) // [*nodes.values()].count(node)
-                roles.append(NetqasmRole(role, number, client, room))
+                roles.append(NetqasmRole(role, number, application.nodes[role], client, room))
             (logs := args.logs or scratch).mkdir(parents=True, exist_ok=True)
             results = runner.run(application, PairSource(roles, args.timeout, args.seed), logs)
     except runner.RoleFailed as failure:

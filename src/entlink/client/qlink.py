@@ -98,7 +98,8 @@ class QlinkAdapter:
             answer_type = qlink.ResRemoteStatePrep
         elif isinstance(request, qlink.ReqMeasureDirectly):
             answer_type, remote = qlink.ResMeasureDirectly, _choice(request, "remote")
-            if not (streams := remote == self._receiver_choice):
+            is_set = request.atomic and request.number > 1
+            if not (streams := remote == self._receiver_choice and not is_set):
                 remote.bases()  # This raises for bad numbers.
                 suffix = f".{remote.pack()}"
         if (
@@ -151,7 +152,10 @@ class QlinkAdapter:
     async def receive(self) -> Responses:
         """The responses to the next remote request. One that is no longer welcome is cancelled."""
         while True:
-            order = await self._client.receive()
+            try:
+                order = await self._client.receive()
+            except InvalidRequest:
+                raise InvalidRequest("no request can come in: `put` a `ReqReceive`") from None
             match = _ORDER_NAME.fullmatch(order.name)
             if match and (order.peer, int(match[1])) in self._welcome:
                 with contextlib.suppress(InvalidRequest):
@@ -173,6 +177,12 @@ class QlinkAdapter:
     def _terms(self, request: Any, streams: bool) -> Terms:
         if request.time_unit not in _MS_PER_TIME_UNIT:
             raise InvalidRequest(f"time_unit must be 0, 1 or 2, not {request.time_unit}")
+        if request.priority:
+            raise InvalidRequest(
+                "`priority` is not served: a link goes by `max_time` and by shares"
+            )
+        if request.consecutive and request.number > 1 and not request.atomic:
+            raise InvalidRequest("`consecutive` is served only together with `atomic`")
         deadline_ms = request.max_time * _MS_PER_TIME_UNIT[request.time_unit] or MAX_DEADLINE_MS
         asked = request.number, request.minimum_fidelity, min(deadline_ms, MAX_DEADLINE_MS)
         if streams:

@@ -50,6 +50,12 @@ class BasisChoice(Struct, frozen=True):
             weights = [*given, 1 - sum(given)]
             if min(weights) < -_ROUNDING:
                 raise InvalidRequest(f"{given} are not the probabilities of bases")
+        for chance, weight in zip(self.probabilities, [*weights, 0], strict=False):
+            if chance and abs(chance - weight) > _ROUNDING:
+                raise InvalidRequest(
+                    f"the `probability_distribution_parameter`s {self.probabilities} "
+                    f"do not fit the bases {names}"
+                )
         bases = {}
         for name, weight in zip(names, weights, strict=True):
             axis = list(_AXES[name])  # It is turned backwards, in place of the qubit forwards.

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable
+from copy import copy
 from functools import partial
 from queue import Queue
 from threading import Thread, current_thread
@@ -10,6 +11,7 @@ from typing import Any, ClassVar
 import numpy
 from netqasm.backend import messages, qnodeos
 from netqasm.lang.instr.flavour import NVFlavour, VanillaFlavour
+from netqasm.lang.operand import Immediate, Template
 from netqasm.sdk import connection
 
 import entlink
@@ -20,7 +22,7 @@ from entlink.netqasm.roles import EprSocket
 
 MAX_POSTED = 1024
 """A flush that is not to block does so while this many subroutines wait."""
-_FLAVOURS = VanillaFlavour(), NVFlavour()
+_SERVED = {*VanillaFlavour().name_map.values(), *NVFlavour().name_map.values()}
 
 Callback = Callable[[], object]
 
@@ -41,13 +43,20 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
     def __init__(
         self, app_name: str, node_name: str | None = None, *arguments: Any, **options: Any
     ) -> None:
-        """The command places the roles, whatever `node_name` says."""
         self._role = self.source.role(app_name)
+        if node_name not in (None, app_name, self._role.node):
+            raise ApplicationError(
+                f"its `node_name` is {node_name}, but it runs at {self._role.node}: "
+                "place it with roles.yaml or --node"
+            )
         self._role.release_left_over()
         self._controller = _Controller(app_name, source=self.source, role=self._role)
         self.executor: Executor = self._controller._executor
-        self._posted: Queue[Callback | None] = Queue(MAX_POSTED)
+        self._posted: Queue[tuple[Callback, Callback | None] | None] = Queue(MAX_POSTED)
         self._worker: Thread | None = None
+        self._is_broken_off = False
+        self._callbacks: deque[Callback] = deque()
+        """Their subroutines have run. Each is called once the one before it has returned."""
         for address in ("addr", "port", "dev"):  # These name another back end's hardware.
             options.pop(address, None)
         super().__init__(app_name, None, *arguments, **options)
@@ -55,30 +64,42 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
     def commit_subroutine(
         self, subroutine: Any, block: bool = True, callback: Callback | None = None
     ) -> None:
-        message = bytes(messages.SubroutineMessage(subroutine=subroutine))
-        run = partial(self._run, message, _flavour_of(subroutine), callback)
+        run = partial(self._run, _as_it_stands(subroutine))
         if block:
             self.block()
             run()
+            if callback:
+                callback()
             return
         if self._worker is None:
             self._worker = Thread(target=self._run_posted, daemon=True)
             self._worker.start()
             self._role.unfinished.add(self.block)
-        self._posted.put(run)
+        if self._worker is current_thread() and self._posted.full():
+            self.block()  # No other thread would make room.
+        self._posted.put((run, callback))
 
     def flush(self, block: bool = True, callback: Callback | None = None) -> None:
         super().flush(block, callback)
         if block:
             self.block()
 
+    def close(
+        self, clear_app: bool = True, stop_backend: bool = False, exception: bool = False
+    ) -> None:
+        """It closes even if its last subroutine fails."""
+        try:
+            if not exception:
+                self.flush()
+        finally:
+            super().close(clear_app, stop_backend, exception=True)
+
     def block(self) -> None:
         """Wait for the subroutines that were flushed without blocking."""
         if (worker := self._worker) is current_thread():
-            if not self._posted.empty():
-                raise ApplicationError(
-                    "a callback cannot wait for later subroutines: flush with `block=False` in it"
-                )
+            for _ in range(self._posted.qsize()):
+                self._run_next()
+                self._posted.task_done()
         elif worker:
             self._posted.join()
             self._posted.put(None)
@@ -88,19 +109,32 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
 
     def _run_posted(self) -> None:
         try:
-            while run := self._posted.get():
-                run()
+            while self._run_next():
+                while self._callbacks:
+                    self._callbacks.popleft()()
                 self._posted.task_done()
             self._posted.task_done()
         except BaseException as error:
             NetqasmConnection.fail(self._role.name, error)
 
-    def _run(self, message: bytes, flavour: Any, callback: Callback | None) -> None:
-        self._controller.flavour = flavour
-        deque(self._controller.handle_netqasm_message(0, messages.deserialize_host_msg(message)), 0)
+    def _run_next(self) -> bool:
+        """Returns False if the worker is to end."""
+        if posted := self._posted.get():
+            run, callback = posted
+            run()
+            if callback:
+                self._callbacks.append(callback)
+        return bool(posted)
+
+    def _run(self, subroutine: Any) -> None:
+        if self._is_broken_off:
+            raise ApplicationError("an earlier subroutine has failed, so no other can follow it")
+        self._is_broken_off = True
+        self.executor.consume_execute_subroutine(subroutine)
         self.executor.run_collected()
-        if callback:
-            callback()
+        self._is_broken_off = False
+        for future, register in getattr(subroutine, "in_registers", ()):
+            future._value = self.shared_memory.get_register(register)
 
     def _get_network_info(self) -> Any:
         return connection.DebugNetworkInfo
@@ -121,7 +155,8 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
     ) -> None:
         """Only the messages that open and close the connection come here."""
         self.block()
-        self._run(raw_msg, None, callback)
+        deque(self._controller.handle_netqasm_message(0, messages.deserialize_host_msg(raw_msg)), 0)
+        self.executor.run_collected()
 
 
 def get_qubit_state(qubit: Any, reduced_dm: bool = True) -> Any:
@@ -138,11 +173,17 @@ def get_qubit_state(qubit: Any, reduced_dm: bool = True) -> Any:
         return None
 
 
-def _flavour_of(subroutine: Any) -> Any:
-    """Flavours give the same numbers to different gates, so its bytes alone do not tell."""
-    kinds: set[Any] = {*map(type, subroutine.instructions)}
-    for flavour in _FLAVOURS:
-        if kinds.issubset(flavour.id_map.values()):
-            return flavour
-    names = sorted(kind.mnemonic for kind in kinds.difference(_FLAVOURS[0].id_map.values()))
-    raise ApplicationError(f"{names} are not all of NetQASM's vanilla flavour, or of that for NV")
+def _as_it_stands(subroutine: Any) -> Any:
+    """A copy to run. Its bytes would cut large numbers short, and have 0 for each future."""
+    if unserved := {*map(type, subroutine.instructions)} - _SERVED:
+        names = sorted(kind.mnemonic for kind in unserved)  # type: ignore[attr-defined]
+        raise ApplicationError(f"{names} are not of NetQASM's vanilla flavour, or of that for NV")
+    subroutine = copy(subroutine)
+    subroutine.instructions = [*map(copy, subroutine.instructions)]
+    for instruction in subroutine.instructions:
+        for field, operand in vars(instruction).items():
+            if isinstance(operand, Template):
+                raise ApplicationError(f"`instantiate` has given `{operand.name}` no value")
+            if isinstance(operand, Immediate):
+                setattr(instruction, field, Immediate(int(operand.value)))
+    return subroutine

@@ -20,6 +20,8 @@ _MEASUREMENTS = dict(
     zip(("meas_basis", "meas_basis_yzy", "meas_basis_zxz"), ROTATION_AXES, strict=True)
 )
 _MOST_OPERATIONS_OF_AN_INSTRUCTION = 4
+_UNSERVED_FIELDS = "minimum_fidelity", "priority", "atomic", "consecutive", "probability_dist"
+"""Only a subroutine that was written by hand can set these."""
 
 
 class _Sockets(network_stack.BaseNetworkStack):
@@ -32,7 +34,9 @@ class _Sockets(network_stack.BaseNetworkStack):
         pass
 
     def put(self, request: Any) -> None:
-        pass
+        for field, value in request._asdict().items():
+            if value and field.startswith(_UNSERVED_FIELDS):
+                raise ApplicationError(f"the field `{field}` of `create_epr` is not served")
 
 
 class Executor(executor.Executor):
@@ -151,26 +155,20 @@ class Executor(executor.Executor):
         SharedMemoryManager._MEMORIES.pop((self._name, app_id))
 
     def _do_create_epr(self, **request: int) -> None:
+        """A request that is tried again must not find the results of its last try."""
+        arrays = self._app_arrays[self._get_app_id(request["subroutine_id"])]
+        results = arrays._get_array(request["ent_results_array_address"])
+        results[:] = [None] * len(results)
         super()._do_create_epr(**request)
-        self._finish_unless_awaited(self._epr_create_requests, **request)
 
-    def _do_recv_epr(self, **request: int) -> None:
-        super()._do_recv_epr(**request)
-        self._finish_unless_awaited(self._epr_recv_requests, **request)
+    def _clear_subroutine(self, subroutine_id: int) -> None:
+        """Pairs that it has not waited for have nowhere to go later."""
+        while self._has_requests():
+            self._do_wait()
+        super()._clear_subroutine(subroutine_id)
 
-    def _finish_unless_awaited(
-        self, requests: Any, remote_node_id: int, epr_socket_id: int, **_: int
-    ) -> None:
-        """For a node of one qubit, the SDK writes a request, and nothing that waits for it."""
-        request = requests[remote_node_id, epr_socket_id][-1]
-        awaited = (
-            each.operands[0].address.address
-            for each in self._subroutines[request.subroutine_id].instructions
-            if each.mnemonic.startswith("wait_")
-        )
-        if request.ent_results_array_address not in awaited:
-            while request.pairs_left:
-                self._do_wait()
+    def _has_requests(self) -> bool:
+        return any((*self._epr_create_requests.values(), *self._epr_recv_requests.values()))
 
     def _do_wait(self) -> None:
         waiting = len(self._pending_epr_responses)
@@ -184,8 +182,13 @@ class Executor(executor.Executor):
             {key: queue[0] for key, queue in requests.items() if queue and key not in blocked}
             for requests in (self._epr_create_requests, self._epr_recv_requests)
         )
+        if not self._has_requests():
+            raise ApplicationError(
+                "it waits for a pair that it has not requested, or that has missed its "
+                "`min_fidelity_all_at_end` in all of its `max_tries`"
+            )
         if not (creating or receiving):
-            raise ApplicationError("it waits for a pair that has no free qubit, or no request")
+            raise ApplicationError("it waits for a pair that has no free qubit")
         requests = [each.request for each in creating.values()]
         arrival = self._source.next_arrival(self._role, receiving, requests)
         if (response := arrival.response).directionality_flag:

@@ -9,16 +9,19 @@ import math
 import secrets
 import time
 from collections.abc import Collection
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
 from random import Random
 from threading import Condition
-from typing import Any
+from typing import Any, cast
 
 from netqasm import qlink_compat as qlink
 
 import entlink
+from entlink.client.calls.waiting import after
 from entlink.client.qlink_bases import BasisChoice, draw
+from entlink.client.reader import Steps, T
+from entlink.model.orders import Cause
 from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.roles import Arrival, NetqasmRole, SocketKey
 
@@ -26,10 +29,14 @@ HOLD_MS = 500
 RETRY_S = 0.05
 FIDELITY_MARGIN = 0.03
 """Unless its EPR socket names a minimum, a pair may be this much worse than a new one."""
+CONFIDENCE, CONFIDENCE_ON_POOR_MEMORIES = 0.95, 0.1
+"""Where hand-overs often miss, a small chance will do, since the pair is then ordered again."""
 ROTATION_AXES = ("xyx", "yzy", "zxz")
 _STEP = math.pi / 16
 _FULLY_MIXED = 0.25
 _LONGEST_ORDER_S = 3600
+_LOOK_EVERY_S = 0.01
+_SECONDS_PER_TIME_UNIT = 1e-6, 1e-3, 1
 _OFFER_S = 10
 """An order that its receiver has not been offered by then is placed again."""
 _ERRORS_OF_ONE_TRY = (
@@ -76,37 +83,48 @@ class PairSource:
     ) -> Arrival:
         """A pair that came to one of the `awaited` sockets, or else a new one for a request."""
 
-        def has_room(request: Any) -> bool:
+        def has_room(request: Any, is_forced: bool = False) -> bool:
             far, key = self._far_socket(role, request)
-            return request.type is qlink.RequestType.M or far.has_room(key)
+            is_forced |= looks_held_up[far] > 1  # At one look, it may just have been woken.
+            return request.type is qlink.RequestType.M or far.has_room(key, is_forced=is_forced)
 
-        def can_go_on() -> bool:
-            return any(role.arrivals[key] for key in awaited) or any(map(has_room, requests))
+        def can_go_on(is_forced: bool = False) -> bool:
+            has_arrival = any(role.arrivals[key] for key in awaited)
+            return has_arrival or any(has_room(each, is_forced) for each in requests)
 
         give_up_at = time.monotonic() + self._timeout_s
         numbers = {number for number, _ in awaited} | {each.remote_node_id for each in requests}
         others = [self.roles[number] for number in sorted(numbers)]
+        looks_held_up = dict.fromkeys(others, 0)
         with self._changed:
             role.awaited = {*awaited}
             self._changed.notify_all()
-            is_in_time = self._changed.wait_for(
-                lambda: can_go_on() or all(each.has_ended for each in others), self._timeout_s
-            )
+            with role.waiting_for(lambda: [] if can_go_on() else others):
+                while not (can_go_on() or all(each.has_ended for each in others)):
+                    left_s = give_up_at - time.monotonic()
+                    if left_s <= 0 or (left_s < self._timeout_s / 2 and can_go_on(is_forced=True)):
+                        break
+                    if not self._changed.wait(_LOOK_EVERY_S):
+                        for far, looks in looks_held_up.items():
+                            looks_held_up[far] = looks + 1 if far.is_held_up_by(role) else 0
+            is_forced, is_stuck = not can_go_on(), not can_go_on(is_forced=True)
+            request = next((each for each in requests if has_room(each, is_forced)), None)
             role.awaited = set()
-            if not can_go_on():
+            if is_stuck:
                 names = " or ".join(each.name for each in others)
                 task = "receive its pairs" if requests else "create a pair"
                 raise ApplicationError(
                     f"{role.name} waits for {names} to {task}, but that role has ended"
-                    if is_in_time
+                    if all(each.has_ended for each in others)
                     else f"{role.name} waited {self._timeout_s:g} s for {names} to {task}"
                 )
             if key := next((key for key in awaited if role.arrivals[key]), None):
                 return self._receive(role, key)
-            request = next(filter(has_room, requests))
+            assert request is not None
             far, key = self._far_socket(role, request)
             far.untaken[key] += request.type is not qlink.RequestType.M
         own, theirs = self._make(role, request, give_up_at)
+        theirs.creating_socket = request.purpose_id
         with self._changed:
             far.arrivals[key].append(theirs)
             self._changed.notify_all()
@@ -116,6 +134,11 @@ class PairSource:
         arrival, minimum = role.arrivals[key].popleft(), role.sockets[key].min_fidelity
         role.untaken[key] -= arrival.qubit is not None
         self._changed.notify_all()
+        if arrival.creating_socket != role.sockets[key].remote_id:
+            raise ApplicationError(
+                f"{self.roles[key[0]].name} made a pair on its EPR socket "
+                f"{arrival.creating_socket}, which is not {role.name}'s `remote_epr_socket_id`"
+            )
         if minimum and arrival.fidelity < minimum:
             raise ApplicationError(
                 f"{role.name} asks for a fidelity of {minimum:g}, but {self.roles[key[0]].name} "
@@ -129,30 +152,36 @@ class PairSource:
 
     def _make(self, role: NetqasmRole, request: Any, give_up_at: float) -> tuple[Arrival, Arrival]:
         """It orders again after a fault, or a refusal that names a time to retry."""
-        far = self.roles[request.remote_node_id]
+        far, limit, began = self.roles[request.remote_node_id], "", time.monotonic()
+        max_s = request.max_time * _SECONDS_PER_TIME_UNIT[request.time_unit] or math.inf
+        if began + max_s < give_up_at:
+            give_up_at, limit = began + max_s, " within its `max_time`"
+        confidence = CONFIDENCE
         while True:
             wait_s, cause = RETRY_S, "none came in time, or it was lost"
             try:
-                if made := self._try(role, request, give_up_at):
+                if made := self._try(role, request, confidence, began, give_up_at):
                     return made
             except entlink.Refused as refusal:
                 cause = f"its order was refused: {refusal}"
+                if refusal.cause is Cause.DELAY:
+                    confidence = CONFIDENCE_ON_POOR_MEMORIES
                 retry_ms = refusal.quote.retry_after_ms
                 wait_s = math.inf if retry_ms is None else retry_ms / 1000
             except _ERRORS_OF_ONE_TRY as error:
                 cause = str(error)
             if time.monotonic() + wait_s > give_up_at:
-                raise ApplicationError(f"{role.name} got no pair with {far.name}: {cause}")
+                raise ApplicationError(f"{role.name} got no pair with {far.name}{limit}: {cause}")
             time.sleep(wait_s)
 
     def _min_fidelity(self, role: NetqasmRole, request: Any) -> float:
         """A pair meets the terms of both sockets."""
         far, key = self._far_socket(role, request)
-        node, peer = role.client.credential.node, far.client.credential.node
+        peer = far.client.credential.node
         if (role.name, peer) not in self._fidelities:
             raise ApplicationError(
                 f"{role.name} wants a pair with {far.name}, but no link joins their nodes "
-                f"{node} and {peer}"
+                f"{role.node} and {far.node}"
             )
         own = role.sockets[far.number, request.purpose_id].min_fidelity
         if own is None:
@@ -161,10 +190,10 @@ class PairSource:
         return max(own, theirs or 0, _FULLY_MIXED)
 
     def _try(
-        self, role: NetqasmRole, request: Any, give_up_at: float
+        self, role: NetqasmRole, request: Any, confidence: float, began: float, give_up_at: float
     ) -> tuple[Arrival, Arrival] | None:
         far, (_, far_purpose) = self._far_socket(role, request)
-        peer, number, began = far.client.credential, next(self._numbers), time.monotonic()
+        peer, number = far.client.credential, next(self._numbers)
         arrivals: list[Arrival] = []
         with ExitStack() as undo:
             with far.receiving:
@@ -176,13 +205,19 @@ class PairSource:
                     min_fidelity=self._min_fidelity(role, request),
                     deadline_ms=min(left_s, _LONGEST_ORDER_S) * 1000,
                     hold_ms=HOLD_MS,
+                    confidence=confidence,
                     id=f"{self._prefix}{far.number}-{number}",
                 )
                 undo.callback(order.cancel)
                 receive = partial(far.client.receive_keep, timeout_s=min(left_s, _OFFER_S))
                 while (incoming := receive()).name != order.name:
                     incoming.cancel()  # An earlier try left it behind.
-            blocks = [next(iter(each), None) for each in (order, incoming)]
+            if (own := next(iter(order), None)) is None:
+                return None
+            steps = _within(
+                max(give_up_at - time.monotonic(), HOLD_MS / 1000), incoming._reader.next_block()
+            )
+            blocks = own, far.client._run(steps)
             pair = {
                 "create_id": number,
                 "sequence_number": number,
@@ -204,8 +239,24 @@ class PairSource:
                 arrivals.append(arrival)
                 if arrival.qubit:
                     undo.callback(_release, end, arrival.qubit)
+            if request.max_time and time.monotonic() > give_up_at:
+                return None
             undo.pop_all()
         return arrivals[0], arrivals[1]
+
+
+def _within(seconds: float, steps: Steps[T]) -> Steps[T | None]:
+    """A receiver's order has no deadline while its node is down."""
+    by = after(seconds)
+    with closing(steps):
+        while True:
+            try:
+                subject, until = next(steps)
+            except StopIteration as stop:
+                return cast(T, stop.value)
+            if entlink.now_ns() >= by:
+                return None
+            yield subject, min(until, by)
 
 
 def _release(end: NetqasmRole, qubit: entlink.Qubit) -> None:

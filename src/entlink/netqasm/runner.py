@@ -6,13 +6,12 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 from queue import SimpleQueue
-from threading import Thread
+from threading import Thread, current_thread
 from typing import Any
 
 from netqasm.logging.output import save_all_struct_loggers
 from netqasm.runtime import settings
 from netqasm.runtime.app_config import AppConfig
-from netqasm.sdk.classical_communication import ThreadSocket
 from netqasm.sdk.config import LogConfig
 from netqasm.sdk.connection import DebugConnection
 
@@ -20,6 +19,7 @@ from entlink.netqasm.application import Application, ApplicationError
 from entlink.netqasm.connection import NetqasmConnection, get_qubit_state
 from entlink.netqasm.pairs import PairSource
 from entlink.netqasm.results import plain
+from entlink.netqasm.sdk import mend_sdk
 from entlink.netqasm.sockets import SocketHub
 
 
@@ -36,8 +36,9 @@ def run(application: Application, source: PairSource, logs: Path) -> dict[str, A
 
     def play(role: str) -> None:
         inputs = application.inputs[role]
+        source.role(role).thread = current_thread()
         try:
-            config = AppConfig(role, role, mains[role], log_config, inputs)
+            config = AppConfig(role, application.nodes[role], mains[role], log_config, inputs)
             result = mains[role](app_config=config, **inputs)
             for finish in [*source.role(role).unfinished]:
                 finish()
@@ -72,7 +73,8 @@ def _install(source: PairSource, fail: Callable[[str, BaseException], None]) -> 
     external: Any = importlib.import_module("netqasm.sdk.external")
     external.NetQASMConnection, external.get_qubit_state = NetqasmConnection, get_qubit_state
     DebugConnection.node_ids = {role.name: role.number for role in source.roles}
-    ThreadSocket._SOCKET_HUB = SocketHub(source.roles)
+    SocketHub(source.roles).install()
+    mend_sdk()
     NetqasmConnection.source, NetqasmConnection.fail = source, fail
 
 
