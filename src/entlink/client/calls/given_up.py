@@ -31,6 +31,10 @@ class GivenUpQubits:
             raise NodeBusy("the node has yet to free the qubits of too many unanswered programs")
         return (self._unsent.keys() & names).union(*(names & r for r in self.releases.values()))
 
+    def spoilt_before(self, ref: int) -> list[int]:
+        """The earlier programs whose results can make more qubits count as gone."""
+        return [earlier for earlier, gone in self.by_program.items() if gone and earlier < ref]
+
     def add(self, session: Session, names: set[str], ref: int, now: int) -> None:
         """They are gone in every program after that of this `ref`."""
         for later, gone in self.by_program.items():

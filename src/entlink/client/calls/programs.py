@@ -21,6 +21,7 @@ from entlink.client.frame import CORRECTION, Axis
 from entlink.client.reader import Steps, T
 from entlink.model.physics import Basis, Z
 from entlink.model.processor import MAX_OPERATIONS
+from entlink.model.time import MS
 from entlink.system.clock import now_ns
 from entlink.wire import client_messages as wire
 from entlink.wire import program_messages as operations
@@ -152,6 +153,7 @@ class BaseProgram(Generic[T]):
         client, listed = self._client, self._operations
         if len(listed) > MAX_OPERATIONS:  # It might not even fit in a line.
             raise OverLimit(f"a program has at most {MAX_OPERATIONS} operations", "operations")
+        client._ensure_may_wait()
         names = {qubit.name for qubit in self._handles}
         in_doubt = client._given_up.among(names)
         in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
@@ -160,6 +162,8 @@ class BaseProgram(Generic[T]):
         trusted = dict(client._trusted_legs)
         try:
             answer = yield from answer_to(client, ref, wire.ProgramResults)
+            while any(client._answers.get(r, True) for r in client._given_up.spoilt_before(ref)):
+                yield None, now_ns() + MS  # Its thread has yet to say what else is gone.
             in_doubt.update((yield from void_among(client, trusted, names)))
         except BaseException as error:
             is_rejection = error is client.session.rejection
