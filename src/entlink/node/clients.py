@@ -37,7 +37,7 @@ def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
         and (terms.periods is None or takes_periods(connection, terms))
         and (limits.timed or (terms.start_ms is None and not terms.fresh))
         and terms.hold_ms <= limits.max_hold_ms
-        and places_of(connection) > 0
+        and len(connection.incoming) + connection.incoming_elsewhere() < limits.max_open
     )
 
 
