@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from entlink.lab.audit import records
 from entlink.lab.audit.promises.chances import tail
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.loop import SystemClock
 from entlink.lab.virtual.search.draw import DRAWS
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.timing import Timing
@@ -199,6 +200,28 @@ def test_a_corrected_phase_does_not_wait_for_the_next_grant(period_ms, monkeypat
     run_to_end(cluster, *(cluster.app("h").order(peer, terms) for peer in "abc"))
     audited(cluster)
     assert stale and not any(stale)
+
+
+NO_COMMON_CLOCK = pytest.mark.xfail(
+    reason="nothing has the first holder's clock", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("has_moved", [False, pytest.param(True, marks=NO_COMMON_CLOCK)])
+def test_resumed_standing_orders_keep_their_phase_through_the_nodes_restarts(has_moved):
+    links = [link(*sorted(("h", peer)), success_prob=1e-3) for peer in "abst"]
+    cluster = Cluster(links, seed=1, timing=Timing(max_drift_ppm=200))
+    app, terms = cluster.app("h"), replace(Terms.standing(1, 0.9, 200, 250), start_ms=400)
+    orders = [app.order(peer, terms) for peer in "abst"]
+    cluster.run(2)
+    cluster.inject("kill_app", "h/app", for_s=0.05)
+    if has_moved:
+        app.clock = SystemClock(app.new_clock())
+    for _ in range(10):
+        cluster.run(4)
+        cluster.inject("kill", "h", for_s=0.1)
+    cluster.run(12)
+    assert phase_spreads_ms(cluster, orders)[249] < 2
 
 
 def test_a_standing_order_that_cannot_be_ready_for_its_start_is_refused():

@@ -1,7 +1,7 @@
 """Holds the standing orders that name their start to their requester's clock.
 
 A link's own clock times its periods. Links' clocks drift apart, and their orders' phases would too.
-The node's clock stands in while the client that placed the order is silent, unsteady or gone.
+The node's clock stands in while the holder is silent, unsteady, gone or on another machine.
 """
 
 from entlink.link.end import End
@@ -13,6 +13,8 @@ from entlink.wire.records import REQUESTER
 
 _CHECK_EVERY_NS, _ANSWER_NS = SECOND, 20 * MS
 _LEAST_SHIFT_NS, _MOST_SHIFT_NS = 250 * US, MS
+_SAME_CLOCK_NS = 20 * MS
+"""A later holder's clock is followed if it puts the start so near, as on the same machine."""
 
 
 class Phases:
@@ -62,9 +64,11 @@ class Phases:
         if not (reader and is_recent) or record.submitted is None:
             return
         is_first_holder = (record.holder.generation, record.holder.client) == (0, reader.client)
-        if is_first_holder and reader.clock.drift <= MAX_DRIFT:
-            start = record.submitted + record.ticket.terms.start_ns
-            self._starts[order.name] = now - (reader.clock.at_least(now) - start)
+        start = record.submitted + record.ticket.terms.start_ns
+        starts = now - (reader.clock.at_least(now) - start)
+        has_its_clock = is_first_holder or abs(starts - self._starts[order.name]) < _SAME_CLOCK_NS
+        if has_its_clock and reader.clock.drift <= MAX_DRIFT:
+            self._starts[order.name] = starts
 
     def _link_time(self, order: LinkOrder, now: int) -> tuple[int, int] | None:
         """The time on the clock of a running order's record, and how wrong that may be."""
