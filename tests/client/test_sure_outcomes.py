@@ -237,12 +237,12 @@ def test_a_lifeline_lasts_until_it_is_cut_or_its_process_ends():
     assert lifeline.is_alive(text) is False
 
 
-def test_a_lifeline_from_elsewhere_proves_nothing_but_one_from_before_a_reboot_does(monkeypatch):
+def test_a_lifeline_from_elsewhere_or_from_another_boot_proves_nothing(monkeypatch):
     monkeypatch.setattr(lifeline, "_place", lambda: ("aa", "bb", "1"))
     (holder := lifeline.Lifeline()).cut()
     name = holder.text.removeprefix("aa.bb.1.")
-    places = ["ab.bc.1", ".bc.1", "aa.bb.2", "junk", "aa.bc.1"]
-    assert [lifeline.is_alive(f"{place}.{name}") for place in places] == [*[None] * 4, False]
+    places = ["ab.bc.1", ".bc.1", "aa.bb.2", "junk", "aa.bc.1", "aa.bb.1"]
+    assert [lifeline.is_alive(f"{place}.{name}") for place in places] == [*[None] * 5, False]
 
 
 @pytest.mark.parametrize("clones_boot", ["one boot", "another"])

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 FOLDERS = ("/dev/shm", "/var/tmp")
-"""Services that have a private /tmp share the first, and the second outlasts a reboot."""
+"""Services that have a private /tmp share the first, and the second outlasts a logout."""
 NAME_BYTES = 8
 PLACES = 1 << 18
 

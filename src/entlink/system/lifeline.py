@@ -47,6 +47,7 @@ def is_alive(lifeline: str) -> bool | None:
 
     A free name proves a death only on the very machine that had it. A clone can share every name
     and number of its original, but knows nothing of the clients that have started there since.
+    A reboot proves nothing, as the first boot of a copied disk looks the same.
     """
     if (match := _FORM.fullmatch(lifeline)) is None:
         return None
@@ -57,8 +58,7 @@ def is_alive(lifeline: str) -> bool | None:
         here = _place()
     except OSError:
         return None
-    has_rebooted = bool(machine) and machine == here[0] and boot != here[1]
-    is_in_sight = has_rebooted or (machine, boot, namespace) == here
+    is_in_sight = (machine, boot, namespace) == here
     is_gone = is_in_sight and user and births.is_noted(bytes.fromhex(name), int(user))
     return False if is_gone else None
 
@@ -89,7 +89,7 @@ def _machine_and_boot() -> tuple[str, str]:
     with suppress(OSError):
         if machine_id := Path("/etc/machine-id").read_text().strip():
             return _digest(f"{machine_id} {host}"), _digest(boot_id)
-    return "", _digest(f"{boot_id} {host}")  # A host name alone proves no reboot.
+    return "", _digest(f"{boot_id} {host}")
 
 
 def _digest(text: str) -> str:
