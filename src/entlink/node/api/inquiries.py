@@ -11,12 +11,12 @@ from entlink.link.end import End
 from entlink.link.history.replica import SERVING
 from entlink.link.host import Host
 from entlink.model.limits import MAX_PARKED
-from entlink.model.time import MS
+from entlink.model.time import MS, SECOND
 from entlink.node.api.parking import Parking
 from entlink.node.link import ServedLink
 
-_GREETING_NS = 100 * MS
-"""A peer that runs has answered a starting node's greeting within this time."""
+_GREETING_NS = SECOND
+"""A peer that runs has answered a starting node within this time, even if greetings are lost."""
 _LOOK_AGAIN_NS = 5 * MS
 _Then = Callable[[int], None]
 
