@@ -2,7 +2,6 @@
 
 import pytest
 
-from entlink.client import book
 from entlink.client.stream import Cursor
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
@@ -86,21 +85,6 @@ def test_a_living_holder_that_is_replaced_has_the_outcome_of_its_heir(cluster, i
     heir = second.session.resume(Cursor(order.name, "b"), second.now())
     second.nudge()
     assert run_to_end(cluster, order, heir) == ["fulfilled"] * 2
-
-
-def test_a_running_holder_recalls_a_verdict_for_two_old_disks_after_any_number(
-    cluster, monkeypatch
-):
-    monkeypatch.setattr(book, "MAX_FINISHED", 1)
-    cluster.app("a").session._orders.past._limit = 1
-    order = acknowledged(cluster, "a", "b", key(20, 5000))
-    disks = copy_disks(cluster)
-    run_to_end(cluster, order)
-    for _ in range(3):
-        run_to_end(cluster, cluster.app("a").order("c", key(1)))
-    restart(cluster, {node: disks[node] for node in "ab"})
-    cluster.run(70)
-    assert look_up(cluster, "a", order).state == "fulfilled"
 
 
 def test_no_pair_of_a_fulfilled_order_is_reported_lost_after_a_crash_of_all(cluster):

@@ -10,7 +10,7 @@ from entlink.client.leavings import Leavings
 from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
 from entlink.client.outbox import Outbox
-from entlink.client.past import MAX_PAST, Past
+from entlink.client.past import MAX_PAST, PackedVerdicts, Past
 from entlink.client.stages import (
     AWAITS_RECORD,
     AWAITS_STATUS,
@@ -50,6 +50,7 @@ class OrderBook:
         self.leavings = Leavings(out)
         self.past = Recent[str, Past](MAX_PAST)
         """Those that `finished` and `voidable` have no room for."""
+        self.past_verdicts = PackedVerdicts()
         self.follow_ns = MIN_FOLLOW_NS
         self.requests = ReconnectBacklog(lambda order: order.is_unanswered)
         self.verdicts = ReconnectBacklog(lambda order: self.unrecorded.get(order.name) is order)
@@ -247,6 +248,8 @@ class OrderBook:
             past = Past(order.peer, order.opened, order.submitted_ns, order.terms, outcome, *place)
             self.past.forget_before(outcome.at_ns - self.follow_ns)
             self.past.put(order.name, past, outcome.at_ns)
+            if order.holding:
+                self.past_verdicts.add(order.name, order.opened, outcome, self.follow_ns)
 
 
 def _is_stopped(order: LiveOrder) -> bool:

@@ -416,6 +416,9 @@ class Session:
             return None
         order = self._orders.restore(news.order, news.opened)
         if order is None and news.peer and not news.claim:
+            if said := self._orders.past_verdicts.get(news.order, news.opened):
+                verdict = wire.Verdict(news.order, news.peer, *said, opened=news.opened, now=now)
+                self._out.send(verdict)
             self._out.send(wire.LetGo(news.order, news.peer, now=now))
         return order
 
