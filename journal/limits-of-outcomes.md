@@ -28,12 +28,31 @@ For the ID, we tried refusing orders while any link of an emptied node has yet t
 refused 60 of 60 orders that it otherwise fulfils. It would also stop a new network until its last node starts, and does nothing for
 an old disk. The two orders stay apart, each with its own outcome, and a true retry names the same peer.
 
+## Limits that a refusal, a wait or some memory has narrowed
+
+| Former limit | Now | Cost |
+|---|---|---|
+| [A copied disk takes a living holder's order](bugs/clone-takes-live-holders-order.md) | Only a clone of the memory can. | A repeat after a reboot raises `HeldElsewhere`. |
+| [A neighbour that is 0.1 s slow lets an ID make a second order](bugs/two-links-one-name.md) | It must be silent for 1 s. | Chosen IDs wait for up to 1 s after a node's start. |
+| [A holder forgets a verdict after 16,384 orders](bugs/holder-forgets-verdicts.md) | It keeps over 2 million. | Each takes 16 bytes, up to 64 MiB in all. |
+
+Two trades were not made.
+
+- **A longer wait for a holder whose connection broke.** We tried the wait of a silent holder, 60 s from the deadline, in place of 3 s. Look-ups then said `catching_up`
+  through a cut of 55 s, and the verdict afterwards. But a dead holder's receiver gets its voids and its outcome only after that wait, and fault tests in
+  test_last_words.py, test_one_reader.py and test_regressions.py failed. It was undone. A longer wait for look-ups alone is untried.
+- **`no_such_link` from a restarted node whose removed link's neighbour is down.** The node's disk may be old, and lack an order of that ID which was fulfilled on this link.
+  A final refusal would contradict that order, and `link_down` is true in both runs. This is the rule for any link that has yet to catch up: it admits nothing, and the others serve.
+
 ## These have no fix yet
 
 | Bug | Why |
 |---|---|
 | A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. If it watched instead, a program that was replaced would run on for as long as the order, which can be days. It was not built. |
-| Two old disks lose a verdict, and its holder has since finished 16,384 orders | A client's memory is bounded. It could keep only its failures, and take the rest for fulfilled. That is still a bound, and a slip would turn `unconfirmed` into a false `fulfilled`. It was not built. |
+| A running station forgets a failure after 4,096 others, and a receiver after 1,024 | To keep each until its deadline has no bound. One mark "forgotten through this stamp" would fail every older order that still runs, after a plain restart of both nodes. Ranges of ended orders would spare those, but must allow for epoch numbers that repeat after two old disks. Nothing was built. |
+| A recalibration makes a station forget its counts | The new run of the station could inherit them. It was not built. |
+| A later client hears `unconfirmed`, with `forgotten` | `unknown` is the right word. It would be a fourth state of `Outcome`, which programs and both checkers must learn. It was not built. |
+| A client's false claim about its clock is believed until its first `pong` | The contract lets a lie harm the liar's own orders. Believing the claim later was not tried. |
 | A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
 
 ## These turned out not to be bugs

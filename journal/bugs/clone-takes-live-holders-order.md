@@ -38,3 +38,15 @@ The repeat then raises `HeldElsewhere`, as it does for a client of 0.3.0 or wher
 **The limit.** Copy a machine while the holder runs, keep both its names, and reboot the copy or kill the holder there. In one run the original has been
 switched off, and in the other it runs on, cut off from the node. The copy and the nodes see the same in both, so the repeat that is promised in the first takes the order in the second.
 To the original, the second run looks like a dead node, so it must say `failed`.
+
+## A reboot is no proof
+
+A review of the guarantees found that the limit rested on a promise that we need not make: that a plain repeat works after a reboot.
+`HeldElsewhere` is true both after a reboot and on a copied disk, so `is_alive` now says "cannot tell" whenever the boot ID differs.
+tests/client/test_copied_machine.py fails without that.
+
+**Cost.** After a reboot, a program must call `resume`, or give `--take-over`. A node that rebooted with the holder waits for it as for one on
+another machine, which is until 60 s after the deadline. It can keep that holder's unacknowledged pairs for the retention time before it voids them.
+
+**What is left.** Clone the memory while the holder runs, keep both names, and kill the holder on the clone. That machine is then the same, bit for bit,
+as one whose holder simply crashed. Only refusing every repeat after a crash would be true in both runs.

@@ -40,3 +40,7 @@ The argument needs a neighbour that cannot be asked. The node also made a second
 | During a copy, a client used an ID that began with its own for the second time. | Every ID is checked on all links, unless the order says `new_id`. | Clients that do not say it pay a round trip during a copy. |
 
 The tests are in tests/virtual/test_archive_copy.py.
+
+A review of the guarantees found that lost greetings can outlast the 100 ms. The wait is now 1 s, which is as long as an order waits for its own link's other end.
+tests/virtual/test_patient_answers.py pauses or cuts off the neighbour for 0.4 and 0.7 s, and all four cases fail with the old wait.
+The cost falls on orders with chosen IDs in a node's first second, if a neighbour is dead. They wait, and one with a shorter deadline is never admitted.
