@@ -14,7 +14,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.link.hardware.grants import Withdrawn
 from entlink.link.history import deferral
 from entlink.link.lead.epochs import Epochs
-from entlink.link.usage import meter
+from entlink.link.usage import calendar, meter
 from entlink.model.time import NEVER, SECOND
 from entlink.monitor.usage_report import UsageReport
 from entlink.storage import shelf
@@ -34,6 +34,11 @@ either_end = pytest.mark.parametrize("node", "ab")
 @pytest.fixture(autouse=True)
 def small_files(monkeypatch):
     monkeypatch.setattr(shelf, "MAX_UNWRITTEN_BYTES", 0)
+
+
+@pytest.fixture(autouse=True)
+def days_pass_by_the_leads_clock(monkeypatch):
+    monkeypatch.setattr(calendar, "TOLERANCE_NS", 4 * NEVER)
 
 
 def fulfil(cluster, count=1):

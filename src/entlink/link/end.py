@@ -30,6 +30,7 @@ from entlink.link.order import LinkOrder
 from entlink.link.peer_word import PeerWord
 from entlink.link.ration import Ration
 from entlink.link.role import Handler, Role
+from entlink.link.usage.calendar import Calendar
 from entlink.link.usage.holds import HoldTimes
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
@@ -45,7 +46,7 @@ from entlink.wire import records
 from entlink.wire import station_messages as station
 from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Route
-from entlink.wire.usage import UsageRows
+from entlink.wire.usage import UsageRows, WallTime
 
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
 _EARLY_NS = 5 * MS
@@ -85,6 +86,7 @@ class End(metaclass=Slotted):
             self.link, node, host.log.ledger, host.link_of_order, lambda: host.wall_ns()
         )
         self.hold_times = HoldTimes(self.book, host.log, self.peer, leads=self.leads)
+        self.calendar = Calendar(lambda: host.wall_ns(), self.peer)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
         self.peer_word = PeerWord(self.replica, self.peer)
@@ -164,6 +166,7 @@ class End(metaclass=Slotted):
             device.Outcomes: self._on_outcomes,
             peer.DiskState: self.disks.peer_says,
             UsageRows: self.hold_times.peer_says,
+            WallTime: self.calendar.peer_says,
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             records.Drains: self.drain.hear_peer,
@@ -265,6 +268,8 @@ class End(metaclass=Slotted):
                 self.peer.send(records.StrayVerdicts(strays))
             self.replica.restart(now)
             self.disks.new_session()
+            if not self.leads:
+                self.calendar.tell(now)
             self.ration.new_session()
             self.archive_copy.new_session()
             self.watch.forget_sync()

@@ -19,7 +19,7 @@ from entlink.wire.records import (
     Ticket,
     Uncopied,
 )
-from entlink.wire.usage import Sheet, UsageRows, UsageSummary
+from entlink.wire.usage import Sheet, UsageRows, UsageSummary, WallTime
 
 # Catching up, at the start of each session
 
@@ -350,6 +350,7 @@ PeerMessage = (
     | OfReceiver
     | Strain
     | UsageRows
+    | WallTime
     | Drains
     | StrayVerdicts
     | Notice

@@ -123,6 +123,12 @@ class SetAside(Struct, frozen=True, array_like=True, tag=73):
     """How much of the order that row held."""
 
 
+class WallTime(Struct, frozen=True, array_like=True, tag=74):
+    """What the follower's wall clock shows, so that the lead can check its own."""
+
+    wall_s: int
+
+
 class UsageSummary(Struct, frozen=True, array_like=True):
     """What an end tells its peer at the start of a catch-up."""
 

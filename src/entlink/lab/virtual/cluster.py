@@ -68,6 +68,7 @@ class Cluster:
         retention_s: float = DEFAULT_RETENTION_S,
         checkpoint_bytes: int = CHECKPOINT_BYTES,
         warm_up_ns: int = 0,
+        wall_skew_ns: int = 0,
         processor: ProcessorSettings = DEFAULT_PROCESSOR,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
@@ -100,6 +101,8 @@ class Cluster:
             self.moves,
             self.history.append,
         )
+        for node in self.nodes.values():
+            node.skews_ns.append(wall_skew_ns)
         self._start()
         loop.run_until(warm_up_ns)
         self.start_ns = self.faults.start_ns = loop.now

@@ -166,7 +166,7 @@ class UsageExchange:
                 self._save(OrderOpened(replace(record, hour=None)))
 
     def _new_gaps(self, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:
-        """Both ends go by the lead's wall clock."""
+        """The records begin by the lead's wall clock."""
         meter, theirs = self._meter, self._theirs
         now_s = (self.summary if self._book.leads else theirs).wall_s
         gaps, restarts = joined(meter.gaps, theirs.gaps), joined(meter.restarts, theirs.restarts)
@@ -175,19 +175,21 @@ class UsageExchange:
         if not gaps:  # Backups that have no usage do not show how old they are.
             gaps = ((EVER, now_s), (0, now_s)) if may_have_lost else ((EVER, now_s),)
         elif may_have_lost:
-            gaps = joined(gaps, (self._unwitnessed(gaps[0][1], now_s),))
+            gaps = joined(gaps, (self._unwitnessed(gaps[0][1]),))
         elif have_both_restarted and not (self.summary.is_current or theirs.is_current):
-            restarts = joined(restarts, (self._unwitnessed(gaps[0][1], now_s),))
+            restarts = joined(restarts, (self._unwitnessed(gaps[0][1]),))
         missing = {day: each for day, each in theirs.unreadable.items() if day not in meter.labels}
         times = gaps, restarts, fused(meter.dropped, theirs.dropped)
         is_news = missing or times != (meter.gaps, meter.restarts, meter.dropped)
         return UsageIndex(missing, *times) if is_news else None
 
-    def _unwitnessed(self, began_s: int, now_s: int) -> Gap:
+    def _unwitnessed(self, began_s: int) -> Gap:
         """The time whose orders two old disks would lack, wholly or in part.
 
-        If the lead's clock is behind all that the disks show, it runs up to their first record.
+        Either end's clock may have named their hours, so the later counts. If both are behind all
+        that the disks show, it runs up to their first record.
         """
+        now_s = max(self.summary.wall_s, self._theirs.wall_s)
         times = (each.whole_before_s for each in (self.summary, self._theirs))
         start_s = max((time for time in times if EVER < time <= now_s), default=began_s)
         return min(start_s, now_s), max(start_s, now_s)

@@ -22,7 +22,7 @@ from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, Meddler,
 from entlink.lab.virtual.search.checks import PROBE, Failure
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.repeats import SecondClients
-from entlink.lab.virtual.search.usage import jump_wall_clocks, usage_is_exact
+from entlink.lab.virtual.search.usage import first_skew_ns, jump_wall_clocks, usage_is_exact
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
@@ -83,6 +83,7 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
         timing=case.timing,
         retention_s=case.retention_s,
         checkpoint_bytes=case.checkpoint_bytes,
+        wall_skew_ns=first_skew_ns(case),
         processor=case.processor,
         trace=trace,
     )

@@ -19,6 +19,11 @@ _OF_ORDERS = slice(Figures._fields.index("held_us"))
 """The figures that records decide. An end's last hold times may still be on their way."""
 
 
+def first_skew_ns(case: Case) -> int:
+    """Far from the link's clock, no follower overrules its lead, and so every jump counts."""
+    return 365 * 24 * HOUR_NS if case.seed % 4 else 0
+
+
 def jump_wall_clocks(cluster: Cluster, case: Case) -> None:
     """A case lasts for seconds, so only this spreads its orders over hours and days."""
     rng = Random(f"wall clocks/{case.seed}")
