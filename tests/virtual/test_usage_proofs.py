@@ -4,7 +4,8 @@ import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.usage import usage_at
-from tests.support.virtual import link
+from tests.support.virtual import key, link
+from tests.virtual.test_archive_copy import filed
 from tests.virtual.test_usage import agreed, fulfil, total
 
 
@@ -44,3 +45,16 @@ def test_disks_from_an_earlier_clean_stop_vouch_for_nothing():
         cluster.run(2)
     assert total(cluster, "a").fulfilled == 1
     assert {usage_at(cluster, node, "a:b").state for node in "ab"} == {"presumed"}
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_an_order_whose_acknowledgement_came_too_late_is_not_billed_as_failed(node, peer):
+    cluster = Cluster([link()])
+    cluster.inject("delay", "a:b", 1, 20)
+    order = cluster.app(node).order(peer, key(20, 1000))
+    cluster.run(0.01)
+    cluster.inject("pause_app", f"{node}/app", for_s=1.2)
+    cluster.run(5)
+    filed(cluster)
+    assert order.is_over and order.chance is None
+    assert (total(cluster, node).failed, total(cluster, node).failed_or_refused) == (0, 1)

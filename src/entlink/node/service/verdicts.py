@@ -182,6 +182,8 @@ class Verdicts:
             self._undecided.discard(order)
         elif not record.verdict.refused:
             verdict = record.verdict
+            if verdict.state == "failed" and request.submitted is not None:  # It got no answer.
+                verdict = RecordedVerdict("failed", verdict.reason, may_be_refused=True)
         if earlier := self.unrecorded.get(order.name):
             earlier[:] = [*(c for c in earlier if not (c.closed or c is holder)), holder]
         else:
