@@ -37,7 +37,14 @@ from entlink.policy.plans import (
     under_cutoff,
     worth_at,
 )
-from entlink.policy.room import leaves_room, nearly_fits, needs_room, shuts_out_ns, spare_qubits
+from entlink.policy.room import (
+    blame_timed_sets,
+    leaves_room,
+    nearly_fits,
+    needs_room,
+    shuts_out_ns,
+    spare_qubits,
+)
 from entlink.policy.schedule import Schedule
 from entlink.policy.shapes import Shapes
 from entlink.policy.shares import Flow, Shares, has_place
@@ -123,11 +130,12 @@ class Admission(Schedule):
 
     def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
         """An idle memory starts to fill, so that the job's retry finds it warm."""
-        queue, before = self.queue, self.warmth
-        if queue.timed and self._shares.is_modest(flow) and nearly_fits(self, job):
-            self._shares.blame_groups([e.job for e in queue.timed if e.job.flow != job.flow], now)
-        if job.group and not job.terms.round and self._shares.groups_rest_ns(flow, now):
-            flow.is_held_back = True
+        queue, shares, before = self.queue, self._shares, self.warmth
+        if queue.timed:
+            anew = job.like(job.terms, now)  # The job may have spent its time waiting for them.
+            blame_timed_sets(self, shares, job, lambda: not self.judge(anew, flow, now).cause, now)
+        if shares.timed_rest_ns(job, flow, now):
+            flow.denial.is_held_back = True
         recipe = judgement.entry and judgement.entry.plan.recipe
         if recipe and not (queue.entries or self._claim.bars(job.flow, before, now)):
             queue.warm_for(recipe.warmth, now)
@@ -169,8 +177,8 @@ class Admission(Schedule):
         return True
 
     def remove(self, job: Job, now: int) -> None:
-        if job.group and (entry := self.queue.by_job.get(job)):
-            self._charge_for_round(entry, now)
+        if job.starts is not None and (entry := self.queue.by_job.get(job)):
+            self._charge_for_timed_set(entry, now)
         super().remove(job, now)
         self.lobby.waits.pop(job, None)
         self._shares.unseat(job, now)
@@ -231,15 +239,17 @@ class Admission(Schedule):
             plan.recipe
         )
         cost_ns *= not (job.terms.periods or is_booking(job.terms))
-        if job.group and job.terms.round and (flow := self._shares.flows.get(job.flow)):
-            flow.fade(now)  # Only a group's first round counts as demand.
-            return flow
         return self._shares.asked(job, plan, cost_ns, self._capacity, now)
 
-    def _charge_for_round(self, entry: Entry, now: int) -> None:
-        """A group seldom needs all its rounds, so it pays for each when that leaves the queue."""
-        if flow := self._shares.seated.get(entry.job):
-            self._shares.charge(entry.job, flow, starts.used_ns(entry, now), self._capacity, now)
+    def _charge_for_timed_set(self, entry: Entry, now: int) -> None:
+        """A group seldom needs all its rounds, so a leg pays even for its own use only now."""
+        job, shares = entry.job, self._shares
+        flow = shares.seated[job]
+        if job.group:
+            used = starts.used_ns(entry, now), starts.held_ns(entry)
+            shares.charge(flow, *used, self._capacity, now)
+        is_last = all(each is entry or each.job.flow != job.flow for each in self.queue.timed)
+        shares.timed_set_ended(job, flow, is_last, now)
 
     def _spare_qubits(self, job: Job, now: int) -> int:
         self._shares.refresh(self._capacity, now)
@@ -274,8 +284,7 @@ class Admission(Schedule):
         shares, chance, cause = self._shares, judgement.chance, judgement.cause
         refusal = partial(explanations.refusal, self, job, chance, cause, now)
         rest_ns, last = shares.rest_ns(flow, now), flow.last_offers
-        if job.group:
-            rest_ns = max(rest_ns, shares.groups_rest_ns(flow, now))
+        rest_ns = max(rest_ns, shares.timed_rest_ns(job, flow, now))
         is_repeated = last and last.terms == job.terms and now < last.until
         if last and is_repeated and (quote := refusal(None, rest_ns)).cause is last.cause:
             return replace(quote, counter_offers=last.offers)
@@ -351,7 +360,7 @@ class Admission(Schedule):
 
     def _judge_plan(self, job: Job, plan: Plan, flow: Flow, now: int) -> Judgement:
         shares, confidence = self._shares, job.terms.confidence
-        room = shares.room(flow)
+        room = shares.room(flow, plan.kept_ns if job.group else 0.0)
         is_small = flow.had * job.weight <= self.reserve * (1 - self.reserve)
         keep = max(self.reserve**2 if is_small else self.reserve, room.part if room else 0)
         entry, changes = self._place(job, plan, flow, keep, now)
@@ -383,8 +392,7 @@ class Admission(Schedule):
         if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
-        if job.group:
-            is_behind |= shares.groups_rest_ns(flow, now) > 0
+        is_behind |= shares.timed_rest_ns(job, flow, now) > 0
         if plan.is_rationed:  # Beside flows that need them, it is promised half of its qubits.
             needs = plan.grant * entry.time[0] / max(entry.expires - now - entry.kept_ns, 1)
             is_behind |= needs > max(spare_qubits(self, shares, job), plan.grant / 2)
@@ -431,4 +439,7 @@ class Admission(Schedule):
             self.standing.add(booking)
             self.standing.adopt(trial)
             job.trial = None
+        elif quote.cause in (Cause.QUEUE, Cause.QUBITS):
+            again = partial(standing_admission.judge, self, job, now)
+            blame_timed_sets(self, self._shares, job, lambda: bool(again().booking), now)
         return quote

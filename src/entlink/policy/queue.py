@@ -17,7 +17,7 @@ from entlink.policy.interruptions import Interruptions, shares_halves, waste_to_
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, Plan
 from entlink.policy.service import Holds, Work
-from entlink.policy.standing import Standing
+from entlink.policy.standing import Booking, Standing
 from entlink.policy.warming import risk_among_leftovers
 
 _RANK, _TIME, _KEPT = attrgetter("rank"), attrgetter("time"), attrgetter("plan.kept_ns")
@@ -107,9 +107,10 @@ class Queue:
             return NOTHING
         return self._bookings.claim(entry.rank, self.waste_ns(entry.plan), now)
 
-    def turns_at(self, plan: Plan, at: int) -> Interruptions | None:
+    def turns_at(self, plan: Plan, at: int, *new: Booking) -> Interruptions | None:
         """The standing orders' turns that would interrupt this plan from that time on, if any."""
-        return self.standing.interruptions([plan], at) if self.standing.bookings else None
+        standing = self.standing
+        return standing.interruptions([plan], at, *new) if standing.bookings or new else None
 
     def first_awake(self, now: int) -> Entry | None:
         return next((e for e in self.entries if e.job.starts is None or e.job.starts < now), None)
@@ -381,6 +382,19 @@ class Queue:
         yield
         self.entries, self.since, self._warm_ns = state
         entry.time = time
+
+    @contextmanager
+    def without(self, timed: set[Entry], now: int) -> Iterator[None]:
+        """The queue as if it lacked these timed sets."""
+        entries, times = self.entries, list(map(_TIME, self.entries))
+        state = entries, self.timed, self.since, self._warm_ns
+        self.entries, self.timed = [e for e in entries if e not in timed], self.timed - timed
+        if entries[0] in timed:
+            self.since, self._warm_ns = now, 0.0
+        yield
+        self.entries, self.timed, self.since, self._warm_ns = state
+        for entry, time in zip(entries, times, strict=True):
+            entry.time = time
 
     def cool(self, now: int) -> None:
         """The link has been measuring, and so has not filled its memory."""

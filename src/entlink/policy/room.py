@@ -2,16 +2,17 @@
 
 import math
 from bisect import bisect
+from collections.abc import Callable
 from functools import lru_cache
 
 from entlink.model.orders import Terms
 from entlink.policy import explanations
 from entlink.policy.booking_admission import is_booking
-from entlink.policy.duration import risk
+from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Entry
 from entlink.policy.hoards import long_held
 from entlink.policy.job import Job
-from entlink.policy.plans import BRIEF_HOLD_NS, NARROW, Plan
+from entlink.policy.plans import BRIEF_HOLD_NS, NARROW, TIGHT, Plan
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
 from entlink.policy.shares import Flow, Room, Shares, holds_too_many
@@ -22,6 +23,8 @@ _LEFT_TO_HOLDS = 0.1
 """Others' holds may use this part of an order's allowed risk. The rest is for the queue."""
 _DRY_ODDS = 10
 _SELDOM = 0.1
+_OUTLASTS_ITS_GAP = 0.05
+"""An order is taken to need a gap that is too short for it only so often."""
 _PASSING_COSTS = 2
 """Passing orders cost this many times their demand, as they bunch and can spoil a set."""
 
@@ -70,6 +73,32 @@ def shuts_out_ns(schedule: Schedule, shares: Shares, entry: Entry, flow: Flow, n
             if needs_room(schedule, other.job) and not _fits(schedule, shares, other, [], now)
         ]
     return max(spans, default=0.0)
+
+
+def blame_timed_sets(
+    schedule: Schedule, shares: Shares, job: Job, gets_in: Callable[[], bool], now: int
+) -> None:
+    """Limit the flows without whose timed sets the refused job `gets_in`, whatever its kind.
+
+    If some flows' sets would keep it out by themselves, only those flows are to blame.
+    """
+    queue, own = schedule.queue, shares.flows.get(job.flow)
+    others = {e: shares.seated[e.job] for e in queue.timed if e.job.flow != job.flow}
+
+    def fits_beside(flow: Flow | None) -> bool:
+        with queue.without({entry for entry, its in others.items() if its is not flow}, now):
+            return gets_in()
+
+    if not (others and (own is None or shares.is_modest(own)) and fits_beside(None)):
+        return
+    flows = list(dict.fromkeys([others[entry] for entry in queue.entries if entry in others]))
+    if len(flows) > 1:
+        flows = [flow for flow in flows if not fits_beside(flow)] or flows
+    gap_ns: float = job.terms.deadline_ns
+    if not job.terms.periods:
+        gap_ns = min(quantile(*schedule.plan(job, TIGHT).alone.time, _OUTLASTS_ITS_GAP), gap_ns)
+    for flow in flows:
+        flow.denial.kept_out(gap_ns, now)
 
 
 def spare_qubits(schedule: Schedule, shares: Shares, job: Job) -> int:

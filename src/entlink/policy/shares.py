@@ -8,7 +8,7 @@ in proportion to their weights.
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple, TypeVar
 
@@ -16,11 +16,10 @@ from entlink.model.orders import Cause, CounterOffer, Quote, Terms
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy.blame import Blame
+from entlink.policy.denial import MEMORY_NS, Denial
 from entlink.policy.job import Job
 from entlink.policy.plans import Plan
 
-MEMORY_NS = 3 * SECOND
-"""Demand and use are averaged over about this long."""
 _LASTING_NS = 4 * MEMORY_NS
 """Luck hardly moves what a flow asks of a full link over this long."""
 EXPECTED_NS = 90 * SECOND
@@ -34,9 +33,6 @@ _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
-_MOST_FOR_GROUPS, _MOST_IN_ROUNDS, _GROUPS_LIMITED_NS = 0.2, 0.45, 30 * SECOND
-_FLOOD_CUT, _LATEST_GROUP = 4, 0.15
-"""A flood of groups gets so many times less. The latest group has this weight in `flooding`."""
 _MOST_EXTRA_PLACES = 0.25
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
@@ -117,15 +113,7 @@ class Flow:
     ended: int = 0
     """How many of the flow's admitted orders have ended."""
     rests_until: int = 0
-    in_rounds: float = 0.0
-    """The part of the time for which the flow has had rounds of a group in the queue."""
-    leg_ended_at: int = 0
-    groups_limited_until: int = 0
-    """The flow's groups have lately kept another flow's order out."""
-    is_held_back: bool = False
-    """Whether a group of the flow has met its limit since the last one ended."""
-    flooding: float = 0.0
-    """The part of the flow's recent groups that were held back."""
+    denial: Denial = field(default_factory=Denial)
     offers_at: int = 0
     """When the flow may next have counter-offers, if it is over its share."""
     last_offers: Offers | None = None
@@ -135,14 +123,10 @@ class Flow:
         quiet_ns = now - self.job.submitted
         return max(self.pause_ns or MEMORY_NS, quiet_ns)
 
-    def part_in_rounds(self, now: int) -> float:
-        return self.in_rounds * math.exp(min(self.leg_ended_at - now, 0) / MEMORY_NS)
-
-    def use_by_groups(self, now: int) -> float:
-        """What the flow has had, as a part of the most that groups get if they keep others out."""
+    def use_of_limit(self, now: int) -> float:
+        """What the flow has had, as a part of the most for timed sets that keep others out."""
         self.fade(now)
-        in_rounds = self.part_in_rounds(now) / self.job.weight
-        return max(self.had / _MOST_FOR_GROUPS, in_rounds / _MOST_IN_ROUNDS)
+        return self.denial.use(self.had, self.job.weight, now)
 
     def fade(self, now: int) -> None:
         if now > self.at:
@@ -185,7 +169,7 @@ class Shares(metaclass=Slotted):
         self._examples: list[Flow] | None = None  # found once a survey, if room must be left
         self._in_the_way: tuple[Flow, float] | None = None  # the last flow over its share
         self._kept_out: Flow | None = None
-        self._limited: list[Flow] = []  # the flows whose groups have lately kept others out
+        self._limited: list[Flow] = []  # the flows whose timed sets have lately kept others out
         self._answered_at = self._blames_from = 0
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
@@ -200,6 +184,9 @@ class Shares(metaclass=Slotted):
             flow = self.flow_of(job, plan, now)
             if len(self.flows) < 16:
                 self._survey_at = now
+        elif job.group and job.group == flow.job.group:  # Room is kept only for its first leg.
+            flow.plan = plan
+            flow.fade(now)
         else:
             pause_ns = job.submitted - flow.job.submitted
             flow.pause_ns = max(pause_ns, flow.pause_ns * 7 // 8)
@@ -219,21 +206,21 @@ class Shares(metaclass=Slotted):
             self._survey_at = now + max(_SURVEY_NS, _SURVEY_NS_PER_FLOW * len(self.flows))
         return flow
 
-    def charge(self, job: Job, flow: Flow, cost_ns: float, capacity: float, now: int) -> None:
-        """A leg of one of the flow's groups has ended, and has used so much of the link's time."""
+    def charge(self, flow: Flow, cost_ns: float, held_ns: float, capacity: float, now: int) -> None:
+        """A leg of the flow has ended. It took so much of the link's time, and has this hold."""
         flow.fade(now)
-        booked_ns = max(now - max(job.submitted, flow.leg_ended_at), 0)
-        flow.in_rounds = flow.part_in_rounds(now) + min(booked_ns / MEMORY_NS, 1)
-        flow.leg_ended_at = now
         part = min(cost_ns / MEMORY_NS, 1) / flow.job.weight
         flow.asked, flow.had = flow.asked + part, flow.had + part
-        flow.expected_until = max(flow.expected_until, now + _LEAST_EXPECTED_NS)
+        flow.holding += held_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
-        if not any(other.group == job.group for other in self.seated if other is not job):
-            flow.flooding += _LATEST_GROUP * (flow.is_held_back - flow.flooding)
-            flow.is_held_back = False
-            flows = dict.fromkeys([*self._limited, flow])
-            self._limited = [each for each in flows if now < each.groups_limited_until]
+
+    def timed_set_ended(self, job: Job, flow: Flow, ends_a_run: bool, now: int) -> None:
+        """A flow is remembered while it is limited, or a rest would clear its record."""
+        flow.denial.ended(job, ends_a_run, now)
+        least = max(now + _LEAST_EXPECTED_NS, flow.denial.limited_until)
+        flow.expected_until = max(flow.expected_until, least)
+        flows = dict.fromkeys([*self._limited, flow])
+        self._limited = [each for each in flows if now < each.denial.limited_until]
 
     def refresh(self, capacity: float, now: int) -> None:
         """Bring the shares up to date for a quote. This changes nothing for the next order."""
@@ -300,25 +287,16 @@ class Shares(metaclass=Slotted):
         """For how much longer the flow must leave the link idle."""
         return flow.rests_until - now if now < flow.rests_until and not self.is_modest(flow) else 0
 
-    def blame_groups(self, waiting: list[Job], now: int) -> None:
-        """A modest flow's order was refused while these jobs were waiting for their starts."""
-        for job in waiting:
-            if job.group and (flow := self.seated.get(job)):
-                flow.groups_limited_until = now + _GROUPS_LIMITED_NS
+    def timed_rest_ns(self, job: Job, flow: Flow, now: int) -> int:
+        """How long until the job can get in, if it is a timed set.
 
-    def groups_rest_ns(self, flow: Flow, now: int) -> int:
-        """How long until the flow's next group can get in.
-
-        Rounds cannot give way, so all groups that keep others out share a small part of the link.
-        That part allows for bursts, and a flow that is always at its limit gets less.
+        Those cannot give way, so all flows whose sets keep others out share a part of the link.
         """
-        if now >= flow.groups_limited_until:
+        if job.starts is None or now >= flow.denial.limited_until:
             return 0
-        own = flow.use_by_groups(now)
-        others = [other.use_by_groups(now) for other in self._limited if other is not flow]
-        excess = own + sum([min(each, own) for each in others])
-        excess *= max(_FLOOD_CUT * flow.flooding**2, 1)
-        return int(MEMORY_NS * math.log(excess)) + 1 if excess > 1 else 0
+        own = flow.use_of_limit(now)
+        others = [other.use_of_limit(now) for other in self._limited if other is not flow]
+        return flow.denial.rest_ns(own + sum([min(each, own) for each in others]))
 
     def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
         """If a modest flow's order was crowded out, blame the flow that was in its way."""
@@ -352,13 +330,14 @@ class Shares(metaclass=Slotted):
             return False
         return excess * excess <= self._luck * flow.grain and flow.asked * flow.job.weight <= 0.5
 
-    def room(self, flow: Flow) -> Room | None:
+    def room(self, flow: Flow, unpaid_ns: float = 0.0) -> Room | None:
         """A flow over its share leaves room for those that would still have had less.
 
         A hoarder does so for those that hold for far less long. So no two wait for each other.
+        The flow asks for a hold of `unpaid_ns` too, for which it would be charged later.
         """
         is_over = not self.is_modest(flow) and any(_has_less(o, flow) for o in self._least)
-        if not (is_over or flow.holding > _HOARDING):
+        if not (is_over or flow.holding + unpaid_ns / MEMORY_NS > _HOARDING):
             return None
         had, kept_ns = flow.had + flow.grain, flow.plan.kept_ns / 2
         examples = [

@@ -10,15 +10,16 @@ from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from entlink.model.cadence import Cadence
-from entlink.model.orders import Terms
+from entlink.model.orders import MAX_START_MS, Terms
 from entlink.model.physics import Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS
 from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
-from entlink.policy.entries import Entry
+from entlink.policy.entries import Entry, Risk
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, HandOver, Plan
 from entlink.policy.service import Holds, Work
+from entlink.policy.standing import Booking
 
 if TYPE_CHECKING:
     from entlink.policy.queue import Queue
@@ -33,11 +34,15 @@ _FORGIVENESS = 3
 
 
 def start_ns(link: Calibration, terms: Terms) -> int:
-    """A leg starts later than it asks if its pairs would not last until its round's end."""
+    """A leg starts later than it asks if its pairs would not last until its round's end.
+
+    The client states that end, so the delay has the same bound as a start.
+    """
     if terms.round is None:
         return terms.start_ns
     life_ns = max(link.at(0).life_ns(terms.min_at_delivery(link.decay_ms)), 0)
-    return max(terms.start_ns, terms.deadline_ns - terms.verdict_margin_ns - life_ns)
+    lasting_ns = terms.deadline_ns - terms.verdict_margin_ns - life_ns
+    return max(terms.start_ns, min(lasting_ns, terms.start_ns + MAX_START_MS * MS))
 
 
 def allowance(entry: Entry) -> float:
@@ -57,8 +62,14 @@ def used_ns(entry: Entry, now: int) -> float:
         return min(usual_ns, job.terms.start_ns) * slept**_FORGIVENESS
     if job.remaining:
         return min(now - start, usual_ns)
-    held_ns = max(plan.kept_ns - min(job.deadline - start, BRIEF_HOLD_NS), 0)
-    return usual_ns + held_ns * plan.pairs / plan.source.qubits
+    return usual_ns + held_ns(entry) * plan.pairs / plan.source.qubits
+
+
+def held_ns(entry: Entry) -> float:
+    """The hold for which a leg is charged when it ends. Its wait for the other links is free."""
+    job = entry.job
+    waits_ns = min(job.deadline - _start(job), BRIEF_HOLD_NS)
+    return 0.0 if job.remaining else max(entry.plan.kept_ns - waits_ns, 0)
 
 
 def cadence(entry: Entry) -> Cadence:
@@ -87,7 +98,7 @@ def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: 
     entry = Entry(job, plan, rank, expires, work, work.time, keep=keep, kept_ns=kept_ns)
     entry.start_ns, entry.counted = ahead[0], job.remaining
     entry.time = _time(entry, in_front, now)
-    entry.risk = _risk(queue, entry, in_front, position, now)
+    entry.risk = risk_after(queue, entry, in_front, position, queue.claim_on(entry, now), now)
     return entry
 
 
@@ -102,12 +113,15 @@ def cost_of_passing(queue: "Queue", new: Entry, behind: int, now: int) -> float 
     """The risk that `new` adds to the timed set at `behind`. None if that cannot afford it."""
     entries, position = queue.entries, queue.position_of(new.rank)
     entry, passed = entries[behind], entries[position:behind]
-    before = _risk(queue, entry, entries[:behind], behind + 1, now)
-    after = _risk(queue, entry, [*entries[:position], new, *passed], behind + 1, now)
+    claim = queue.claim_on(entry, now)
+    before = risk_after(queue, entry, entries[:behind], behind + 1, claim, now)
+    after = risk_after(queue, entry, [*entries[:position], new, *passed], behind + 1, claim, now)
     return max(after - before, 0) if after - before <= max(entry.allowance, 0) else None
 
 
-def risk_in_a_gap(queue: "Queue", position: int, own: Cumulants, limit: int, now: int) -> float:
+def risk_in_a_gap(
+    queue: "Queue", position: int, own: Cumulants, limit: int, now: int, rule: Risk = risk
+) -> float:
     """The least risk that a job is not done before some timed set in front of it wakes."""
     in_front, late = queue.entries[:position], 1.0
     wakings = {each: _wakes(each) - now for each in in_front if each.job.starts is not None}
@@ -119,7 +133,7 @@ def risk_in_a_gap(queue: "Queue", position: int, own: Cumulants, limit: int, now
                 ahead = plus(_at_least(ahead, _start(each.job) - now), each.work.time)
             else:
                 ahead = plus(ahead, each.time)
-        late = min(late, risk(*plus(ahead, own), gap_ns))
+        late = min(late, rule(*plus(ahead, own), gap_ns))
     return late
 
 
@@ -246,8 +260,19 @@ def _late(plan: Plan, work: Work, limit: float) -> float:
     return late if plan.recipe.empties else max(late, work.gathering.risk(limit, 0, math.inf))
 
 
-def _risk(queue: "Queue", entry: Entry, in_front: Sequence[Entry], behind: int, now: int) -> float:
-    """The entry's risk after those `in_front`, and before the queue's entries from `behind` on."""
+def risk_after(
+    queue: "Queue",
+    entry: Entry,
+    in_front: Sequence[Entry],
+    behind: int,
+    claim: Cumulants,
+    now: int,
+    *new: Booking,
+) -> float:
+    """The set's risk after those `in_front`, and before the queue's entries from `behind` on.
+
+    The bookings `claim` so much of its time, and it meets the turns of `new` standing orders too.
+    """
     job, plan, in_the_way = entry.job, entry.plan, _in_the_way(entry, in_front)
     is_new, ahead = job not in queue.by_job, _sum(in_the_way)
     least_ns = max(_start(job) - now, plan.opening_ns * is_new)
@@ -262,13 +287,13 @@ def _risk(queue: "Queue", entry: Entry, in_front: Sequence[Entry], behind: int, 
         plan.work(plan.pairs, sorted(_holds(queue, in_front, job.group, at, now) + slipping))
         for at in (now + max(least_ns, ahead[0]), now + (ahead[0] or least_ns))
     )
-    claim, late = queue.claim_on(entry, now), 0.0
+    late = 0.0
     for waits_ns, chance in _points(ahead, least_ns):
         work = delayed if waits_ns > least_ns else prompt
         begins = now + int(max(min(waits_ns, most_ns), least_ns))
         limit = entry.expires - begins - entry.kept_ns
         own = _late(plan, work, limit - claim[0])
-        if turns := queue.turns_at(plan, begins):
+        if turns := queue.turns_at(plan, begins, *new):
             own = max(own, turns.risk(*plus(work.time, claim), limit))
         elif claim[1]:
             own = max(own, risk(*plus(work.time, claim), limit))

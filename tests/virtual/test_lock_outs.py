@@ -1,4 +1,4 @@
-"""Groups and named starts that still keep a modest application out. Each is a known issue."""
+"""Groups and named starts keep no modest application out."""
 
 from random import Random
 
@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from entlink.client.errors import Refused
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import SENSING, key, link, run_to_end
 
 SINGLE = Terms("keep", 1, 0.8, 10_000, together=True, hold_ms=10)
@@ -57,7 +56,7 @@ def keep_ordering_groups(cluster, peers, terms, group=None):
     cluster.at(cluster.now_s + wait_ms / 1000, keep_ordering_groups, cluster, peers, terms, group)
 
 
-@fails_if("only_standing", "the refusal of a standing order limits no groups")
+@pytest.mark.parametrize("only_standing", [False, True])
 def test_groups_leave_room_for_a_standing_order(cluster, only_standing):
     for _ in range(2):
         keep_ordering_groups(cluster, "bc", replace(SENSING, deadline_ms=1000))
@@ -66,7 +65,7 @@ def test_groups_leave_room_for_a_standing_order(cluster, only_standing):
     assert share_admitted(cluster, terms, 40, preceded_by=None if only_standing else SENSING) >= 0.6
 
 
-@fails_if("as_groups", "a leg's hold is not counted")
+@pytest.mark.parametrize("as_groups", [False, True])
 def test_a_hoarder_leaves_room_for_sensing(cluster, as_groups):
     hoard = Terms("keep", 10, 0.85, 600, together=True, hold_ms=5000, confidence=0.5)
     if as_groups:
@@ -77,7 +76,7 @@ def test_a_hoarder_leaves_room_for_sensing(cluster, as_groups):
     assert share_admitted(cluster, SENSING, 40) >= 0.6
 
 
-@fails_if("is_leg", "a leg's start is put off until shortly before its deadline")
+@pytest.mark.parametrize("is_leg", [False, True])
 def test_one_pair_with_a_deadline_in_a_week_leaves_room_for_keys(cluster, is_leg):
     terms = replace(SINGLE, start_ms=50, deadline_ms=7 * 86_400_000, round=0 if is_leg else None)
     rival = cluster.app("a", "rival")
@@ -85,14 +84,14 @@ def test_one_pair_with_a_deadline_in_a_week_leaves_room_for_keys(cluster, is_leg
     assert share_admitted(cluster, KEY) >= 0.5
 
 
-@fails_if("names_start", "nothing may delay a set with a start, whatever time it has to spare")
+@pytest.mark.parametrize("names_start", [False, True])
 @pytest.mark.parametrize("terms", [KEY, STANDING], ids=["key", "standing"])
 def test_two_patient_pairs_a_second_leave_room_for_a_long_order(cluster, terms, names_start):
     keep_ordering(cluster, replace(SINGLE, start_ms=700 if names_start else None), 0.5)
     assert share_admitted(cluster, terms) >= 0.5
 
 
-@fails_if("names_start", "a flow is not charged for the time that it denies to others")
+@pytest.mark.parametrize("names_start", [False, True])
 def test_ten_urgent_pairs_a_second_leave_room_for_sensing(cluster, names_start):
     terms = replace(SINGLE, min_fidelity=0.9, deadline_ms=50)
     if names_start:
@@ -100,3 +99,43 @@ def test_ten_urgent_pairs_a_second_leave_room_for_sensing(cluster, names_start):
     keep_ordering(cluster, terms, 0.1)
     share_admitted(cluster, SENSING, 30)  # The link has this long to notice.
     assert share_admitted(cluster, SENSING, 60) >= 0.7
+
+
+def test_a_hoarder_gains_nothing_by_what_it_calls_its_rounds_and_groups(cluster):
+    rival = cluster.app("a", "rival")
+    decoy = replace(SINGLE, deadline_ms=100, start_ms=5, round=0)
+    hoard = Terms("keep", 10, 0.85, 200, True, 5000, 0.5, start_ms=50, round=1)
+
+    def place(number):
+        for terms in decoy, hoard:
+            rival.order("b", terms, id=f"{rival.session.client_id}-1.{terms.round}-{number}")
+        cluster.at(cluster.now_s + 5.3, place, number + 1)
+
+    place(0)
+    share_admitted(cluster, SENSING, 30)
+    assert share_admitted(cluster, SENSING, 40) >= 0.6
+
+
+@pytest.mark.parametrize("terms", [key(2500, 18_000), Terms.standing(8, 0.8, 100, 100)], ids=str)
+def test_a_long_order_takes_no_time_that_a_timed_set_needs(cluster, terms):
+    tight, outcomes = Terms("keep", 8, 0.8, 1140, True, 10, 0.9, start_ms=1000, fresh=True), []
+    for _ in range(15):
+        timed = cluster.app("a", "rival").order("b", tight)
+        cluster.run(0.02)
+        long = cluster.app("a").order("b", terms)
+        outcomes += run_to_end(cluster, timed)
+        if not long.is_over:
+            cluster.app("a").cancel(long)
+        run_to_end(cluster, long)
+    assert outcomes.count("fulfilled") >= 14
+
+
+def test_named_starts_are_not_limited_for_refusals_that_they_did_not_cause(cluster):
+    cluster.app("b").order("a", key(14_000, 100_000))
+    cluster.run(0.5)
+    orders = []
+    for _ in range(20):
+        orders.append(cluster.app("a", "rival").order("b", replace(SINGLE, start_ms=700)))
+        assert not is_admitted(cluster, key(14_000, 100_000))
+        cluster.run(0.5)
+    assert set(run_to_end(cluster, *orders)) == {"fulfilled"}

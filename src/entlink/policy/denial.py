@@ -1,0 +1,57 @@
+"""The time that a flow's timed sets deny to other flows, and the limit on that.
+
+A timed set cannot give way. So it denies the time from its start to its end, and also the time
+before its start in which another order could not be finished. Legs of groups are timed sets too.
+"""
+
+import math
+from dataclasses import dataclass
+
+from entlink.model.time import SECOND
+from entlink.policy.job import Job
+
+MEMORY_NS = 3 * SECOND
+"""Demand and use are averaged over about this long."""
+_MOST_USED, _MOST_DENIED, _LIMITED_NS = 0.2, 0.45, 30 * SECOND
+_FLOOD_CUT, _LATEST_RUN = 4, 0.15
+"""A flood gets so many times less. The latest run of timed sets has this weight in `flooding`."""
+
+
+@dataclass(slots=True)
+class Denial:
+    part: float = 0.0
+    """The part of the time that the flow had denied to others when its last timed set ended."""
+    ended_at: int = 0
+    limited_until: int = 0
+    gap_ns: float = 0.0
+    """The longest gap that an order needed, of those that the flow has lately kept out."""
+    is_held_back: bool = False
+    """Whether the flow has met its limit since its last run of timed sets ended."""
+    flooding: float = 0.0
+    """The part of the flow's recent runs that were held back."""
+
+    def kept_out(self, gap_ns: float, now: int) -> None:
+        """The flow's timed sets have kept out an order that needed such a gap."""
+        self.gap_ns = max(gap_ns, self.gap_ns * (now < self.limited_until))
+        self.limited_until = now + _LIMITED_NS
+
+    def ended(self, job: Job, ends_a_run: bool, now: int) -> None:
+        """A run ends when the flow has no other timed set in the queue."""
+        assert job.starts is not None
+        denied_ns = max(now - max(job.submitted, job.starts - self.gap_ns, self.ended_at), 0)
+        self.part, self.ended_at = self._part_at(now) + min(denied_ns / MEMORY_NS, 1), now
+        if ends_a_run:
+            self.flooding += _LATEST_RUN * (self.is_held_back - self.flooding)
+            self.is_held_back = False
+
+    def use(self, had: float, weight: float, now: int) -> float:
+        """How much of the limit the flow takes, given the part of the link that it has `had`."""
+        return max(had / _MOST_USED, self._part_at(now) / weight / _MOST_DENIED)
+
+    def rest_ns(self, use: float) -> int:
+        """The limit allows for bursts, and a flow that is always at it gets less."""
+        excess = use * max(_FLOOD_CUT * self.flooding**2, 1)
+        return int(MEMORY_NS * math.log(excess)) + 1 if excess > 1 else 0
+
+    def _part_at(self, now: int) -> float:
+        return self.part * math.exp(min(self.ended_at - now, 0) / MEMORY_NS)
