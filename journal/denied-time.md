@@ -33,6 +33,6 @@ machine. That is too few cores for these scenarios, so the figures are low and n
 
 | Scenario | Before | After |
 |---|---|---|
-| `overload`, share of capacity | 0.908 (0.849 to 0.930) | not yet measured |
-| `crowded`, modest orders | 0.969 (0.958 to 0.979) | not yet measured |
-| `fleeting`, stored orders | 0.446 (0.274 to 0.454), with overstated chances in two runs | not yet measured |
+| `overload`, share of capacity | 0.908 (0.849 to 0.930) | 0.804 (0.775 to 0.898), beside tests on the same cores |
+| `crowded`, modest orders | 0.969 (0.958 to 0.979) | 0.959 (0.940 to 0.966) |
+| `fleeting`, stored orders | 0.446 (0.274 to 0.454), with overstated chances in two runs | 0.515 (0.473 to 0.535) |

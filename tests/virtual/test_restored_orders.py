@@ -159,6 +159,30 @@ def test_a_fault_in_planning_costs_one_order_and_is_logged(step, monkeypatch, pl
     terms = Terms("keep" if step == "bound" else "measure", 77, 0.9, 3000)
     orders = cluster.app("a").order("b", terms), cluster.app("a", "other").order("b", key(400))
     broken, other = run_to_end(cluster, *orders)
-    assert "hopeless" in broken and other == "fulfilled"
+    assert "catching_up" in broken and other == "fulfilled"
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
+    planning_faults.clear()
+
+
+@pytest.mark.parametrize("node", ["a", "b"])
+def test_a_half_changed_policy_is_rebuilt(node, monkeypatch, planning_faults):
+    works = Schedule.plan
+
+    def breaks(self, job, *args):
+        if job.terms.pairs == 7:
+            self.queue.by_job[job.like(job.terms, 0)] = None
+            raise ZeroDivisionError
+        return works(self, job, *args)
+
+    monkeypatch.setattr(Schedule, "plan", breaks)
+    cluster = Cluster([link(success_prob=1e-4)], APPS)
+    other = cluster.app("a", "other")
+    orders = [other.order("b", key(400)), other.order("b", Terms.standing(1, 0.8, 100, 100))]
+    for number in range(50):
+        cluster.run(0.05)
+        if number % 10 == 5:
+            orders.append(other.order("b", Terms("keep", 20, 0.8, 3000)))
+        cluster.app(node).order("b" if node == "a" else "a", Terms("keep", 7, 0.8, 500))
+    assert set(run_to_end(cluster, *orders)) == {"fulfilled"}
+    assert [fault.exc_info[0] for fault in planning_faults] == [ZeroDivisionError] * 50
     planning_faults.clear()

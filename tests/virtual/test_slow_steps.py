@@ -94,12 +94,10 @@ def test_a_flow_that_has_the_node_to_itself_need_not_rest(monkeypatch):
     assert [line["quote"]["reason"] for line in heavy.of_type("quoted")] == [None] * 40
 
 
-def test_a_defect_in_a_step_of_planning_refuses_that_order_as_hopeless(
-    monkeypatch, planning_faults
-):
+def test_a_defect_in_a_step_of_planning_refuses_that_order_for_now(monkeypatch, planning_faults):
     cluster = Cluster([link(success_prob=1e-4, decay_ms=600)], seed=1)
     monkeypatch.setattr(periods, "follow", lambda *_: 1 / 0)
     order = cluster.app("b").order("a", Terms.standing(3, 0.8, 1234, 20))
     run_to_end(cluster, order)
-    assert (order.declined.reason, order.declined.retry_after_ms) == (Reason.HOPELESS, None)
+    assert (order.declined.reason, order.declined.retry_after_ms) == (Reason.CATCHING_UP, 1000)
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError

@@ -40,6 +40,6 @@ def test_a_defect_in_a_step_refuses_only_that_order(cluster, monkeypatch, planni
         broken.setattr(standing, "place", lambda *_: (1 / 0 for _ in range(1)))
         order = app.order(nodes[1], STANDING)
         run_to_end(cluster, order)
-    assert order.declined.reason is Reason.HOPELESS
+    assert order.declined.reason is Reason.CATCHING_UP
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
     assert run_to_end(cluster, app.order(nodes[1], STANDING)) == ["fulfilled"]

@@ -11,7 +11,7 @@ _REASONS = {
     Reason.LINK_DARK: "the station was heralding no photons",
     Reason.LINK_NOISY: "test pairs had shown too low a fidelity, or there had been too few of late",
     Reason.LINK_DOWN: "the other end or the station could not be reached",
-    Reason.CATCHING_UP: "a node had just started, and had yet to learn what it missed",
+    Reason.CATCHING_UP: "a node had yet to learn what it missed, or to rebuild its schedule",
     Reason.DISK_TROUBLE: "a node's disk was full, failing or too slow",
     Reason.DRAINING: "an operator had drained the link or one of its nodes",
     Reason.TOO_MANY_ORDERS: "the link or the application had too many orders open",

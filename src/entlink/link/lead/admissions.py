@@ -36,7 +36,7 @@ _SLOW_NS = 20 * MS
 _PREPARE_WITHIN_NS = 850 * MS
 _UNUSED_NS = 5 * SECOND
 _log = logging.getLogger("entlink.policy")
-_UNPLANNABLE = refusal(Reason.HOPELESS)
+_UNPLANNABLE = Quote(0.0, Reason.CATCHING_UP, retry_after_ms=1000.0)
 _Step = Callable[[LinkOrder, int], None]
 _Result = TypeVar("_Result")
 
@@ -287,12 +287,12 @@ class Admissions:
     def _guarded(
         self, ticket: Ticket, job: Job, now: int, step: Callable[..., _Result], *args: object
     ) -> _Result | Quote:
-        """A defect in planning one order refuses that order, and must not end the node."""
+        """A defect in planning one order refuses that order, and the policy is rebuilt."""
         try:
             return step(*args)
         except Exception:
             _log.exception("order %s is refused, as it could not be planned", ticket.name)
-            self.policy.remove(job, self._end.clock.at_least(now))
+            self.reservations.rebuild(now)
             return _UNPLANNABLE
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:

@@ -56,6 +56,7 @@ class Reservations:
         self._left = left
         self._pacing = Pacing(end.alarms, advance)
         self._is_restored = False  # in this epoch
+        self._is_spoilt = False
         self._paced: tuple[Job, int, int, bool] | None = None
         self._paced_at = 0
         self._awaited: set[LinkOrder] = set()  # Their readers have yet to return in this epoch.
@@ -63,17 +64,16 @@ class Reservations:
         self._held_back: dict[LinkOrder, Job] = {}  # until the orders in front need no more grants
 
     def begin_epoch(self, now: int) -> None:
-        end, health = self._end, self._epochs.findings.health
-        links = end.config.calibration, end.calibration
-        self.policy.begin(end.clock.name, *links, end.clock.at_least(now))
-        self.policy.set_rate(health.rate, health.toll)
+        self._empty_the_policy(now)
         self.jobs.clear()
         self._is_restored, self._awaited, self._vacated = False, set(), set()
-        if end.clock.known:
+        if self._end.clock.known:
             self._restore_all(now)
 
     def are_restored(self, now: int) -> bool:
         """Whether the policy has every held place, and so can judge an order."""
+        if self._is_spoilt:
+            self.rebuild(now)
         if not self._is_restored:
             self._restore_all(now)
         put_off = self._pacing.put_off
@@ -188,6 +188,35 @@ class Reservations:
 
     # Restoring
 
+    def rebuild(self, now: int) -> None:
+        """A fault may have left the policy half changed. Put every job back by its reservation.
+
+        The station still has their grants and its warm memory.
+        """
+        end, policy, old = self._end, self.policy, self.policy.queue
+        link_now = end.clock.at_least(now)
+        self._empty_the_policy(now)
+        policy.queue.warm_for(old.warmth, link_now)
+        for name, job in self.jobs.items():
+            if not (order := end.book.open.get(name)) or order.failing or not job.remaining:
+                continue
+            if job.reservation and job.reservation.place is Place.HELD:
+                self._guarded(order, now, policy.restore, job, link_now)
+            if entry := old.by_job.get(job):
+                policy.queue.granted(job, job.remaining - entry.ungranted)
+            end.alarms[self._advance, order] = now
+
+    def _rebuild_if_spoilt(self, _: None, now: int) -> None:
+        if self._is_spoilt and self._epochs.is_equipped():
+            self.rebuild(now)
+
+    def _empty_the_policy(self, now: int) -> None:
+        end, health = self._end, self._epochs.findings.health
+        links = end.config.calibration, end.calibration
+        self.policy.begin(end.clock.name, *links, end.clock.at_least(now))
+        self.policy.set_rate(health.rate, health.toll)
+        self._is_spoilt, self._paced = False, None
+
     def _restore_all(self, now: int) -> None:
         end = self._end
         if not self._epochs.is_equipped():
@@ -293,12 +322,14 @@ class Reservations:
     def _guarded(
         self, order: LinkOrder, now: int, step: Callable[..., _Result], *args: Any
     ) -> _Result | None:
-        """A fault in planning one order fails that order, and must not end the node."""
+        """A fault in planning one order fails that order. The policy is rebuilt afterwards."""
         try:
             return step(*args)
         except Exception:
             _log.exception("order %s fails, as it could not be planned", order.name)
-            self._fail(order, Reason.HOPELESS, now)
+            if not order.failing:
+                self._is_spoilt, self._end.alarms[self._rebuild_if_spoilt, None] = True, now
+            self._fail(order, Reason.CATCHING_UP, now)
             return None
 
     def _fail(self, order: LinkOrder, reason: Reason, now: int) -> None:
