@@ -15,6 +15,7 @@
 | A role that caught a subroutine's error could run the next without it. | The connection refuses that. |
 | `max_time`, `node_name`, a receiver's `remote_epr_socket_id`, spent `max_tries`, some arguments of `create`, and eight fields of `create_epr` were ignored. | Each has its effect, or an error names it. |
 | qlink's `priority`, `consecutive`, surplus probabilities and, for measured pairs, `atomic` were ignored. | The last is served, and the others are refused by name. |
+| A pair was not ordered again if its first half was lost before the second had moved. | One more program, for each kept pair, checks the first half. |
 | On memories of 30 ms, every order was refused for its delays. | It is repeated at a confidence of 0.1. On the virtual cluster 9 of 10 such orders were fulfilled, and none was admitted at 0.95. |
 
 **Test.** tests/netqasm/test_whole_sdk.py and tests/client/test_qlink_fields.py. Each also fails if its package has a call, option or field that no case uses.
@@ -23,7 +24,7 @@ These suspicions were ruled out, by reading.
 
 | Suspicion | Why it is no bug |
 |---|---|
-| The requester's node restarts between the two moves, or an early half outlasts `hold_s`. | The role fails with `QubitGone`, as for any qubit that is lost after its move. No bit is wrong. |
+| An early half outlasts `hold_s`. | The role fails with `QubitGone`, as for any qubit that is lost after its move. No bit is wrong. |
 | A second qlink adapter on one client displaces the first. | An `accept` replaces the last one, and the requester gets `REJECTED`. The manual now says so. |
 | After a pause, a failed qlink request had unequal counts at its ends. | Only the end that missed a measurement gets `EXPIRE`, as the manual says. That run was not traced. |
 | A `network.yaml` with a `fidelity` of 0.5 is refused, and SquidASM reads that field differently. | Such a pair is not entangled, and the error names the field. The manual says that pairs are Werner states of that fidelity. |

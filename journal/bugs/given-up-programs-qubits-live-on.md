@@ -10,6 +10,6 @@
 
 A node that never refuses a release was the first idea. It would need a queue without a bound. A client that ends while it is cut off cannot tell its node anything, so its qubits stay until `hold_s`.
 
-The same reading found two more mistakes. A credential that was withdrawn during a program raised `Denied`, which says that nothing was done, and now raises `NodeUnreachable`. And the releases were dropped if 1,024 calls were waiting.
+The same reading found three more mistakes. A credential that was withdrawn during a program raised `Denied`, which says that nothing was done, and now raises `NodeUnreachable`. The releases were dropped if 1,024 calls were waiting. One thread could use its answer before another had passed on which qubits were spoilt, and now waits for that.
 
 **Test.** tests/virtual/test_random_programs.py runs the library's programs on the virtual cluster, and compares each answer with a density matrix of its own. It fails without the fix.

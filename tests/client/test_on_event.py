@@ -7,7 +7,7 @@ import entlink
 from entlink.client import events
 from entlink.wire import client_messages as wire
 from tests.client.test_lifetime import Node, decode, in_background
-from tests.support.cluster import PATIENCE_S, eventually
+from tests.support.cluster import PATIENCE_S, eventually, eventually
 
 TERMS = entlink.Terms("measure", 9, 0.9, 50)
 
@@ -68,3 +68,24 @@ def test_a_call_that_on_event_may_not_make_sends_nothing():
         eventually(lambda: len(errors) == 2)
         client._act(ask)
         assert type(decode(lines.readline())) is wire.GetLinks
+
+
+def test_a_call_on_qubits_that_on_event_may_not_make_is_not_sent(cluster):
+    errors, qubits = [], []
+
+    def on_event(_):
+        try:
+            while qubits:
+                with client.program() as p:
+                    p.x(qubits.pop())
+        except entlink.InvalidRequest as error:
+            errors.append(error)
+
+    with entlink.Client(cluster.credential("a", "alice"), on_event=on_event) as client:
+        with client.program() as p:
+            qubit = p.new()
+        qubits.append(qubit)
+        eventually(lambda: client.links() and errors)
+        with client.program() as p:
+            bits = p.measure(qubit)
+        assert bits in ([0], [1])

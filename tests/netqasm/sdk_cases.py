@@ -24,6 +24,7 @@ from netqasm.sdk.constraint import ValueAtMostConstraint
 from netqasm.sdk.qubit import QubitMeasureAxes, QubitMeasureBasis
 from netqasm.sdk.transpile import NVSubroutineTranspiler
 
+from entlink.netqasm import pairs
 from entlink.netqasm.application import ApplicationError
 from tests.support.states import GATES, State, turn
 
@@ -280,6 +281,19 @@ def case_slow_pairs_are_tried_again(me):
             assert me.swap(found) == found
     with refused("all of its `max_tries`"), me.first_pair_is_slow(), me.connect():
         getattr(me.epr, f"{me.verb}_keep")(**TRIES | {"max_tries": 1})
+
+
+def case_a_half_that_is_lost_between_the_moves_is_made_again(me):
+    def lose_once(end, *others, take=pairs._take):
+        pairs._take, arrival = take, take(end, *others)
+        pairs._release(end, arrival.qubit)
+        return arrival
+
+    with me.connect():
+        if me.creates:
+            pairs._take = lose_once
+        found = bits(*getattr(me.epr, f"{me.verb}_keep")())
+        assert me.swap(found) == found
 
 
 def case_requests_that_cannot_be_met(me):

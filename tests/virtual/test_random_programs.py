@@ -212,3 +212,11 @@ def test_a_program_that_may_have_run_is_not_denied(client):
     client.cluster.run(0.1)
     assert isinstance(call.error, entlink.NodeUnreachable)
     assert isinstance(client.run(flip).error, entlink.Denied)
+
+
+def test_a_program_waits_to_hear_what_an_earlier_one_in_a_slow_thread_has_spoilt(client):
+    first, second = client.run(lambda p: (p.new(), p.new())).filled
+    given, slow = Call(client, lambda p: p.x(first)), Call(client, lambda p: p.cnot(first, second))
+    given.cancel()
+    step, slow._step = slow._step, lambda: client.cluster.loop.call_in(SECOND, step)
+    assert client.run(lambda p: p.measure(second)).filled == [None]

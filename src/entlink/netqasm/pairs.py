@@ -239,6 +239,9 @@ class PairSource:
                 arrivals.append(arrival)
                 if arrival.qubit:
                     undo.callback(_release, end, arrival.qubit)
+            if arrivals[0].qubit:  # This raises if the first half was lost during the second move.
+                with role.client.program() as program:
+                    program.move(next(iter(own)), phi_plus=True)
             if request.max_time and time.monotonic() > give_up_at:
                 return None
             undo.pop_all()

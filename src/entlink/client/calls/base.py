@@ -95,9 +95,6 @@ class BaseClient(ABC):
     def _act(self, action: Callable[[], object]) -> None:
         """Use the session, then send what that produced."""
 
-    def _ensure_may_wait(self) -> None:  # noqa: B027
-        """A call that acts on qubits must learn that it cannot wait before it has asked."""
-
     def _unless_returned(self, undo: Callable[[], object]) -> None:  # noqa: B027
         """Have this done if the running call raises, which Ctrl-C can cause after its last step."""
 

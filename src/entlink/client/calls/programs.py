@@ -153,7 +153,6 @@ class BaseProgram(Generic[T]):
         client, listed = self._client, self._operations
         if len(listed) > MAX_OPERATIONS:  # It might not even fit in a line.
             raise OverLimit(f"a program has at most {MAX_OPERATIONS} operations", "operations")
-        client._ensure_may_wait()
         names = {qubit.name for qubit in self._handles}
         in_doubt = client._given_up.among(names)
         in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
