@@ -7,7 +7,7 @@ import entlink
 from entlink.client import events
 from entlink.wire import client_messages as wire
 from tests.client.test_lifetime import Node, decode, in_background
-from tests.support.cluster import PATIENCE_S, eventually, eventually
+from tests.support.cluster import PATIENCE_S, eventually
 
 TERMS = entlink.Terms("measure", 9, 0.9, 50)
 

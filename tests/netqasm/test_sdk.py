@@ -178,6 +178,7 @@ def test_a_seed_fixes_a_lone_roles_bits_which_it_can_return_as_an_array(tmp_path
             'BroadcastChannel("bob", ["alice"]).recv()',
             "for alice, which has ended",
         ),
+        ('Socket("alice", "bob").recv()', 'Socket("bob", "alice").recv()', "all others wait"),
         ("pass", 'Socket("bob", "carol")', "for carol, which has ended"),
         ("epr.create_measure()", "epr.recv_keep()", "alice has created a pair for it to measure"),
         ("epr.create_keep()", "epr.recv_measure()", "alice has created a pair for it to keep"),
