@@ -30,7 +30,6 @@ from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Seat, Ticket
 from entlink.wire.station_messages import Herald
-from entlink.wire.usage import HOUR_NS
 
 _SLOW_NS = 20 * MS
 _PREPARE_WITHIN_NS = 850 * MS
@@ -257,7 +256,7 @@ class Admissions:
         record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
         record.run, record.part = end.hardware.station.run_name, end.book.usage_part
         record.clock, record.reservation = request.clock, job.reservation
-        record.submitted, record.hour = request.submitted, end.host.wall_ns() // HOUR_NS
+        record.submitted, record.hour = request.submitted, end.calendar.hour(link_now, now)
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)

@@ -1,0 +1,54 @@
+"""One wrong wall clock moves no order to another hour."""
+
+import pytest
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.usage import usage_at
+from entlink.lab.virtual.station import WALL_CLOCK_NS
+from entlink.lab.virtual.timing import Timing
+from entlink.link.usage import meter
+from entlink.storage import shelf
+from entlink.wire.usage import HOUR_NS
+from tests.support.virtual import link
+from tests.virtual.test_usage import DAY_NS, fulfil, total
+
+
+def hours(cluster):
+    return {hour - WALL_CLOCK_NS // HOUR_NS for hour, *_ in usage_at(cluster, "a", "a:b").amounts()}
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+@pytest.mark.parametrize("restarted", ["", "a", "b", "ab"])
+@pytest.mark.parametrize(("node", "step_ns"), [("a", DAY_NS), ("a", -DAY_NS), ("b", DAY_NS)])
+def test_usage_keeps_the_orders_of_the_last_minute(monkeypatch, node, step_ns, restarted, workers):
+    monkeypatch.setattr(shelf, "MAX_UNWRITTEN_BYTES", 0)
+    monkeypatch.setattr(meter, "KEPT_DAYS", 4)
+    cluster = Cluster([link()], seed=1, timing=Timing(workers=workers))
+    for day in range(6):
+        cluster.nodes[node].skews_ns[:] = [day * step_ns]
+        for each in restarted:
+            cluster.inject("kill", each, for_s=0.01)
+        cluster.run(len(restarted))
+        fulfil(cluster)
+        cluster.run(5)
+    assert total(cluster, "a").fulfilled == 6 and hours(cluster) == {0}
+
+
+def test_both_ends_together_overrule_a_station_that_started_at_a_wrong_time():
+    cluster = Cluster([link()])
+    for node in cluster.nodes.values():
+        node.skews_ns.append(5 * HOUR_NS)
+    cluster.run(13)
+    fulfil(cluster)
+    assert hours(cluster) == {5}
+
+
+def test_a_restart_of_both_ends_is_marked_until_now_although_the_leads_clock_is_behind():
+    cluster = Cluster([link()])
+    cluster.run(30)
+    cluster.nodes["a"].skews_ns.append(-5 * HOUR_NS)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=0.01)
+    cluster.run(1)
+    ((start_s, end_s),) = usage_at(cluster, "a", "a:b").restarts
+    assert end_s - start_s == 30
