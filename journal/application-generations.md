@@ -37,12 +37,25 @@ Every new token has a new generation, so `app add` chooses nothing. An applicati
 So no party guesses, and what several parties know combines by taking the highest.
 
 - A node's start and a reload each leave an empty file in their folder's `removals/`. A later export or plain copy can only add to those. This covers silent nodes, and stopped nodes on a host that reloads.
-- `app add` asks the nodes which edit they have read last, and writes what it learns into `generations.json`. This covers nodes that move later, and hosts that were off. With etcd every removal counts as taken on.
+- `app add` asks the nodes which edit they have read last, and writes what it learns into `generations.json`. This covers nodes that move later. For a host that is off, another host's reload counts. `entlink move` asks too. With etcd every removal counts as taken on.
 - The numbers are in no file that 0.4.0 reads, and an earlier `network.json` cannot take them back. A name that 0.4.0's nodes get for the first time keeps `first` at 0, since their orders carry no generation.
 
 That replaced the notes of `app remove` with their marks of exports, the second copy of the numbers, the renewal of applications without a token, and the stripping of numbers from etcd's versions.
 The cost is a row for each name that was ever removed from a node, as for links. The first design had avoided that table, but without it a name's first use cannot be told from its second while 0.4.0 runs.
 Without etcd, an `app add` of a new application also takes one round of questions, or 2 s if a node is silent.
 
-**What no design can do.** The only folder that has taken a removal on may be lost before anyone has heard from its nodes. What is left is then the same as after a replacement of tokens, so the application keeps its orders.
+### Four inferences that were removed
+
+A test of this design found that it still guessed in four places. Each now reads the fact itself.
+
+| The guess | What it broke | The fact |
+|---|---|---|
+| A node that the file lacks has been removed. | [An earlier file's export](bugs/earlier-file-ends-a-later-nodes-orders.md) | An edit erases the node's secrets. |
+| A reload concerns every node that its folder could run. | [A reload in the first folder](bugs/failed-reload-cancels-replaced-tokens-orders.md) | The locks show what runs from that folder. |
+| Marks in etcd mean that all hosts are upgraded. | [Going back](bugs/after-going-back-hosts-count-as-upgraded.md) | Each host reports its own release. |
+| A node that has read a removal has been reloaded. | Another node's mere start cancelled a silent node's orders. | A reload records the last edit that it found, and nodes report that. |
+
+Letting no node speak for a silent one would have been simpler. But a host that was off during the removal and the reload would then give the namesake the former application's outcomes.
+
+**What no design can do.** The only folder that has taken a removal on may be lost before anyone has heard from its nodes, or a node may leave it while silent. What is left is then the same as after a replacement of tokens, so the application keeps its orders.
 The lost host had the outcomes, so only a backup can leak them. A node that still runs 0.4.0 tells no namesakes apart.

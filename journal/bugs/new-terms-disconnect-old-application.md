@@ -6,8 +6,8 @@
 
 **Cause.** The list had the orders' terms, and 0.3.0 drops a connection at a term that it does not know. Only `incoming` was guarded, and only clients of 0.1.0 had their lines translated.
 
-**Fix.** upgrade/dialects.py now knows three dialects. A client whose `hello` has no `clock` hears no term or reason of 0.4.0 in any status, list or outcome, until it uses one itself. The libraries since 0.4.0 always send `clock`.
+**Fix.** A list leaves out a timed order that the receiver's application has not accepted, and a look-up gives no terms for it.
 
-**Cost.** A JSON client that was written for 0.4.0 may say just the same `hello` as the library of 0.3.0. Its look-ups then lack those terms too, until it sends `"clock":""`.
+**What failed.** The first fix (dee38e99) translated every line to a client whose `hello` had no `clock`. That [gave wrong answers](json-client-is-told-cancelled-for-unmatched.md) to JSON clients of 0.4.0.
 
-**Test.** `test_a_list_of_orders_has_no_term_that_its_client_may_not_know` in tests/node/test_small_print.py.
+**Test.** `test_a_receiver_hears_of_timed_terms_only_if_it_has_accepted_them` in tests/node/test_small_print.py.

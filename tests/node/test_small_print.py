@@ -65,20 +65,21 @@ def test_a_receiver_of_the_first_release_hears_of_no_later_term(cluster, hello, 
     ]
 
 
-@pytest.mark.parametrize(
-    ("hello", "accept", "is_told"),
-    [({}, {}, False), ({"clock": ""}, {}, True), ({}, {"timed": True}, True)],
-)
-def test_a_list_of_orders_has_no_term_that_its_client_may_not_know(cluster, hello, accept, is_told):
-    old = greeted(cluster, "b", steady=True, **hello)
-    answer(old, "accept", senders=["*/other"], max_periods=10, **accept)
-    cluster.app("a").order("b", Terms("keep", 1, 0.8, 1000, fresh=True), receiver="raw")
+@pytest.mark.parametrize("is_accepted", [False, True])
+@pytest.mark.parametrize("question", ["get_orders", "look_up"])
+def test_a_receiver_hears_of_timed_terms_only_if_it_has_accepted_them(
+    cluster, is_accepted, question
+):
+    answer(greeted(cluster, "b", steady=True), "accept", senders=["*/*"], timed=is_accepted)
+    asker = greeted(cluster, "b", steady=True, client="another")
+    order = cluster.app("a").order("b", Terms("keep", 1, 0.8, 1000, fresh=True), receiver="raw")
+    about = {"order": order.name} if question == "look_up" else {}
     for ref in range(2, 100):
-        old.send("get_orders", ref=ref, peer="a")
+        asker.send(question, ref=ref, peer="a", **about)
         cluster.run(0.00005)
-    cluster.run_until(lambda: len(old.of_type("orders")) == 98, within_s=1)
-    assert any(each["orders"] for each in old.of_type("orders"))
-    assert ("fresh" in str(old.events)) == is_told
+    cluster.run(0.1)
+    assert len(asker.of_type("status" if about else "orders")) == 98
+    assert ("fresh" in str(asker.events)) == is_accepted
 
 
 def test_to_a_client_of_the_first_release_a_noisy_link_is_overloaded():

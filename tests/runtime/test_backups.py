@@ -118,6 +118,15 @@ def test_no_running_node_is_removed_while_a_neighbour_copies_from_it(cluster, mo
     assert command(cluster.layout, "remove", "b") == 2 * runs
 
 
+def test_no_running_node_is_removed_while_a_silent_neighbour_needs_it(cluster, monkeypatch):
+    layout = cluster.layout
+    monkeypatch.setattr("entlink.cli.remove.sweep", lambda *_: sweep(layout, ["b"], PATIENCE_S))
+    assert command(layout, "stop", "b") == command(layout, "stop", "a") == 0
+    layout.loan("b", "a:b").touch()
+    assert command(layout, "start", "b") == 0
+    assert command(layout, "remove", "b") == 2
+
+
 def test_an_order_that_two_backups_bring_back_is_not_fulfilled_after_it_failed(cluster, tmp_path):
     layout, supervisor = cluster.layout, cluster.supervisor
     with Client(cluster.credential("b", "bob")) as bob:

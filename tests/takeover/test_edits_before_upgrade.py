@@ -144,3 +144,10 @@ def test_a_host_that_was_left_out_is_named_and_gets_no_part(first, left_out):
     assert [host.name for host in view.hosts if "earlier release" in (host.why or "")] == [B]
     notices = board_of(first).notices()
     assert rules.unfitness(load_network(first), notices, notices.reports[B], ["a"])
+
+
+def test_a_host_that_was_left_out_gets_no_witness_for_a_take_over(first, left_out):
+    network, notices = load_network(first), board_of(first).notices()
+    whole = {"a": ["a:b"]}
+    assert rules.testimony(network, notices, {A}, whole) == {"a": []}
+    assert rules.testimony(network, notices, {B}, whole) == whole

@@ -345,12 +345,12 @@ def test_the_search_notices_an_end_that_takes_uncopied_orders_for_absent(monkeyp
 def test_the_lenders_host_knows_of_a_loan_until_its_end(node, peer):
     cluster, loans = Cluster([link()]), {}
     for core in cluster.nodes[peer].cores:
-        core.use_loan_notes(loans.__setitem__)
+        core.use_loan_notes(loans.__setitem__, loans.get)
     finish_orders(cluster, "a", "b")
     emptied(cluster, node)
     cluster.inject("kill", node, for_s=30)
     cluster.run(29)
-    assert loans == {"a:b": True}
+    assert loans == {"a:b": True} and cluster.inspect(peer).links[0].is_lending_archive
     cluster.run(2)
     copied(cluster, node)
     cluster.run(2)

@@ -270,6 +270,24 @@ def test_a_drain_after_a_removal_lasts(node, fault):
 
 
 @either_end
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("order", ["ab", "ba"])
+def test_a_removal_that_came_before_a_drain_does_not_undo_it(node, restarts, order):
+    cluster = Cluster([link()], seed=1)
+    drain(cluster, node, drains=1, removals=1)
+    cluster.run(1)
+    for end in order:
+        if restarts:
+            cluster.inject("kill", end, for_s=0.1)
+            cluster.run(2)
+        add_again(cluster, end)
+    assert refusals(cluster) == {Reason.DRAINING}
+    add_again(cluster, "ab")
+    cluster.run(12)
+    assert refusals(cluster) == {None}
+
+
+@either_end
 def test_a_lone_end_does_not_rest_while_its_peers_return_would_start_attempts_again(node):
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", key(400, deadline_ms=5000))

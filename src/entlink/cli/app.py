@@ -9,6 +9,7 @@ entlink app remove key
 
 import argparse
 from functools import partial
+from typing import Any
 
 from entlink.cli import numbers
 from entlink.cli.options import add_directory, layout_of
@@ -20,7 +21,7 @@ from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.wire.client_messages import Report
+from entlink.wire.client_messages.reports import Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -42,19 +43,16 @@ def run(args: argparse.Namespace) -> int:
     if args.action == "list":
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
-        ask = partial(_last_edits, layout)
+        ask = partial(ask_for_edits, layout)
         announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight, ask))
     else:
         announce(layout, changes.remove_application(layout, args.name, args.nodes))
     return 0
 
 
-def _last_edits(layout: Layout, nodes: list[str]) -> dict[str, int | None]:
-    return {
-        node: reading.last_generation
-        for node, reading in sweep(layout, nodes, DEFAULT_TIMEOUT_S).items()
-        if isinstance(reading, Report)
-    }
+def ask_for_edits(layout: Layout, nodes: list[str]) -> dict[str, Any]:
+    readings = sweep(layout, nodes, DEFAULT_TIMEOUT_S) if nodes else {}
+    return {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
 
 
 def _listing(network: Network) -> list[str]:

@@ -26,14 +26,15 @@ _POLL_S = 0.1
 
 def run(args: argparse.Namespace, name: str) -> int:
     layout, draining = first_layout_of(args), not args.undo
-    link = load_network(layout).link_named(name)
+    link = (network := load_network(layout)).link_named(name)
+    removals = network.removals.get(link, 0)
     known = max((report.links[0].drains for report in _ask(layout, link).values()), default=0)
     count = changes.drain_link(layout, link, draining, known)
     reports: dict[str, Report] = {}
 
     def obstacles() -> list[str]:
         nonlocal reports
-        if not (reports := _ask(layout, link, count)):
+        if not (reports := _ask(layout, link, count, removals)):
             raise CommandError(
                 f"neither end of {link} answers. The change is saved in {args.dir}, and takes "
                 "effect once either end starts or reloads with those files"
@@ -55,19 +56,27 @@ def run(args: argparse.Namespace, name: str) -> int:
     return 0
 
 
-def _ask(layout: Layout, link: str, count: int | None = None) -> dict[str, Report]:
+def _ask(
+    layout: Layout, link: str, count: int | None = None, removals: int = 0
+) -> dict[str, Report]:
     """Give each end the count of drains, if any. Returns the ends' reports of this link alone."""
 
     async def ask(probe: NodeProbe) -> Report | None:
         (peer,) = {*ends_of(link)} - {probe.node}
-        if count is not None and await probe.drain_link(peer, count):
-            return None
-        if not isinstance(report := await probe.inspect(), Report):
-            return None
-        return replace(report, links=[each for each in report.links if each.peer == peer])
+        if (report := await _inspect(probe, peer)) is None or count is None:
+            return report
+        news = removals if removals > report.links[0].removals else 0
+        return None if await probe.drain_link(peer, count, news) else await _inspect(probe, peer)
 
     answers = asyncio.run(ask_each(layout, ends_of(link), ask, DEFAULT_TIMEOUT_S))
-    return {node: report for node, report in answers.items() if report and report.links}
+    return {node: report for node, report in answers.items() if report}
+
+
+async def _inspect(probe: NodeProbe, peer: str) -> Report | None:
+    if not isinstance(report := await probe.inspect(), Report):
+        return None
+    links = [each for each in report.links if each.peer == peer]
+    return replace(report, links=links) if links else None
 
 
 def _obstacles(report: Report, count: int, draining: bool) -> Iterator[str]:

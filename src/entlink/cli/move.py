@@ -29,7 +29,7 @@ from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
 from entlink.runtime import leaving
-from entlink.runtime.config import changes, incarnations, placement
+from entlink.runtime.config import changes, generations, incarnations, placement
 from entlink.runtime.config.addresses import Endpoint, machine
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
@@ -94,6 +94,8 @@ def run(args: argparse.Namespace) -> int:
             readings = _ask_around(layout, network, hosts)
             waiting, left = _check(network, moving, readings, is_forced=args.force)
             left += _check_are_drained({n: readings[n] for n in running}, is_forced=args.force)
+        edits = {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
+        generations.keep_removals(layout, edits)
         asked = {node: network.incarnation(node).number for node in readings}
         changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
@@ -264,7 +266,7 @@ def _ask_around(layout: Layout, network: Network, hosts: Mapping[str, str]) -> d
     links = [ends for ends in map(ends_of, names) if not hosts.keys().isdisjoint(ends)]
     nodes = sorted({end for ends in links for end in ends} | hosts.keys() & network.nodes.keys())
     raise_open_file_limit()
-    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect, _ANSWER_WITHIN_S))
+    return asyncio.run(ask_each(layout, nodes, NodeProbe.inspect_afresh, _ANSWER_WITHIN_S))
 
 
 def _links_that_would_wait(

@@ -57,7 +57,8 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     network, problems = load_network(layout), []
     running, moved = locks.running(layout), []
     try:
-        generations.take_on_for_all(layout)
+        if running:
+            generations.note_reload(layout, _own_nodes(layout, network, {*running}))
     except (NetworkError, OSError) as error:
         problems.append(f"cannot record which applications are removed: {error}")
     try:
@@ -90,6 +91,17 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
         raise CommandError(f"not every part has taken the files on. {listed(problems)}")
     print(f"Reloaded {len(answers)} processes.")
     return True
+
+
+def _own_nodes(layout: Layout, network: Network, running: set[str]) -> list[str]:
+    """Those that run from this folder, or are stopped in it. The first has other hosts' too."""
+    if layout.is_exported:
+        return [name for name, node in network.nodes.items() if layout.is_for(node.host)]
+    return [
+        name
+        for name, node in network.nodes.items()
+        if running & {name, locks.supervisor_name(node.host), locks.supervisor_name(None)}
+    ]
 
 
 def _ask_all(

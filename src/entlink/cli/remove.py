@@ -36,10 +36,12 @@ def check_none_copies(layout: Layout, network: Network, leaving: set[str]) -> No
     near = sorted({end for ends in links if ends & leaving for end in ends})
     readings = sweep(layout, near, DEFAULT_TIMEOUT_S) if near else {}
     reports = {node: each for node, each in readings.items() if isinstance(each, Report)}
-    for node in sorted(reports.keys() - leaving):
-        for end in (*reports[node].links, *reports[node].removed_links):
-            if end.is_copying_archive and end.peer in leaving & reports.keys():
-                raise CommandError(
-                    f"nothing was changed, as {node} has yet to copy finished orders from "
-                    f"{end.peer}. Wait for that, or stop {end.peer} to give them up"
-                )
+    ends = [(node, end) for node, r in reports.items() for end in (*r.links, *r.removed_links)]
+    loans = {(end.peer, node) for node, end in ends if end.is_copying_archive}
+    loans |= {(node, end.peer) for node, end in ends if end.is_lending_archive}
+    for lender, copier in sorted(loans):
+        if lender in leaving & reports.keys() and copier in network.nodes.keys() - leaving:
+            raise CommandError(
+                f"nothing was changed, as {copier} has yet to copy finished orders from "
+                f"{lender}. Wait for that, or stop {lender} to give them up"
+            )

@@ -44,6 +44,8 @@ class Copying:
     next_turn_at: int = 0
     note_loan: Callable[[str, bool], None] = lambda *_: None
     """It tells the node's host whether a link's peer has yet to copy some of this disk."""
+    has_loan: Callable[[str], bool] = lambda _: False
+    """What the host was last told of that link, also by an earlier process."""
 
 
 class ArchiveCopy:

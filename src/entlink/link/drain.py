@@ -5,7 +5,7 @@
 The operator's commands are counted, and an odd count means that the link is drained. An end hears
 counts from its network file, its operator, its disk and its peer, and follows the highest. So one
 of them is enough, and an old one undoes nothing. A removal of the link leaves only the file's
-count, and a peer that has yet to take that removal on is not heard.
+count. So a count comes with the number of removals before it, and more removals come first.
 """
 
 import logging
@@ -52,7 +52,7 @@ class LinkDrain(metaclass=Slotted):
         leads: bool,
     ) -> None:
         self.count = count
-        self._removals = 0
+        self._filed = Drains(count)
         self.rests = False
         """Whether this end has stopped serving, which only a new epoch undoes."""
         self.retests = False
@@ -80,22 +80,32 @@ class LinkDrain(metaclass=Slotted):
         """Whether new orders are refused. That lasts until the rest is over."""
         return self.rests or is_drained(self.count)
 
-    def hear(self, count: int, now: int) -> None:
-        self._follow(max(count, self.count, self._replica.book.drains.count), now)
+    @property
+    def _removals(self) -> int:
+        """Those that came before this end's count. Its own file may have yet to tell of some."""
+        book = self._replica.book
+        return max(self._filed.removals, book.removed.count, book.drains.removals)
+
+    def hear(self, count: int, now: int, removals: int = 0) -> None:
+        if removals > self._removals:
+            self._replica.save(Drains(count, removals), urgent=True)
+            self._follow(max(count, self._filed.count), now)
+        else:
+            self._follow(max(count, self.count, self._replica.book.drains.count), now)
 
     def hear_peer(self, drains: Drains, now: int) -> None:
         if drains.removals >= self._removals:
-            self.hear(drains.count, now)
+            self.hear(drains.count, now, drains.removals)
 
     def follow_removals(self, config: LinkEnd, now: int, *, is_news: bool) -> None:
-        self._removals = config.removals
-        if is_news:
+        self._filed = Drains(config.drains, config.removals)
+        if is_news and config.removals > self._replica.book.drains.removals:
             self._follow(config.drains, now)
 
     def _follow(self, count: int, now: int) -> None:
         book = self._replica.book
         if count != book.drains.count:
-            self._replica.save(Drains(count), urgent=True)
+            self._replica.save(Drains(count, book.drains.removals), urgent=True)
         if count != self.count:
             was_on, self.count = self.is_on, count
             if was_on != self.is_on:
@@ -108,7 +118,7 @@ class LinkDrain(metaclass=Slotted):
     def new_session(self, node_drains: bool, node_moves: bool) -> None:
         if self._peer.session:
             self.peer_drains = self.peer_is_stopped = self._peer_leaves = False
-        if self.count:
+        if self.count or self._removals > self._filed.removals:
             self._peer.send(Drains(self.count, self._removals))
         if node_drains:
             self._peer.send(Draining(True, node_moves))

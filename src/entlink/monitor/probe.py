@@ -62,8 +62,10 @@ class NodeProbe:
     async def look_up(self, order: str) -> Status | NoAnswer:
         return await self.ask(lambda client: client.look_up(order))
 
-    async def drain_link(self, peer: str, drains: int) -> NoAnswer | None:
-        return await self.ask(lambda c: c.drain(is_drained(drains), peer=peer, drains=drains))
+    async def drain_link(self, peer: str, drains: int, removals: int) -> NoAnswer | None:
+        return await self.ask(
+            lambda c: c.drain(is_drained(drains), peer=peer, drains=drains, removals=removals)
+        )
 
     async def try_processor(self) -> NoAnswer | None:
         """Run programs that do nothing."""

@@ -4,6 +4,8 @@ from collections import Counter
 from hashlib import sha256
 from hmac import compare_digest
 
+from msgspec import UNSET
+
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
@@ -13,7 +15,6 @@ from entlink.model.slotted import Slotted
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
-from entlink.upgrade import dialects
 from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request, ShowToken, Welcome
 
 ALWAYS_SEATED = 4
@@ -116,7 +117,7 @@ class Clients(metaclass=Slotted):
             connection.clock.share(hello.now, connection.heard_at)
         if not connection.clock.is_shared:
             connection.clock.doubt_ns = connection.heard_at - connection.made_at
-        connection.dialect = dialects.of_hello(hello)
+        connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.pop(hello.client, None):

@@ -27,7 +27,7 @@ from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
 from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
-from entlink.upgrade import dialects
+from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
@@ -190,9 +190,11 @@ class Node(metaclass=Slotted):
         """Only the node's own host can end a drain that was saved for the next start."""
         self._host.end_kept_drain = end_kept_drain
 
-    def use_loan_notes(self, note_loan: Callable[[str, bool], None]) -> None:
+    def use_loan_notes(
+        self, note_loan: Callable[[str, bool], None], has_loan: Callable[[str], bool]
+    ) -> None:
         """A stopped node cannot say which peers still need its disk, so its host keeps notes."""
-        self._host.copying.note_loan = note_loan
+        self._host.copying.note_loan, self._host.copying.has_loan = note_loan, has_loan
 
     def use_express(self, send: Callable[[Output, int], None]) -> None:
         """With this, a grant's last pairs leave before the node takes the rest of its input."""
@@ -292,8 +294,8 @@ class Node(metaclass=Slotted):
         clients = self._clients
         while clients.outbox:
             connection, events = clients.outbox.popitem()
-            if connection.dialect:
-                events = dialects.translated(events, connection.dialect)
+            if connection.is_of_first_release:
+                events = first_release.translated(events)
             output.writes.append((connection.number, _encode_lines(events)))
             if connection.closed and connection.number in clients.connections:
                 output.closes.append(connection.number)

@@ -276,7 +276,7 @@ class Drains(Struct, frozen=True, array_like=True, omit_defaults=True, tag=28):
 
     count: int = 0
     removals: int = 0
-    """In a message, it says how many of the link's removals the sender has taken on."""
+    """The link's removals before that count. A disk has them only if its file lacked some."""
 
 
 class StrayVerdict(Struct, frozen=True, array_like=True):

@@ -93,15 +93,16 @@ def drain(
     pause: bool = False,
     peer: str | None = None,
     drains: int | None = None,
+    removals: int = 0,
 ) -> Steps[None]:
     """For operators: make the node refuse new orders, or stop refusing them.
 
     With `pause`, its measured orders get no pairs either. With `peer`, only that link is drained,
-    at both its ends and across restarts. `drains` numbers such a request, as `entlink drain` does.
+    at both its ends and across restarts. `drains` and `removals` number such a request, as
+    `entlink drain` does.
     """
-    yield from ask(
-        client, wire.Drain, wire.Ok, draining=draining, pause=pause, peer=peer, drains=drains
-    )
+    link: dict[str, Any] = {"peer": peer, "drains": drains, "removals": removals}
+    yield from ask(client, wire.Drain, wire.Ok, draining=draining, pause=pause, **link)
 
 
 def _identify(client: BaseClient, order: str | BaseOrder[Any]) -> tuple[str, str | None, int]:

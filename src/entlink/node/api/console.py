@@ -24,6 +24,7 @@ from entlink.wire.client_messages import (
     Report,
     Usage,
 )
+from entlink.wire.client_messages.reports import Edits
 from entlink.wire.peer_messages import Draining
 from entlink.wire.usage import encode_page
 
@@ -109,7 +110,7 @@ class Console:
                 self.drain_wishes.add(connection, request, arrived)
             drain = link.end.drain
             own = drain.count + (drain.is_on != request.draining)
-            drain.hear(own if count is None else count, now)
+            drain.hear(own if count is None else count, now, request.removals)
             self._host.log.once_synced(lambda: connection.send(Ok(request.ref)))
 
     def _drain(
@@ -178,5 +179,9 @@ class Console:
             dict(self._clients.waits.buckets),
             self._clients.waits.sum_ms,
             [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
-            last_generation=self._clients.config.last_generation if request.fresh else None,
+            edits=self._edits() if request.fresh else None,
         )
+
+    def _edits(self) -> Edits:
+        config = self._clients.config
+        return Edits(config.last_generation, config.last_reloaded, dict(config.first_generations))

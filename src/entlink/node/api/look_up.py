@@ -10,6 +10,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
+from entlink.wire.records import RECEIVER
 
 
 def link_of(
@@ -71,7 +72,10 @@ def look_up(
     if (link := link_of(links, connection, request)) and link.end.replica.caught_up:
         order = link.end.book.find(name)
         if order and (operator or order.app == connection.app):
-            return _found(link, order, connection, ref, now)
+            found = _found(link, order, connection, ref, now)
+            if not operator and _has_unasked_terms(order):
+                found.terms = None
+            return found
         if order is None and link.end.book.is_damaged(name):
             if link.end.link in link.end.book.lacking and not link.end.config.is_peer_gone:
                 return Status(name, "catching_up", ref)
@@ -100,7 +104,7 @@ def open_orders(
         return Error("busy", f"the link to {request.peer} is catching up", request.ref)
     listed = []
     for order in link.end.book.open.values():
-        if order.app == connection.app:
+        if order.app == connection.app and not _has_unasked_terms(order):
             found = link.holders.status(order, now)
             has_unread = not order.stored and order.cursor.through < found.committed
             if found.state == "running" or has_unread:
@@ -113,6 +117,13 @@ def qualified(link: ServedLink, order: LinkOrder, found: Status, now: int) -> St
     if found.state == "running" and stages.cannot_tell(order, link.verdicts.listening_since, now):
         found.state = "catching_up"
     return found
+
+
+def _has_unasked_terms(order: LinkOrder) -> bool:
+    """Anyone can name a receiver, whose client may not know the terms that need its consent."""
+    terms = order.record.ticket.terms
+    is_timed = terms.fresh or terms.start_ms is not None or terms.round is not None
+    return is_timed and order.side == RECEIVER and order.record.receiver_bases is None
 
 
 def _awaits_order(link: ServedLink, name: str) -> bool:

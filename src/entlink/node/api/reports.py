@@ -118,6 +118,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         incarnation=end.config.parties.own.number,
         has_whole_history=end.replica.has_had_history and end.book.is_whole,
         is_copying_archive=end.book.lacks.uncopied is not None,
+        is_lending_archive=end.host.copying.has_loan(end.link),
         awaits_operator=end.replica.awaits_operator,
         drains=end.drain.count,
         rests=end.drain.rests and not end.grants.generation,

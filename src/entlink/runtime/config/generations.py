@@ -11,7 +11,7 @@ it knows of to `generations.json`, for nodes that were away or later move.
 
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Raw, Struct
@@ -24,6 +24,10 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
+from entlink.wire.client_messages.reports import Edits
+
+_RELOAD = "@reload"
+"""No node has this name. Its one mark has the last edit that a reload has found in the folder."""
 
 
 class Span(Struct, omit_defaults=True, forbid_unknown_fields=True):
@@ -46,6 +50,7 @@ class _Unparsed(files.Versioned):
 
 class AtNode(NamedTuple):
     last: int
+    last_reloaded: int
     spans: dict[str, Span]
 
 
@@ -62,7 +67,7 @@ def load_for(layout: Layout, node: str) -> AtNode:
         spans = msgspec.json.decode(whole.nodes.get(node, b"{}"), type=dict[str, Span])
     except msgspec.DecodeError as error:
         raise NetworkError(f"{path}: entry {node!r}: {error}") from error
-    return AtNode(whole.last, spans)
+    return AtNode(whole.last, _marks(layout, _RELOAD).get("edit", 0), spans)
 
 
 def note_tokens(
@@ -70,12 +75,16 @@ def note_tokens(
     network: Network,
     keyrings: Mapping[str, Keyring],
     issued: Mapping[str, Collection[str]],
+    upgraded: Collection[str] = (),
 ) -> None:
-    """Number what has changed. Call before saving the `issued` tokens, or erasing revoked ones."""
+    """Number what has changed. Call before saving the `issued` tokens, or erasing revoked ones.
+
+    `upgraded` has the nodes whose hosts have told etcd that they have left 0.4.0.
+    """
     table = load(layout)
     number = table.last + 1
-    for node in sorted({*table.nodes, *keyrings, *issued}):
-        named = network.nodes[node].applications if node in network.nodes else {}
+    for node in sorted(network.nodes.keys() & {*keyrings, *issued}):
+        named = network.nodes[node].applications
         held, new = keyrings.get(node, Keyring()).token_digests, issued.get(node, ())
         for app in sorted({*table.nodes.get(node, ()), *held, *new}):
             known = table.nodes.get(node, {}).get(app)
@@ -83,8 +92,7 @@ def note_tokens(
             if app not in new and is_revoked == span.is_revoked:
                 continue
             # With etcd a removal takes effect at once. Hosts of 0.4.0 give orders no generation.
-            is_new_for_sure = app in new and network.takeover and (known or network.secret_marks)
-            if is_new_for_sure or node not in network.nodes:
+            if app in new and network.takeover and (known or node in upgraded):
                 span.first = number
             elif app in new:
                 span.first = max(span.first, min(_marks(layout, node).get(app, 0), number))
@@ -94,22 +102,49 @@ def note_tokens(
         files.write_private({layout.generations: table})
 
 
+def note_purge(layout: Layout, network: Network, keyrings: Mapping[str, Keyring]) -> None:
+    """A node's applications end with its secrets. Call before erasing these `keyrings`."""
+    table = load(layout)
+    number = table.last + 1
+    for node in sorted({*table.nodes, *keyrings} - network.nodes.keys()):
+        spans = table.nodes.get(node, {})
+        for app in sorted({*spans, *keyrings.get(node, Keyring()).token_digests}):
+            span = spans.get(app, Span())
+            if not span.is_revoked or span.first < span.generation:
+                table.nodes.setdefault(node, {})[app] = Span(number, number, is_revoked=True)
+                table.last = number
+    if table.last == number:
+        files.write_private({layout.generations: table})
+
+
+def keep_removals(layout: Layout, answers: Mapping[str, Edits | None]) -> None:
+    """Record the removals that these nodes have taken on, before they leave their folders."""
+    with files.locked(layout.directory):
+        table = load(layout)
+        for node, edits in answers.items():
+            for app, span in table.nodes.get(node, {}).items():
+                first = edits.first_generations.get(app, 0) if edits else 0
+                span.first = max(span.first, min(first, span.generation))
+        if table != load(layout):
+            files.write_private({layout.generations: table})
+
+
 def hear_nodes(
     layout: Layout,
     network: Network,
     app: str,
     nodes: Iterable[str],
-    answers: Mapping[str, int | None],
+    answers: Mapping[str, Any],
 ) -> None:
     """Mark the removals of `app` from `nodes` that have been taken on, before it is added there.
 
-    `answers` has the last edit that each running node has read, or None from one of 0.4.0. The
-    others speak for a node that is silent.
+    `answers` has None from a node of 0.4.0. Any host's reload counts for a node that is silent.
     """
     table = load(layout)
-    furthest = max((last for last in answers.values() if last is not None), default=None)
+    furthest = max((edits.last_reloaded for edits in answers.values() if edits), default=None)
+    read = {node: edits.last_read if edits else None for node, edits in answers.items()}
     for node in nodes:
-        known, last = table.nodes.get(node, {}).get(app), answers.get(node, furthest)
+        known, last = table.nodes.get(node, {}).get(app), read.get(node, furthest)
         removal = known.generation if known else 0
         if last is not None and last >= removal:
             _save_marks(layout, node, _marks(layout, node) | {app: removal + 1})
@@ -140,15 +175,16 @@ def take_on(
     spans = _taken_on(read.spans, keyring.token_digests, present, marks)
     with suppress(OSError):  # A reload does this too, and says if it cannot.
         _save_marks(layout, node, _news(spans, read.spans))
-    return AtNode(read.last, spans)
+    return read._replace(spans=spans)
 
 
-def take_on_for_all(layout: Layout) -> None:
-    """A reload counts for the folder's stopped nodes too."""
+def note_reload(layout: Layout, nodes: Iterable[str]) -> None:
+    """It counts for all these nodes, even if they are stopped."""
     with files.locked(layout.directory):
         table, network = load(layout), load_network(layout)
-        here = [name for name, node in network.nodes.items() if layout.is_for(node.host)]
-        for node, keyring in readable_keyrings(layout, here).items():
+        if table.last:
+            _save_marks(layout, _RELOAD, {"edit": table.last})
+        for node, keyring in readable_keyrings(layout, network.nodes.keys() & nodes).items():
             read, present = table.nodes.get(node, {}), network.nodes[node].applications
             spans = _taken_on(read, keyring.token_digests, present, _marks(layout, node))
             _save_marks(layout, node, _news(spans, read))

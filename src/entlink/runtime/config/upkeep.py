@@ -59,7 +59,8 @@ def purge(layout: Layout, network: Network) -> Purged:
     credentials = {(each.node, each.app) for each in load_credentials(layout)} - apps
     digests = {(part, app) for part, keyring in old.items() for app in keyring.token_digests}
 
-    generations.note_tokens(layout, network, old | readable_keyrings(layout, parts), {})
+    generations.note_tokens(layout, network, old, {})
+    generations.note_purge(layout, network, readable_keyrings(layout, parts))
     _purge_rotation(layout, network, {key for _, key in keys}, apps)
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)

@@ -66,7 +66,8 @@ class NodeHost:
         self._node.links.inherit(settings.baton.last)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain)
-        self._node.use_loan_notes(self._note_loan)
+        self._loans: dict[str, bool] = {}
+        self._node.use_loan_notes(self._note_loan, self._has_loan)
         self._node.use_stopwatch(time.thread_time_ns)
         self._node.use_wall_clock(time.time_ns)
         if machine:
@@ -173,11 +174,18 @@ class NodeHost:
 
     def _note_loan(self, link: str, is_open: bool) -> None:
         note = self._layout.loan(self._settings.name, link)
+        self._loans[link] = is_open  # The disk may be full.
         with suppress(OSError):
-            if is_open:
-                note.touch()
-            else:
+            if not is_open:
                 note.unlink()
+            elif not note.exists():
+                note.touch()
+                files.flush([note.parent])
+
+    def _has_loan(self, link: str) -> bool:
+        if link not in self._loans:
+            self._loans[link] = os.path.exists(self._layout.loan(self._settings.name, link))
+        return self._loans[link]
 
     def _remove_mark(self) -> None:
         with suppress(OSError):

@@ -52,6 +52,10 @@ class NodeSettings(NamedTuple):
             config,
             start=self.start,
             last_generation=_EVERY_EDIT if self.network.takeover else self.generations.last,
+            last_reloaded=self.generations.last_reloaded,
+            first_generations=tuple(
+                (app, s.first) for app, s in self.generations.spans.items() if s.first
+            ),
             max_clients=max_clients(),
             starts_drained=self.starts_drained,
             clock=clock_name(),

@@ -99,6 +99,17 @@ def _has_room(network: Network, host: str, nodes: int) -> bool:
     return (capacity := network.hosts[host].capacity) is None or nodes < capacity
 
 
+def testimony(
+    network: Network, notices: Notices, missing: set[str], whole: dict[str, list[str]]
+) -> dict[str, list[str]]:
+    """A standby that has missed an upgrade would take a part over if its link had a witness."""
+    if not (behind := notices.left_behind):
+        return whole
+    barred = {n for n, at in network.parts.items() if at.host in missing and at.standby in behind}
+    withheld = {n for n, link in network.links.items() if barred & {*ends_of(n), link.station}}
+    return {node: sorted({*links} - withheld) for node, links in whole.items()}
+
+
 def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set[str]:
     """The parts of every link whose whole history a running node has.
 

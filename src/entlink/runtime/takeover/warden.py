@@ -184,7 +184,7 @@ class Warden:
     # This host
 
     def _show_life(self, notices: Notices) -> None:
-        board, report, now_s = self._board, self._report(), time.monotonic()
+        board, report, now_s = self._board, self._report(notices), time.monotonic()
         has_lease = bool(self._lease) and self._host in notices.leased
         if has_lease and now_s >= self._renewed_at_s + board.settings.lease_s / RENEWALS_A_LEASE:
             has_lease, self._renewed_at_s = board.renew(self._lease), now_s
@@ -195,7 +195,7 @@ class Warden:
         elif notices.reports.get(self._host) != report:
             board.report(self._host, report)
 
-    def _report(self) -> HostReport:
+    def _report(self, notices: Notices) -> HostReport:
         custody, witnesses = self._custody, self._witnesses
         missing = sorted(witnesses.missing)
         return HostReport(
@@ -210,7 +210,7 @@ class Warden:
             holds=custody.holds(),
             missing=missing if witnesses.have_all_answered else [],
             silent=[host for host in missing if self._probes.has_been_silent(host)],
-            whole=witnesses.whole,
+            whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole),
             trial=self._upgrades.trial,
             trouble=self._trouble,
         )

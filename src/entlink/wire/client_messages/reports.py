@@ -117,6 +117,18 @@ class LinkReport(Struct):
     """Of `unsaved_outcomes`, those of orders that have ended."""
     is_too_slow: bool = False
     """The round trip to the peer and the syncs take longer than an order waits for its answer."""
+    is_lending_archive: bool = False
+    """The peer has yet to copy some of this end's finished orders."""
+
+
+class Edits(Struct):
+    """What a node has taken on of the numbered edits of applications."""
+
+    last_read: int
+    last_reloaded: int = 0
+    """The last that `entlink reload` has found in the node's folder."""
+    first_generations: dict[str, int] = {}
+    """By application: orders of earlier generations were a removed namesake's."""
 
 
 class Report(BaseEvent):
@@ -136,8 +148,8 @@ class Report(BaseEvent):
     removed_links: list[LinkReport] = []
     """Those that still have orders, usage, refusals or failures."""
     workers: int = 1
-    last_generation: int | None = None
-    """The last edit of applications that it has read. Only a `fresh` report has it."""
+    edits: Edits | None = None
+    """Only a `fresh` report has them."""
 
 
 class Usage(BaseEvent):

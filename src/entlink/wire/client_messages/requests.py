@@ -55,11 +55,8 @@ class Hello(_Request):
     """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
     patient: bool = False
     """Has no effect."""
-    clock: Annotated[str, Meta(max_length=200)] | UnsetType = UNSET
-    """The name of the client's clock. A node that reads the same clock need not allow for drift.
-
-    Clients before 0.4.0 are known by leaving it out.
-    """
+    clock: Annotated[str, Meta(max_length=200)] = ""
+    """The name of the client's clock. A node that reads the same clock need not allow for drift."""
 
 
 class Hurry(_Request):
@@ -318,6 +315,8 @@ class Drain(_Question, omit_defaults=True):
     """Drain only the link to this neighbour, at both its ends and across restarts."""
     drains: Annotated[int, Meta(ge=0, le=1 << 30)] | None = None
     """The link's count of drains and reversals, with this one. A late request then does nothing."""
+    removals: Annotated[int, Meta(ge=0, le=1 << 30)] = 0
+    """With `drains`: the removals of the link that came before, and so do not undo it."""
 
 
 Request = (
