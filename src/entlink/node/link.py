@@ -147,11 +147,8 @@ class ServedLink(metaclass=Slotted):
         self.end.replica.save(replace(self.end.book.lacks, is_restored=True), urgent=True)
 
     def restate(self, order: LinkOrder, deadline: int, client_clock: ClientClock, now: int) -> None:
-        """The holder has said when its deadline is, which the lead may be waiting to hear.
-
-        A request that was recovered from the log has no clock to read that by.
-        """
-        if client_clock.known and deadlines.restate(order, deadline, client_clock, now):
+        """The holder has said when its deadline is, which the lead may be waiting to hear."""
+        if deadlines.restate(order, deadline, client_clock, now):
             self.end.role.new_condition(now)
 
     def keep_house(self, retention_ns: int, now: int) -> bool:

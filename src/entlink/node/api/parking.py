@@ -337,8 +337,6 @@ def _entry_of(parked: _Parked, opened: int) -> LastWord | None:
     sender, request = parked.connection, parked.request
     if isinstance(request, client.Order | client.LetGo) or not opened:
         return None
-    if isinstance(request, client.Resume):  # A later process cannot read the client's clock.
-        request = replace(request, deadline=None)
     line = json.encode(replace(request, opened=opened))
     return LastWord(request.order, sender.app, sender.client, line)
 

@@ -8,6 +8,7 @@ from entlink.link.order import LinkOrder
 from entlink.model.names import order_name, origin_of
 from entlink.model.orders import Reason
 from entlink.model.physics import Basis, can_be_drawn
+from entlink.model.time import NEVER
 from entlink.node.api import absences, cancels, reports
 from entlink.node.api.absences import is_about, made_no_order
 from entlink.node.api.console import Console
@@ -290,7 +291,8 @@ class Requests:
         if may_displace and self._parking.await_client(link.end, connection, request, arrived, now):
             return
         holds = request.take_over or order.record.holder.client == connection.client
-        if request.deadline is not None and order.side == REQUESTER and holds:
+        has_clock = connection.greeted_at < NEVER  # A request from the log has none.
+        if request.deadline is not None and order.side == REQUESTER and holds and has_clock:
             is_guess = order.expires is None or order.uncertainty_ns
             asked = order.name, link.end, connection, request, order.record.ticket.terms
             if is_guess and self._parking.await_pong(*asked, arrived, now):
