@@ -7,14 +7,12 @@ import logging
 import sys
 
 from entlink.link.history.untold import MAX_UNTOLD
-from entlink.model.failed_orders import MAX_FAILED_ORDERS
 from tests.support.growth import CAPPED, SURVIVORS, Churn, grown
 
 ROUNDS = 6
 SLACK = 40
 """Objects. Counters and recent samples come and go by about that many."""
 SLOW_TO_FILL = {
-    "FailedOrders.reasons": 2 * MAX_FAILED_ORDERS,
     "UntoldOrders._away": MAX_UNTOLD,
     "Shapes._known": 1000,
 }

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from entlink.client import failures as heard
 from entlink.client.failures import MAX_FAILURES, HeardFailures
 from entlink.model.orders import Reason
 from entlink.model.refusals import refusal
@@ -40,6 +41,17 @@ def test_a_flood_of_failures_pushes_out_those_that_could_be_undone_for_least_lon
         failures.add(str(number), "b", MEASURE, None, number)
     names = [verdict.order for verdict in failures.verdicts(SECOND // 2)]
     assert (len(names), names[:2]) == (MAX_FAILURES, ["key", "11"])
+
+
+def test_one_that_was_pushed_out_is_recalled_when_the_order_is_offered_again(monkeypatch):
+    monkeypatch.setattr(heard, "MAX_FAILURES", 0)
+    script = Script()
+    script.incoming(MEASURE)
+    script.say(wire.Ended(INCOMING, "failed", Reason.CANCELLED))
+    assert recalled(script) == []
+    script.say(wire.Incoming(INCOMING, "b", MEASURE, (), doubted=True))
+    said = [line for line in script.sent() if isinstance(line, wire.Verdict)]
+    assert [(line.order, line.reason) for line in said] == [(INCOMING, "cancelled")]
 
 
 def test_a_holder_repeats_its_verdict_on_a_refused_order_that_an_old_disk_brings_back():

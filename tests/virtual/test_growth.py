@@ -1,7 +1,5 @@
 """Nothing that a process keeps grows with time. `benchmarks/growth.py` is the long version."""
 
-from entlink.model.failed_orders import MAX_FAILED_ORDERS, FailedOrders
-from entlink.model.orders import Reason
 from tests.support.growth import FAULTS, SURVIVORS, Churn, grown
 
 KEEP_EPOCHS = [fault for fault in FAULTS if fault[0] in ("kill_app", "pause_app", "disconnect")]
@@ -19,9 +17,3 @@ def test_a_busy_spell_leaves_nothing_behind():
     assert churn.orders > 800
     assert before.keys() >= set(SURVIVORS) <= after.keys()
     assert grown(before, after, slack=40) == {}
-
-
-def test_a_table_of_failures_that_takes_hours_to_fill_keeps_only_the_latest():
-    failed = FailedOrders()
-    failed.add(dict.fromkeys(range(MAX_FAILED_ORDERS + 2), Reason.DEADLINE))
-    assert [*failed.reasons] == [*range(2, MAX_FAILED_ORDERS + 2)]

@@ -5,7 +5,6 @@ import pytest
 from entlink.client.stream import Cursor
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
-from entlink.model import failed_orders
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged, copy_disks, restart
@@ -36,22 +35,14 @@ def cut_off(cluster, node, for_s):
     cluster.inject("pause_app", node, for_s=for_s)
 
 
-@pytest.mark.parametrize("station_restarts", [True, False])
-def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(
-    cluster, monkeypatch, station_restarts
-):
+def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
     order, app = acknowledged(cluster, "a", "b", key(3000)), cluster.app("a")
     cluster.run(0.1)
     disks = copy_disks(cluster)
     app.cancel(order)
     run_to_end(cluster, order)
-    if not station_restarts:
-        monkeypatch.setattr(failed_orders, "MAX_FAILED_ORDERS", 1)
-        app.cancel(acknowledged(cluster, "a", "b", key(3000)))
-        cluster.run(1)
     restart_applications(cluster)
-    if station_restarts:
-        cluster.inject("kill_station", "a:b", for_s=0.1)
+    cluster.inject("kill_station", "a:b", for_s=0.1)
     restart(cluster, disks)
     cluster.run(1)
     heir = app.session.resume(Cursor(order.name, "b"), app.now())

@@ -5,17 +5,21 @@ Such an order has failed, or both nodes have lost it. Its application has stoppe
 
 from collections.abc import Iterator
 
+from entlink.client.order import Outcome
+from entlink.client.past import PackedVerdicts
 from entlink.model.orders import MAX_DEADLINE_MS, Reason, Terms
 from entlink.model.time import MAX_DRIFT, MS
 from entlink.wire import client_messages as wire
 
 MAX_FAILURES = 1024
-"""Past this, the one whose deadline is soonest is forgotten."""
+"""Past this, the one whose deadline is soonest is recalled only if the order is offered again."""
+_LONGEST_NS = int(MAX_DEADLINE_MS * MS * (1 + 3 * MAX_DRIFT))
 
 
 class HeardFailures:
     def __init__(self) -> None:
         self._heard: dict[str, tuple[int, wire.Verdict]] = {}  # with until when
+        self._crowded_out = PackedVerdicts()
 
     def add(
         self,
@@ -33,7 +37,16 @@ class HeardFailures:
         if len(self._heard) > MAX_FAILURES:
             self._forget_expired(now)
         if len(self._heard) > MAX_FAILURES:
-            del self._heard[min(self._heard, key=lambda each: self._heard[each][0])]
+            _, said = self._heard.pop(min(self._heard, key=lambda each: self._heard[each][0]))
+            outcome = Outcome("failed", said.reason, now)
+            self._crowded_out.add(said.order, said.opened, outcome, _LONGEST_NS)
+
+    def objection(self, offer: wire.Incoming, now: int) -> wire.Verdict | None:
+        """The verdict on a revived order that `verdicts` had no room for."""
+        said = offer.doubted and self._crowded_out.get(offer.order, offer.opened)
+        if not said:
+            return None
+        return wire.Verdict(offer.order, offer.peer, *said, opened=offer.opened, now=now)
 
     def discard(self, name: str) -> None:
         """The name is now another order's."""

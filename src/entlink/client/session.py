@@ -424,6 +424,8 @@ class Session:
 
     def _receive_incoming(self, incoming: wire.Incoming, now: int) -> None:
         name = incoming.order
+        if verdict := self._orders.failures.objection(incoming, now):
+            self._out.send(verdict)
         order = self._orders.known.get(name) or self._orders.restore(name, incoming.opened)
         if order and (order.opened == incoming.opened or not (order.opened or order.is_over)):
             if not (order.is_over or order.resuming):

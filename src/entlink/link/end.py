@@ -276,7 +276,7 @@ class End(metaclass=Slotted):
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()
-            self.old_disks.remind_station()
+            self.old_disks.remind_station(now)
         self._commands.follow_session()
         if old_device != to_device.agreed:
             for order in self.readout.begin(None):
@@ -305,7 +305,7 @@ class End(metaclass=Slotted):
                         if record.notes.cancelled:  # A restart may have undone the request.
                             self.cancel(order, Reason.CANCELLED, now)
                     elif record.failure and self.leads:
-                        self.old_disks.bear_witness(order)
+                        self.old_disks.bear_witness(order, now)
                     self.applications.report(order, now)
                     self.role.advance(order, now)
                     if not self._next_rounds:

@@ -8,14 +8,18 @@ lacks some, or by a last period that has yet to start.
 from collections.abc import Callable
 
 from entlink.link import stages
+from entlink.link.history import deadlines
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
-from entlink.model.failed_orders import FailedOrders
+from entlink.model.failed_orders import FailedOrders, Failures
 from entlink.model.orders import Reason
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.records import REQUESTER, STAMP_BITS, Notes, Record, StrayVerdicts
 from entlink.wire.station_messages import FailedOrderHashes, Totals
+
+_SPARE_PART, _SPARE_NS = 0.01, 30 * SECOND
+"""A failure is kept so long past its deadline, which far exceeds the errors of all clocks."""
 
 
 def has_periods_left(order: LinkOrder, now: int) -> bool:
@@ -37,22 +41,31 @@ class OldDisks:
         self._failed = FailedOrders()
         self._totals: dict[bool, Totals] = {}  # by whether they are of stored pairs
 
-    def bear_witness(self, order: LinkOrder) -> None:
+    def bear_witness(self, order: LinkOrder, now: int) -> None:
         """The lead remembers a failure and tells the station, once its verdict is safe."""
-        record = order.record
-        is_news = record.ticket.terms.is_resumable and record.opened not in self._failed.reasons
+        opened, terms = order.record.opened, order.record.ticket.terms
         verdict = self._replica.safe_verdict(order)
-        if is_news and verdict and verdict.state == "failed" and verdict.reason:
-            self._failed.add(news := {record.opened: verdict.reason})
-            self._station.send(FailedOrderHashes(news))
+        if not (terms.is_resumable and verdict and verdict.state == "failed" and verdict.reason):
+            return
+        left_ns = max(min(deadlines.passed_at(order) - now, terms.deadline_ns), 0)
+        if not self._failed.reason_for(opened, now + left_ns):
+            for_ns = left_ns + int(_SPARE_PART * terms.deadline_ns) + _SPARE_NS
+            self._remember([((opened, opened), verdict.reason, for_ns)], now)
+            still_open = (each.record.opened for each in self._replica.book.open.values())
+            if ranges := self._failed.merged(still_open, now):
+                self._remember(ranges, now)
 
-    def remind_station(self) -> None:
+    def _remember(self, failures: Failures, now: int) -> None:
+        self._failed.add(failures, now)
+        self._station.send(FailedOrderHashes(failures))
+
+    def remind_station(self, now: int) -> None:
         """Tell the station every remembered failure, as it may have restarted."""
-        if self._failed.reasons:
-            self._station.send(FailedOrderHashes(self._failed.reasons))
+        if failures := self._failed.listed(now):
+            self._station.send(FailedOrderHashes(failures))
 
-    def station_says(self, failures: FailedOrderHashes, now: int) -> None:
-        self._failed.add(failures.reasons)
+    def station_says(self, said: FailedOrderHashes, now: int) -> None:
+        self._failed.add(said.failures, now)
         for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
             self.review(order, now)
 
@@ -73,7 +86,8 @@ class OldDisks:
         """Stop an order that runs, if it has failed before or may have ended in any way."""
         record = order.record
         if record.both_ends_restarted and not record.ended:
-            if reason := self._failed.reasons.get(record.opened):
+            is_resumable = record.ticket.terms.is_resumable
+            if is_resumable and (reason := self._failed.reason_for(record.opened, now)):
                 self._cancel(order, reason, now)
             elif stages.trust_in(record) is stages.Trust.RESTORED:
                 self._cancel(order, Reason.HISTORY_LOST, now)

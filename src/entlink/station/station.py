@@ -142,7 +142,7 @@ class Station:
             elif isinstance(message, Remind):
                 self._remind(message.health, now)
             elif isinstance(message, FailedOrderHashes):
-                self._failed.add(message.reasons)
+                self._failed.add(message.failures, now)
         if self._hold_ends_at < NEVER and not (channel.backlog or self.channels[1 - end].backlog):
             lag_ns = min(2 * (now - self._hold_ends_at), _MOST_LAG_NS)
             self._lag_ns = max(lag_ns, self._lag_ns * 7 // 8)
@@ -210,8 +210,8 @@ class Station:
         if end == LEAD:  # Both its nodes may have come back with old disks.
             self.channels[LEAD].send(self._stored.totals(self._run, are_stored=True))
             self.channels[LEAD].send(self._measured.totals(self._run))
-            if self._failed.reasons:
-                self.channels[LEAD].send(FailedOrderHashes(self._failed.reasons))
+            if failures := self._failed.listed(now):
+                self.channels[LEAD].send(FailedOrderHashes(failures))
 
     def _send_health(self, pace: Pace) -> None:
         meter = self._meter

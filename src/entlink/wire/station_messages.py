@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from entlink.hardware.device import Sample, Sampled
 from entlink.model.cadence import Turn
-from entlink.model.orders import Reason
+from entlink.model.failed_orders import Failures
 from entlink.model.physics import MAX_LOSS, Evidence, Measurements
 from entlink.model.slot import Slot
 from entlink.model.time import NEVER
@@ -110,7 +110,7 @@ class Remind(Struct, frozen=True, array_like=True, tag=12):
 class FailedOrderHashes(Struct, frozen=True, array_like=True, tag=13):
     """Between the lead and the station, either way: these orders have failed, by their openings."""
 
-    reasons: dict[int, Reason]
+    failures: Failures
 
 
 class Totals(Struct, frozen=True, array_like=True, tag=20):

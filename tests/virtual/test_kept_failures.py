@@ -1,0 +1,70 @@
+"""A station that keeps running forgets no failure that old disks could undo."""
+
+import random
+
+import pytest
+
+from entlink.client.stream import Cursor
+from entlink.lab.virtual.cluster import Cluster
+from entlink.model import failed_orders
+from entlink.model.orders import Reason
+from entlink.model.time import SECOND
+from tests.support.disks import acknowledged, copy_disks, restart
+from tests.support.virtual import key, link, run_to_end
+from tests.virtual.test_open_outcomes import restart_applications
+
+
+@pytest.fixture(autouse=True)
+def _little_room(monkeypatch):
+    monkeypatch.setattr(failed_orders, "MAX_FAILED_ORDERS", 1)
+
+
+def fail_others(cluster):
+    for _ in range(2):
+        cluster.app("a").cancel(acknowledged(cluster, "a", "b", key(3000)))
+    cluster.run(0.5)
+
+
+def test_a_failed_order_stays_failed_after_any_number_of_others():
+    cluster = Cluster([link()], seed=1)
+    order, app = acknowledged(cluster, "a", "b", key(3000)), cluster.app("a")
+    cluster.run(0.1)
+    disks = copy_disks(cluster)
+    app.cancel(order)
+    run_to_end(cluster, order)
+    fail_others(cluster)
+    restart_applications(cluster)
+    restart(cluster, disks)
+    cluster.run(1)
+    heir = app.session.resume(Cursor(order.name, "b"), app.now())
+    app.nudge()
+    assert run_to_end(cluster, heir) == ["failed: history_lost"]
+
+
+def test_an_order_among_merged_failures_survives_a_restart_of_both_nodes():
+    cluster = Cluster([link()], seed=1)
+    fail_others(cluster)
+    order = acknowledged(cluster, "a", "b", key(3000))
+    fail_others(cluster)
+    assert not order.is_over
+    cluster.inject("kill", "*", for_s=0.1)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_table_has_each_failure_until_its_deadline_and_no_open_order(seed):
+    rng, table = random.Random(seed), failed_orders.FailedOrders()
+    still_open, deadlines = [], {}
+    for stamp in range(200):
+        now = stamp * SECOND // 3
+        still_open.append(stamp)
+        if len(still_open) > 5:
+            failed, for_ns = still_open.pop(rng.randrange(6)), rng.randrange(20 * SECOND)
+            deadlines[failed] = now + for_ns
+            table.add([((failed, failed), Reason.CANCELLED, for_ns)], now)
+        table.add(table.merged(still_open, now), now)
+        assert all(table.reason_for(each, now) for each, at in deadlines.items() if at >= now)
+        assert not any(table.reason_for(each, now) for each in still_open)
+        assert len(table.listed(now)) <= len(still_open) + 1
+    table.add([], now + 21 * SECOND)
+    assert table.listed(0) == []
