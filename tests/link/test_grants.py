@@ -117,6 +117,35 @@ def test_an_order_outlasts_a_restart_beside_a_silent_station(cluster, requester,
 
 @ENDS
 @VICTIMS
+@pytest.mark.parametrize("is_armed", [True, False])
+def test_an_order_outlasts_a_restart_beside_a_recalibration(
+    cluster, requester, receiver, victim, is_armed
+):
+    if not is_armed:
+        cluster.inject("pause_station", "a:b", for_s=0.05)
+    order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
+    cluster.inject("kill", victim, for_s=0.1)
+    for values in link(decay_ms=800), link():
+        cluster.recalibrate(values, ["a:b"])
+    assert run_to_end(cluster, order, within_s=12) == ["fulfilled"]
+    assert recorded(cluster, records.Lost) == []
+    audited(cluster)
+
+
+@VICTIMS
+def test_pairs_that_were_bound_before_a_recalibration_are_reported_at_both_ends(cluster, victim):
+    order = armed_in_the_dark(cluster, "a", "b", for_s=0.02)
+    cluster.inject("kill", victim, for_s=0.5)
+    cluster.run_until(lambda: any(cluster.stations["a:b"].occupied()))
+    cluster.inject("kill", "ab".replace(victim, ""), for_s=0.1)
+    for values in link(decay_ms=800), link():
+        cluster.recalibrate(values, ["a:b"])
+    assert run_to_end(cluster, order) == ["failed: handover_missed"]
+    audited(cluster)
+
+
+@ENDS
+@VICTIMS
 def test_a_cancel_ends_the_wait_for_a_dead_station(cluster, requester, receiver, victim):
     order = armed_in_the_dark(cluster, requester, receiver, for_s=0.5)
     cluster.inject("kill_station", "a:b", for_s=1000)

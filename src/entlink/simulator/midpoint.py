@@ -14,7 +14,7 @@ from entlink.simulator.nature import Nature
 from entlink.simulator.store import NatureSnapshot, NatureStore
 from entlink.simulator.truth import TruthWriter, WriteTruth
 from entlink.simulator.tunable import TunableNature
-from entlink.station.station import Station
+from entlink.station.station import Legacy, Station
 from entlink.station.trust import FirstStart
 from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
@@ -193,6 +193,12 @@ class Midpoint:
         self._state.running, self._memory.changed = False, True
         self._record()
         self._store.close()
+
+    def bequeath(self) -> Legacy:
+        return self._station.bequeath(self._now)
+
+    def inherit(self, legacy: Legacy) -> None:
+        self._station.inherit(legacy, self._now)
 
     def _catch_up(self, now: int) -> int:
         """Let the timers run. The link's time never goes back, so this returns it."""

@@ -11,7 +11,7 @@ from entlink.hardware.device import MIN_CUTOFF_NS, Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
-from entlink.model.failed_orders import FailedOrders
+from entlink.model.failed_orders import FailedOrders, Failures
 from entlink.model.names import pair_prefix
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
@@ -39,6 +39,7 @@ LEAD = 0
 _TWICE, _URGENT = Pace.TWICE, Pace.URGENT
 REMEMBERED_GRANTS = 1024
 """More than a link can have open. An end that has restarted asks how far its grants got."""
+_REMEMBERED_RUNS = 64
 _GONE_NS = 300 * MS
 """An end that has been silent for so long gets no more sets, and nor does its peer."""
 
@@ -68,6 +69,16 @@ class _Open:
     @property
     def is_complete(self) -> bool:
         return self.bound == len(self.arm.grant.bells)
+
+
+@dataclass(slots=True)
+class Legacy:
+    """What a run of the station leaves to the next in its process, as after a recalibration."""
+
+    runs: list[int]
+    finished: LastCounts
+    """It has the grants of all those runs."""
+    failures: Failures
 
 
 class Station:
@@ -114,6 +125,7 @@ class Station:
         self._failed = FailedOrders()
         self._measured, self._stored = StreamCounts(), StreamCounts()
         self._run = int.from_bytes(random_bytes(8)) or 1
+        self._runs = [self._run]  # those whose grants `_finished` has
         for channel in self.channels:
             channel.name_own_calibration(config.calibration.name)
             channel.name_own_run(self._run)
@@ -201,6 +213,17 @@ class Station:
                 at = channel.wake_at
         return at
 
+    def bequeath(self, now: int) -> Legacy:
+        """Call once this run has ended."""
+        for stamp, grant in self._open.items():
+            self._finished.put(stamp, grant.bound)
+        return Legacy(self._runs[-_REMEMBERED_RUNS:], self._finished, self._failed.listed(now))
+
+    def inherit(self, legacy: Legacy, now: int) -> None:
+        """Call before this run has had any input."""
+        self._runs, self._finished = [*legacy.runs, self._run], legacy.finished
+        self._failed.add(legacy.failures, now)
+
     def _begin_session(self, end: int, now: int) -> None:
         """The end has forgotten its arms, and may have missed a herald."""
         self._sessions[end] = self.channels[end].session
@@ -274,7 +297,7 @@ class Station:
             count = self._finished.get(stamp)
             if (
                 count is None
-                and withdraw.run == self._run
+                and withdraw.run in self._runs
                 and stamp > self._finished.forgotten_through
             ):
                 count = 0  # Neither end has armed it.

@@ -69,8 +69,10 @@ class StationProcess(Process):
         """As on a reload, which closes the link's hardware and opens it again."""
         self.config = replace(self.config, calibration=calibration)
         if self.alive:
+            former = self.midpoint
             self.close()
             self.revive()
+            self.midpoint.inherit(former.bequeath())
 
     def reload(self, config: StationConfig) -> None:
         """With new secrets. A station that is down reads them when it starts."""

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 from msgspec import DecodeError, msgpack
 
@@ -15,7 +15,7 @@ from entlink.model.config import DeviceConfig, StationConfig
 from entlink.model.time import NEVER
 from entlink.runtime.errors import NetworkError
 from entlink.simulator.midpoint import HardwareConditions
-from entlink.station.station import Station
+from entlink.station.station import Legacy, Station
 from entlink.station.trust import FirstStart
 from entlink.wire.channel import CHANNEL_ID, Channel, device_channel_name
 from entlink.wire.datagram import Datagram, Route
@@ -40,6 +40,15 @@ class Rig(Protocol):
     def reconfigure(self, config: Any) -> None: ...
 
     def close(self, now: int) -> None: ...
+
+
+@runtime_checkable
+class StationRig(Protocol):
+    """A rig that has the link's station, and not just a device."""
+
+    def bequeath(self) -> Legacy: ...
+
+    def inherit(self, legacy: Legacy) -> None: ...
 
 
 class _Driven(ABC):
@@ -109,6 +118,12 @@ class DrivenStation(_Driven):
         first = _keep(start, file, has_moved=config.has_moved)
         self._station = Station(config, driver, os.urandom, first.seen_from(start))
         self._connect(self._station.channels)
+
+    def bequeath(self) -> Legacy:
+        return self._station.bequeath(self._now)
+
+    def inherit(self, legacy: Legacy) -> None:
+        self._station.inherit(legacy, self._now)
 
     def reconfigure(self, config: StationConfig) -> None:
         for end, channel in enumerate(self._station.channels):

@@ -15,7 +15,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.config.secret_marks import load_usable_keyring
-from entlink.runtime.drivers.rigs import Rig
+from entlink.runtime.drivers.rigs import Rig, StationRig
 from entlink.runtime.drivers.setups import Setup, setups_of
 from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.faults import Timeline
@@ -28,6 +28,7 @@ from entlink.runtime.parts.head_start import HeadStart
 from entlink.runtime.parts.name_book import NameBook
 from entlink.simulator.midpoint import HardwareConditions
 from entlink.simulator.truth import TruthFile
+from entlink.station.station import Legacy
 from entlink.wire.channel import CHANNEL_ID
 from entlink.wire.datagram import Datagram
 
@@ -63,6 +64,7 @@ class StationHost(metaclass=Slotted):
         self._name = name
         self._seed = secrets.randbits(64) if options.seed is None else options.seed
         self._links: dict[str, _Link] = {}
+        self._legacies: dict[str, Legacy] = {}  # of the links that are to be opened again
         self._by_channel: dict[bytes, _Link] = {}
         self._stirred: dict[_Link, None] = {}
         self._alarms: list[tuple[int, str]] = []
@@ -270,6 +272,8 @@ class StationHost(metaclass=Slotted):
                 link.setup = setup
                 link.rig.reconfigure(setup.config)
                 self._stirred[link] = None
+        for name in self._legacies.keys() - self._setups.keys():
+            del self._legacies[name]
         self._rebuild_alarms()
         self._open_missing()
 
@@ -291,6 +295,8 @@ class StationHost(metaclass=Slotted):
     def _open(self, setup: Setup) -> None:
         rig = setup.open(self._seed, now_ns(), self._truth.write if self._truth else None)
         link = self._links[setup.config.link] = _Link(setup, rig)
+        if (legacy := self._legacies.pop(link.name, None)) and isinstance(rig, StationRig):
+            rig.inherit(legacy)
         for channel in rig.channels:
             self._by_channel[channel.id], channel.budget = link, self._budget
         self._stirred[link] = None
@@ -300,6 +306,8 @@ class StationHost(metaclass=Slotted):
             link.rig.close(now)
         except Exception:
             log.exception("the driver of %s failed as it closed", link.name)
+        if isinstance(link.rig, StationRig):
+            self._legacies[link.name] = link.rig.bequeath()
         del self._links[link.name]
         self._stirred.pop(link, None)
         for channel in link.rig.channels:
