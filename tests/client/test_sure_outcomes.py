@@ -219,7 +219,7 @@ def test_a_receiver_says_that_its_order_is_forgotten_only_if_its_node_does(scrip
     script.say(
         wire.Welcome("a", wire.VERSION, 2000), wire.Status(INCOMING, "unknown", None, reason)
     )
-    assert script.outcomes() == [f"unconfirmed: {reason or 'history_lost'}"]
+    assert script.outcomes() == ["unknown: forgotten" if reason else "unconfirmed: history_lost"]
 
 
 def test_a_lifeline_lasts_until_it_is_cut_or_its_process_ends():

@@ -261,6 +261,7 @@ class LibraryApplication(Application):
                 self.record.write("void", order=event.order.name, **voids)
             case "OrderEnded":
                 state, reason = event.outcome.state, event.outcome.reason
+                state = "unconfirmed" if state == "unknown" else state  # judged as strictly
                 self.record.write("outcome", order=event.order.name, state=state, reason=reason)
             case "OrderUnanswered":  # the end of that request
                 name, reason = event.order.name, event.reason

@@ -210,7 +210,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
     def verdict(self, now: int) -> wire.Verdict:
         refused_as = self.declined.reason if self.declined else None
         outcome = self.outcome or Outcome("failed", refused_as or Reason.LINK_DOWN, now)
-        assert outcome.state != "unconfirmed"
+        assert outcome.state != "unconfirmed" and outcome.state != "unknown"
         state, reason = outcome.state, outcome.reason
         submitted = self._request.submitted if self._request else None
         said = self.name, self.peer, state, reason, False, submitted

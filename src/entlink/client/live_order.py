@@ -111,7 +111,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             case _ if status.refusal:
                 self.outcome = Outcome("failed", status.refusal.reason, now)
             case _:
-                self.outcome = Outcome("unconfirmed", Reason.FORGOTTEN, now)
+                self.outcome = Outcome("unknown", Reason.FORGOTTEN, now)
 
     def restore(self, past: Past) -> None:
         """The session had put the order away, and two old disks have brought it back."""
@@ -361,7 +361,8 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
         if is_forgotten and self.holding and self.is_resumable:
             self.role = READER  # Another client may have taken it over, and fulfilled it.
         reason = Reason.FORGOTTEN if is_forgotten else Reason.HISTORY_LOST
-        self.end("failed" if self.holding else "unconfirmed", reason, now)
+        unheld: OutcomeState = "unknown" if is_forgotten else "unconfirmed"
+        self.end("failed" if self.holding else unheld, reason, now)
 
     def _carry_on(self, status: wire.Status, now: int) -> None:
         if self.resuming:

@@ -35,7 +35,7 @@ from entlink.wire import client_messages as wire
 if TYPE_CHECKING:
     from entlink.client.outbox import Outbox
 
-OutcomeState = Literal["fulfilled", "failed", "unconfirmed"]
+OutcomeState = Literal["fulfilled", "failed", "unconfirmed", "unknown"]
 _FINAL_STAGES = frozenset((ENDED, WITHDRAWN, DECLINED, DETACHED))
 
 

@@ -433,7 +433,7 @@ class Session:
                 self._orders.review(order)
             return
         if order:  # The nodes have forgotten it, and its name is now another order's.
-            order.end("unconfirmed", Reason.FORGOTTEN, now)
+            order.end("unknown", Reason.FORGOTTEN, now)
             self._orders.review(order)
         order = self._orders.add(name, incoming.peer, False, kind_of(incoming.terms))
         order.offered(incoming, now)

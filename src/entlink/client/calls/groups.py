@@ -102,14 +102,14 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
             case "fulfilled" | "failed" | "unconfirmed":
                 return Outcome(status.state, status.reason, now_ns())
             case "unknown":
-                return Outcome("unconfirmed", Reason.FORGOTTEN, now_ns())
+                return Outcome("unknown", Reason.FORGOTTEN, now_ns())
         yield from pause(client, ASK_AGAIN_S)
 
 
 def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:
     for pairs, leg in list(trusted.items()):
         if leg.outcome and trusted.pop(pairs, None) and not leg.outcome.fulfilled:
-            if leg.outcome.state == "unconfirmed":
+            if leg.outcome.state != "failed":
                 raise EntlinkError(
                     f"an earlier set of {group_of(leg.name)} may be void, as its hub was lost "
                     "before its verdict: pass `provisional=True`, and ask `group_outcome`"

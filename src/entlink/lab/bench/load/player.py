@@ -157,6 +157,8 @@ class Player:
 
     def _on_ended(self, event: events.OrderEnded) -> None:
         order, state, reason = event.order, event.outcome.state, event.outcome.reason
+        if state == "unknown":  # The audit demands an excuse for it too, and goes by its reason.
+            state = "unconfirmed"
         if order.is_requester and not order.holding:
             about = self._about(order.name)
             self._record(records.LookedUp(*about, about[0], state, reason))
