@@ -35,6 +35,9 @@ an old disk. The two orders stay apart, each with its own outcome, and a true re
 | [A copied disk takes a living holder's order](bugs/clone-takes-live-holders-order.md) | Only a clone of the memory can. | A repeat after a reboot raises `HeldElsewhere`. |
 | [A neighbour that is 0.1 s slow lets an ID make a second order](bugs/two-links-one-name.md) | It must be silent for 1 s. | Chosen IDs wait for up to 1 s after a node's start. |
 | [A holder forgets a verdict after 16,384 orders](bugs/holder-forgets-verdicts.md) | It keeps over 2 million. | Each takes 16 bytes, up to 64 MiB in all. |
+| [A running station forgets a failure after 4,096 others](bugs/witnesses-forget-failures.md), and a receiver after 1,024 | The station forgets none before its deadline, and a receiver keeps 2 million. | Past 4,096, the reason becomes `history_lost`. |
+| [A recalibration makes a station forget its counts](bugs/recalibration-puts-pairs-in-doubt.md) | The limit is gone. | There is none. |
+| [A later client hears `unconfirmed`, with `forgotten`](bugs/forgotten-order-is-called-unconfirmed.md) | It hears `unknown`. | `Outcome` has a fourth state. |
 
 Two trades were not made.
 
@@ -49,9 +52,6 @@ Two trades were not made.
 | Bug | Why |
 |---|---|
 | A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. If it watched instead, a program that was replaced would run on for as long as the order, which can be days. It was not built. |
-| A running station forgets a failure after 4,096 others, and a receiver after 1,024 | To keep each until its deadline has no bound. One mark "forgotten through this stamp" would fail every older order that still runs, after a plain restart of both nodes. Ranges of ended orders would spare those, but must allow for epoch numbers that repeat after two old disks. Nothing was built. |
-| A recalibration makes a station forget its counts | The new run of the station could inherit them. It was not built. |
-| A later client hears `unconfirmed`, with `forgotten` | `unknown` is the right word. It would be a fourth state of `Outcome`, which programs and both checkers must learn. It was not built. |
 | A client's false claim about its clock is believed until its first `pong` | The contract lets a lie harm the liar's own orders. Believing the claim later was not tried. |
 | A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
 

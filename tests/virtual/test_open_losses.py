@@ -77,7 +77,7 @@ def test_a_successor_gets_no_pair_that_was_surely_void(cluster, disks_go_back):
     assert not [pair for pair in got for run in sure if run.first_pair <= pair <= run.last_pair]
 
 
-@fails_if("is_forgotten", "a client calls a forgotten order `unconfirmed`")
+@pytest.mark.parametrize("is_forgotten", [False, True])
 def test_an_outcome_that_was_read_is_not_unconfirmed_for_a_later_client(is_forgotten):
     cluster = forgetful()
     order = cluster.app("a").order("b", ONE_PAIR)

@@ -109,7 +109,7 @@ def test_a_holder_that_has_detached_from_its_ended_order_is_still_asked_after_tw
     assert look_up(cluster, "b", order).state == "fulfilled"
 
 
-@pytest.mark.parametrize(("mode", "state"), [("keep", "failed"), ("measure", "unconfirmed")])
+@pytest.mark.parametrize(("mode", "state"), [("keep", "failed"), ("measure", "unknown")])
 def test_a_holder_that_returns_after_its_order_has_expired_blames_no_disk(mode, state):
     """Another client could have taken a measured order over."""
     cluster = Cluster([link()], seed=1, retention_s=10)
