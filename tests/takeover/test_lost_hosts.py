@@ -210,10 +210,10 @@ def test_neighbours_that_were_lost_together_return_to_their_disks(make_site, cap
 
 
 def test_a_move_is_given_up_if_a_neighbour_changes_hosts_just_before_it(site, capsys, monkeypatch):
-    def publish_too_late(layout, unmoved=None):
+    def publish_too_late(layout, unmoved=None, *moves):
         if unmoved:
             site.lose(B)
-        return publish(layout, unmoved)
+        return publish(layout, unmoved, *moves)
 
     publish = publishing.publish
     monkeypatch.setattr(publishing, "publish", publish_too_late)

@@ -241,12 +241,16 @@ def move_parts(
 
     Nothing moves unless the `unmoved` parts still have these incarnations.
     """
-    with _editing(layout, unmoved) as (network, left):
+    to_standbys: dict[str, str] = {}
+    with _editing(layout, unmoved, to_standbys) as (network, left):
         check_moves(network, hosts)
         have_run = {*have_run, *incarnations.parts_that_may_have_run(layout, network)}
         earlier = incarnations.present_stays(network, hosts.keys() & have_run)
         for part, host in hosts.items():
-            topology.move(network, part, host)
+            if host == network.parts[part].standby:
+                to_standbys[part] = host
+            else:
+                topology.move(network, part, host)
         _save_secrets(layout, network, network)  # a node that needs TLS there gets a certificate
         incarnations.renumber(layout, network, earlier)
         _save(layout, network, left)
@@ -315,22 +319,39 @@ def editing(layout: Layout) -> Iterator[Network]:
 
 @contextlib.contextmanager
 def _editing(
-    layout: Layout, unmoved: Mapping[str, int] | None = None
+    layout: Layout, unmoved: Mapping[str, int] | None = None, moves: Mapping[str, str] | None = None
 ) -> Iterator[tuple[Network, upkeep.Purged]]:
     """The network, and what an interrupted edit had left of it."""
     with files.locked(layout.directory):
         network = _latest(layout)
         incarnations.check_unmoved(network, unmoved or {})
         left, before = _tidy(layout, network), copy.deepcopy(network) if unmoved else network
-        yield network, left
+        with _finishing_earlier_edit(layout, network):
+            yield network, left
         if network.takeover:
             try:
-                publishing.publish(layout, unmoved)
+                publishing.publish(layout, unmoved, moves)
             except BaseException:
-                if unmoved:  # A later command must not publish a move whose drains have ended.
+                if unmoved:  # Nor do the parts move that have never run.
                     save_network(layout, before)
                     upkeep.follow_addresses(layout, before)
                 raise
+            if moves:
+                upkeep.follow_addresses(layout, load_network(layout))
+
+
+@contextlib.contextmanager
+def _finishing_earlier_edit(layout: Layout, draft: Network) -> Iterator[None]:
+    """The repeat of an interrupted edit is refused, as the draft has it. But etcd may not."""
+    is_pending = draft.takeover and publishing.has_edits(layout, draft)
+    pending = copy.deepcopy(draft) if is_pending else None
+    try:
+        yield
+    except NetworkError as error:
+        if pending is None or load_network(layout) != pending:
+            raise
+        publishing.publish(layout)
+        raise NetworkError(f"{error}. An earlier edit had not reached etcd, and now has") from None
 
 
 def _editable(layout: Layout) -> Network:

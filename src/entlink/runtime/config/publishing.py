@@ -16,6 +16,7 @@ from entlink.runtime.config import (
     incarnations,
     secret_marks,
     standbys,
+    topology,
     upkeep,
     versions,
 )
@@ -45,6 +46,11 @@ def are_hosts_upgraded(network: Network, board: Board) -> bool:
     return all(notices.reports[host].reads_marks for host in known & notices.leased or known)
 
 
+def has_edits(layout: Layout, draft: Network) -> bool:
+    known = versions.kept(layout, draft.revision)
+    return known is not None and known.network != draft
+
+
 def name_secrets(layout: Layout) -> None:
     """After an upgrade, add a version with marks, unless that would publish an edit too."""
     latest = fetch(layout)
@@ -65,22 +71,25 @@ def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | Non
     return latest
 
 
-def publish(layout: Layout, unmoved: Mapping[str, int] | None = None) -> Version:
+def publish(
+    layout: Layout, unmoved: Mapping[str, int] | None = None, moves: Mapping[str, str] | None = None
+) -> Version:
     """Add the operator's edits as a new version. If there are none, etcd may be down.
 
     An edit that needs the `unmoved` parts at these incarnations is not left for later.
+    The `moves`, of parts to their standbys, are in no draft, so no later command can make them.
     """
     try:
-        while (version := _try_to_publish(layout, unmoved or {})) is None:
+        while (version := _try_to_publish(layout, unmoved or {}, moves or {})) is None:
             pass
         return version
     except EtcdDown as error:
-        known = versions.kept(layout, load_network(layout).revision)
+        known = None if moves else versions.kept(layout, load_network(layout).revision)
         if known and known.network == _successor(
             layout, known.network, bool(known.network.secret_marks)
         ):
             return known
-        if unmoved:
+        if unmoved or moves:
             raise EtcdDown(
                 f"{error}. If the move has reached etcd, it still takes effect: "
                 "see `entlink status` before you repeat it"
@@ -91,13 +100,22 @@ def publish(layout: Layout, unmoved: Mapping[str, int] | None = None) -> Version
         ) from None
 
 
-def _try_to_publish(layout: Layout, unmoved: Mapping[str, int]) -> Version | None:
+def _try_to_publish(
+    layout: Layout, unmoved: Mapping[str, int], moves: Mapping[str, str]
+) -> Version | None:
     """Returns None if a host has added a version meanwhile."""
     if latest := fetch(layout):
         incarnations.check_unmoved(latest.network, unmoved)
     board = Board(layout, load_network(layout))
     is_upgraded = latest is None or are_hosts_upgraded(latest.network, board)
     network = _successor(layout, latest.network if latest else None, is_upgraded)
+    if latest and moves:
+        for part, host in moves.items():
+            topology.move(network, part, host)
+        _number_moves(
+            network, latest.network, incarnations.parts_that_may_have_run(layout, network)
+        )
+        check_network(network)
     if latest and network == latest.network:
         return latest
     head = latest.revision if latest else Revision()
