@@ -158,3 +158,18 @@ def test_a_planned_stop_lets_a_short_measured_order_finish(node, peer, is_move):
     cluster.run(2)
     assert order.is_over and order.outcome.fulfilled
     assert not leaving.obstacles(cluster.inspect(node), is_move=is_move)
+
+
+@either_end
+def test_a_drain_outlasts_an_order_whose_deadline_the_node_cannot_read(node, peer):
+    cluster = Cluster([link()])
+    order = cluster.app(peer).order(node, key(300, 3000))
+    cluster.run_until(lambda: order.chance)
+    cluster.inject("pause", peer, for_s=100)
+    cluster.inject("kill", node, for_s=0.1)
+    cluster.run(0.5)
+    cluster.operator(node).ask(wire.Drain)
+    waiting = f"1 orders to finish on the link to {peer}"
+    assert waiting in leaving.obstacles(cluster.inspect(node), is_move=False)
+    cluster.run(3.1)
+    assert waiting not in leaving.obstacles(cluster.inspect(node), is_move=False)

@@ -21,11 +21,11 @@ from entlink.model.config import LinkEnd, is_drained
 from entlink.model.orders import Terms
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.slotted import Slotted
-from entlink.model.time import MS, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.booking_admission import BOOKING_NS
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Draining
-from entlink.wire.records import Drains, Epoch
+from entlink.wire.records import Drains, Epoch, Ticket
 
 _log = logging.getLogger("entlink.link")
 _LOOK_EVERY_NS = 250 * MS
@@ -63,6 +63,7 @@ class LinkDrain(metaclass=Slotted):
         """Whether its last word was that an operator keeps it stopped."""
         self._peer_leaves: bool | None = None
         self._peer_said_at = 0
+        self._first_look_at = NEVER
         self._nonce = 1 + leads
         self._replica = replica
         self._peer = peer
@@ -154,7 +155,7 @@ class LinkDrain(metaclass=Slotted):
         if self.rests or not self.is_on:
             return
         is_alone = not self._peer.session or self._peer.is_silent(now)
-        if is_alone and self._hardware.device.agreed and not self._has_orders_to_finish(now):
+        if is_alone and self._hardware.device.agreed and not self.orders_to_finish(now):
             if self._peer.session:
                 self._peer.reset()
             self.note_rest(True)
@@ -163,9 +164,12 @@ class LinkDrain(metaclass=Slotted):
             self._peer.probe()
             self._alarms[self._rest_if_alone, None] = now + _LOOK_EVERY_NS
 
-    def _has_orders_to_finish(self, now: int) -> bool:
-        return any(
-            not (order.record.ended or waits_in_drain(order.record.ticket.terms))
-            and now < deadlines.passed_at(order)
+    def orders_to_finish(self, now: int) -> list[Ticket]:
+        """Only a lead ends an order, so without it one stays open long after it has failed."""
+        self._first_look_at = min(self._first_look_at, now)
+        return [
+            order.record.ticket
             for order in self._replica.book.open.values()
-        )
+            if not (order.record.ended or waits_in_drain(order.record.ticket.terms))
+            and now < deadlines.passed_by(order, self._first_look_at)
+        ]

@@ -92,6 +92,12 @@ def passed_at(order: LinkOrder) -> int:
     return order.expires + order.uncertainty_ns + terms.verdict_margin_ns + _drift_ns(terms)
 
 
+def passed_by(order: LinkOrder, submitted_by: int) -> int:
+    """The same, even at an end that has yet to read the link's clock."""
+    terms = order.record.ticket.terms
+    return _latest(terms, submitted_by) if order.expires is None else passed_at(order)
+
+
 def _latest(terms: Terms, now: int) -> int:
     """The latest that the deadline can be, given that the order was submitted before now."""
     return now + terms.deadline_ns + _drift_ns(terms)

@@ -3,7 +3,6 @@
 from entlink.link import troubles
 from entlink.link.drain import waits_in_drain
 from entlink.link.hardware.qubits import hold_ns_of
-from entlink.link.history import deadlines
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.model.config import History
@@ -175,12 +174,7 @@ def _unsaved_outcomes(link: ServedLink, order: LinkOrder) -> int:
 
 
 def _orders_to_finish(link: ServedLink, now: int) -> dict[str, Terms]:
-    """Only a lead ends an order, so without it one stays open long after it has failed."""
-    tickets = [
-        order.record.ticket
-        for order in link.end.book.open.values()
-        if not order.record.ended and now < deadlines.passed_at(order)
-    ]
+    tickets = link.end.drain.orders_to_finish(now)
     asked = link.placing.asked.values()
     tickets += [each.request.ticket for each in asked if each.connection and each.ref is None]
     return {ticket.name: ticket.terms for ticket in tickets if not waits_in_drain(ticket.terms)}
