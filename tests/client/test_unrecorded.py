@@ -57,6 +57,15 @@ def test_it_leaves_what_concerns_a_link_that_is_behind(has_ended):
     assert left(script) == [("c/bob/1", 4)] and script.session.settled
 
 
+def test_it_repeats_what_a_link_had_dropped_before_an_earlier_sync():
+    saved(script := Script())
+    script.session.detach(saved(script, "c/bob/1", "c"), script.now)
+    answer_sync(script, "b")
+    script.session.close(script.now)
+    acks = [line for line in script.sent() if isinstance(line, wire.Ack)]
+    assert (INCOMING, 4) in [(ack.order, ack.through) for ack in acks]
+
+
 @pytest.mark.parametrize("has_ended", [False, True])
 def test_it_tells_a_link_again_that_was_behind_for_a_moment(has_ended):
     saved(script := Script())

@@ -4,7 +4,7 @@ An acknowledgement that is never recorded makes the nodes void pairs that both a
 saved. So a client that closes returns what is left, and a later client can hand that in.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import islice
 
 from msgspec import Struct
@@ -52,6 +52,7 @@ class Reports:
         """When a closed client tries again with the links that were behind."""
         self._is_only_retrying = False  # All but the kept reports are synced.
         self._retry_ns = 0  # It is 0 until the client closes.
+        self._were_behind: set[str] = set()  # Until then, a `sync` has named these peers.
         # These go by each report's `id`. A report whose link was behind is only in the first.
         self._kept: dict[int, Unrecorded] = {}
         self._unsaid: dict[int, Unrecorded] = {}  # This connection has yet to be told of these.
@@ -71,7 +72,8 @@ class Reports:
         self._is_only_retrying = False
         if report := self._report_of(order, with_ack=with_ack, with_verdict=False):
             self._add(report, self._said)
-            if order.awaits is AWAITS_STATUS:  # Its `resume` may still wait in a backlog.
+            # Its `resume` may still wait in a backlog, or its `ack` may have been dropped.
+            if order.awaits is AWAITS_STATUS or order.peer in self._were_behind:
                 self._say(report, now)
 
     def hand_in(self, reports: Iterable[Unrecorded], now: int) -> None:
@@ -99,6 +101,7 @@ class Reports:
         """Make sure of every acknowledgement, and try again with links that were behind."""
         self._out.needs_sync |= any(order.has_acknowledged for order in self._followed(now))
         self._retry_ns = FIRST_RETRY_NS
+        self._keep_for(self._were_behind, now)
         self.retry(now)
 
     def retry(self, now: int) -> None:
@@ -123,6 +126,9 @@ class Reports:
             self._sync_ref, self._syncing = None, {}
             if ok.behind and self._retry_ns:
                 self._keep_for(ok.behind, now)
+                self._retry_later(ok.behind, now)
+            else:
+                self._were_behind.update(ok.behind)
 
     def unrecorded(self, now: int, *, is_closed: bool) -> list[Unrecorded]:
         """Only a closed client has asked its node about the orders that it still follows."""
@@ -134,14 +140,16 @@ class Reports:
                 reports.append(report)
         return reports
 
-    def _keep_for(self, behind: tuple[str, ...], now: int) -> None:
-        """A link is seldom behind for long, so a closed client tells it again, ever more rarely."""
+    def _keep_for(self, behind: Container[str], now: int) -> None:
         acks = {report.order: report.ack for report in self._kept.values() if report.ack}
         for order in self._followed(now):
             if order.peer in behind and not order.detached:
                 report = self._report_of(order, with_ack=True, with_verdict=False)
                 if report and report.ack not in (None, acks.get(order.name)):
                     self._kept[id(report)] = report
+
+    def _retry_later(self, behind: Container[str], now: int) -> None:
+        """A link is seldom behind for long, so a closed client tells it again, ever more rarely."""
         may_pass = self._retry_ns <= LAST_RETRY_NS or self._orders.unrecorded
         if may_pass and any(report.peer in behind for report in self._kept.values()):
             self.retry_at, self._retry_ns = now + self._retry_ns, 2 * self._retry_ns
