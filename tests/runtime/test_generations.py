@@ -345,3 +345,10 @@ def test_a_node_of_the_last_release_gets_no_namesake_after_its_hosts_reload(layo
     with suppress(NetworkError):
         changes.add_application(layout, "alice", ask=dict.fromkeys)
     assert start(export(layout)) is None
+
+
+def test_a_refused_name_leaves_no_file(layout, tmp_path):
+    before = {*tmp_path.rglob("*")}
+    with pytest.raises(NetworkError):
+        changes.add_application(layout, str(tmp_path / "x/y"), ask=lambda _: {"a": Edits(0)})
+    assert {*tmp_path.rglob("*")} == before

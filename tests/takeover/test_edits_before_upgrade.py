@@ -151,3 +151,16 @@ def test_a_host_that_was_left_out_gets_no_witness_for_a_take_over(first, left_ou
     whole = {"a": ["a:b"]}
     assert rules.testimony(network, notices, {A}, whole) == {"a": []}
     assert rules.testimony(network, notices, {B}, whole) == whole
+
+
+def test_hosts_that_have_gone_back_do_not_count_as_upgraded(first, left_out):
+    start_hosts(first)
+    marks = load_network(first).secret_marks
+    changes.add_application(first, "carol", ask=dict.fromkeys)
+    assert generations.load(first).nodes["a"]["carol"].first == 0
+    assert load_network(first).secret_marks["a"] != marks["a"]
+    changes.remove_application(first, "carol")
+    with pytest.raises(NetworkError, match="earlier release"):
+        changes.add_application(first, "carol", ask=dict.fromkeys)
+    rotate(first, Phase.PREPARE)
+    assert len(read_keys(first)) == 1

@@ -9,7 +9,6 @@ entlink app remove key
 
 import argparse
 from functools import partial
-from typing import Any
 
 from entlink.cli import numbers
 from entlink.cli.options import add_directory, layout_of
@@ -21,7 +20,7 @@ from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.wire.client_messages.reports import Report
+from entlink.wire.client_messages.reports import Edits, Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -50,7 +49,7 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-def ask_for_edits(layout: Layout, nodes: list[str]) -> dict[str, Any]:
+def ask_for_edits(layout: Layout, nodes: list[str]) -> dict[str, Edits | None]:
     readings = sweep(layout, nodes, DEFAULT_TIMEOUT_S) if nodes else {}
     return {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
 

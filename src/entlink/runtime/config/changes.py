@@ -48,6 +48,7 @@ from entlink.runtime.config.vault import (
 )
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
+from entlink.wire.client_messages.reports import Edits
 
 
 class Drivers(NamedTuple):
@@ -186,18 +187,21 @@ def add_application(
     app: str,
     nodes: Iterable[str] = (),
     weight: float | None = None,
-    ask: Callable[[list[str]], Mapping[str, int | None]] = lambda _: {},
+    ask: Callable[[list[str]], Mapping[str, Edits | None]] = lambda _: {},
 ) -> list[str]:
     """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too.
 
-    `ask` gives the last edit that each of these nodes has read, and leaves out the silent ones.
+    `ask` gives what each of these nodes has taken on, and leaves out the silent ones.
     """
     with _editing(layout) as (network, left):
         nodes = list(nodes or network.nodes)
         new = [node for node in nodes if app not in network.node(node).applications]
         topology.add_application(network, app, nodes, weight)
-        if new and not network.secret_marks:  # Otherwise every removal has taken effect.
-            generations.hear_nodes(layout, network, app, new, ask([*network.nodes]))
+        check_network(network)
+        upgraded = publishing.upgraded_nodes(layout, network) if new else set()
+        if unsure := {*new} - upgraded:  # At the others, every removal has taken effect.
+            answers = ask(sorted(network.nodes.keys() - upgraded))
+            generations.hear_nodes(layout, network, app, unsure, answers)
         return _save(layout, network, left)
 
 
@@ -392,7 +396,9 @@ def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
     vault = issue_secrets(network, os.urandom, old)
-    generations.note_tokens(layout, network, old, vault.tokens)
+    asks_etcd = before.takeover and any(vault.tokens.values())
+    upgraded = publishing.upgraded_nodes(layout, network) if asks_etcd else ()
+    generations.note_tokens(layout, network, old, vault.tokens, upgraded)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)

@@ -11,7 +11,7 @@ it knows of to `generations.json`, for nodes that were away or later move.
 
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Raw, Struct
@@ -134,7 +134,7 @@ def hear_nodes(
     network: Network,
     app: str,
     nodes: Iterable[str],
-    answers: Mapping[str, Any],
+    answers: Mapping[str, Edits | None],
 ) -> None:
     """Mark the removals of `app` from `nodes` that have been taken on, before it is added there.
 

@@ -38,12 +38,21 @@ def is_draft(layout: Layout, network: Network) -> bool:
 
 
 def are_hosts_upgraded(network: Network, board: Board) -> bool:
-    """Whether they have all left 0.4.0. Those that are down count only if none runs."""
-    if network.secret_marks:
-        return True
+    """Whether they have left 0.4.0, but for any that an upgrade has left out.
+
+    Those that are down count only if none runs. The marks stay when all hosts go back.
+    """
     notices = board.notices()
     known = notices.reports.keys() & network.hosts.keys()
-    return all(notices.reports[host].reads_marks for host in known & notices.leased or known)
+    have_left = [notices.reports[host].reads_marks for host in known & notices.leased or known]
+    return all(have_left) or (any(have_left) and bool(network.secret_marks))
+
+
+def upgraded_nodes(layout: Layout, network: Network) -> set[str]:
+    """Those whose hosts have told etcd that they have left 0.4.0."""
+    reports = Board(layout, network).notices().reports if network.takeover else {}
+    hosts = {host for host, report in reports.items() if report.reads_marks}
+    return {name for name, node in network.nodes.items() if node.host in hosts}
 
 
 def has_edits(layout: Layout, draft: Network) -> bool:
@@ -177,7 +186,7 @@ def _successor(layout: Layout, latest: Network | None, is_upgraded: bool) -> Net
     keyrings, keys = load_keyrings(layout, network), hosts_keys.read_keys(layout)
     if not exists(layout.rotation_file):
         network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
-    if is_upgraded:
+    if is_upgraded or network.secret_marks:
         network.secret_marks = secret_marks.of_all(network, keyrings)
     for host, entry in network.hosts.items():
         entry.secrets = versions.fingerprint(network, host, keyrings, keys)
