@@ -94,6 +94,7 @@ def test_a_busy_link_refuses_with_a_time_to_retry_and_an_offer_that_it_would_adm
         (QUICK, 0.05, Cause.DIM),
         (QUICK._replace(sync=Delay(90 * MS, 90 * MS)), 1, Cause.DISK),
         (QUICK._replace(taking=Delay(90 * MS, 90 * MS)), 1, Cause.DELAY),
+        (QUICK._replace(taking=Delay(90 * MS, 90 * MS), queueing_ns=2 * MS), 1, Cause.DELAY),
         (QUICK._replace(herald=Delay(90 * MS, 90 * MS), queueing_ns=90 * MS), 1, Cause.CPU),
     ],
 )

@@ -200,7 +200,9 @@ def _slowest_step(delays: Delays) -> Cause:
 
 
 def _cpu_or_delay(delays: Delays) -> Cause:
-    return Cause.CPU if delays.is_cpu_short or delays.queueing_ns > MS else Cause.DELAY
+    """A short wait at the node is not to blame beside an application that takes far longer."""
+    is_queueing = delays.queueing_ns > max(MS, delays.taking.slow_ns // 8)
+    return Cause.CPU if delays.is_cpu_short or is_queueing else Cause.DELAY
 
 
 def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
