@@ -6,6 +6,6 @@
 
 **Cause.** The manual's sensor waited for `group_outcome` between two calls of `receive_group`. Each sensor then waited for a round that needed the other's next call.
 
-**Fix.** The manual's sensor and the benchmark's now wait in a task of their own. The library is unchanged, so a sensor with the old loop still blocks. Handing sets over in one order at every sensor was not built: a sensor would have to hold a chosen set back for any open leg of another group.
+**Fix.** At first only the manual's sensor was changed. Sensors that several groups need now [take turns](../results-wait-for-their-round.md).
 
-**Test.** The script's control is the manual's new way of waiting, and it holds. tests/test_docs.py runs the manual's example with one hub.
+**Test.** `test_sensors_that_await_each_outcome_serve_two_groups_at_once` and `test_a_receiver_that_two_groups_need_gets_no_set_before_its_turn`.
