@@ -36,3 +36,5 @@ machine. That is too few cores for these scenarios, so the figures are low and n
 | `overload`, share of capacity | 0.908 (0.849 to 0.930) | 0.804 (0.775 to 0.898), beside tests on the same cores |
 | `crowded`, modest orders | 0.969 (0.958 to 0.979) | 0.959 (0.940 to 0.966) |
 | `fleeting`, stored orders | 0.446 (0.274 to 0.454), with overstated chances in two runs | 0.515 (0.473 to 0.535) |
+
+On the virtual cluster, 10 s of each of these three scenarios gave identical results before and after.

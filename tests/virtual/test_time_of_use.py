@@ -107,3 +107,14 @@ def test_each_pair_of_a_timed_request_counts_from_its_own_herald():
     app.post(lambda: app.player.ask(wire.Operate, answers.append, actions=actions, after_ms=900))
     cluster.run(1)
     assert len(answers[0].results) == 2 and None not in answers[0].results
+
+
+def test_a_time_of_use_does_not_lengthen_a_hold():
+    cluster = Cluster([link(qubits=8, success_prob=1e-3, decay_ms=20_000)], ["app", "other"])
+    for node in "ab":
+        cluster.app(node).habits = Habits(hoard=1)
+    held = Terms("keep", 4, 0.8, 300, together=True, hold_ms=500, use_within_ms=500)
+    assert run_to_end(cluster, cluster.app("a").order("b", held)) == ["fulfilled"]
+    behind = cluster.app("b", "other").order("a", Terms("keep", 6, 0.8, 650, together=True))
+    assert run_to_end(cluster, behind) == ["fulfilled"]
+    audited(cluster)

@@ -91,7 +91,8 @@ class Steps:
                     order.deviate()
                     end.hardware.station.probe()
                     end.alarms[self._give_up_on_herald, order] = now + HANDOVER_LIMIT_NS
-            if not order.is_ordinary and order.has_missed_pairs:
+            has_missed_pairs = not order.is_ordinary and order.has_missed_pairs
+            if has_missed_pairs or record.ticket.terms.use_within_ms:  # which counts from this
                 end.qubits.heard_there(order, acked.cursor.lost if acked.for_good else (), now)
             self.acknowledged(order, now)
 
