@@ -80,3 +80,17 @@ def test_pairs_get_a_true_time_limit_although_a_hello_has_named_the_wrong_clock(
         cluster.run(1)
         left_ns.append(client.of_type("stored_pairs")[0]["deliver_by"] - client.now)
     assert left_ns[0] == pytest.approx(left_ns[1], abs=TIMING.stream[1])
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_no_time_limit_rests_on_a_claim_that_no_pong_has_tested(workers, monkeypatch):
+    monkeypatch.setattr(ShiftedClient, "answer_pings", lambda _: None)
+    left_ns = []
+    for clock in TIMING.shared_clock, "":
+        cluster = Cluster([link()], seed=1, timing=Timing(names_clocks=True, workers=workers))
+        cluster.run(2)
+        client = ShiftedClient(cluster, clock, -300 * MS)
+        client.order(terms("keep", 1))
+        cluster.run(1)
+        left_ns.append(client.of_type("stored_pairs")[0]["deliver_by"] - client.now)
+    assert left_ns[0] == pytest.approx(left_ns[1], abs=MS)

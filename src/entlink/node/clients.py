@@ -115,8 +115,7 @@ class Clients(metaclass=Slotted):
         connection.clock.trust(steady=hello.steady is True)
         if hello.steady is True and hello.clock == self.config.clock != "":
             connection.clock.share(hello.now, connection.heard_at)
-        if not connection.clock.is_shared:
-            connection.clock.doubt_ns = connection.heard_at - connection.made_at
+        connection.clock.doubt_ns = connection.heard_at - connection.made_at
         connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})

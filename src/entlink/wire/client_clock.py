@@ -32,6 +32,7 @@ class ClientClock(RemoteClock):
         "_pings",
         "doubt_ns",
         "is_shared",
+        "is_tested",
     )
 
     def __init__(self) -> None:
@@ -39,6 +40,8 @@ class ClientClock(RemoteClock):
         self._doubted_drift = MAX_SLEW
         self.is_shared = False
         """Whether it is this node's own clock, as its client has said and nothing has belied."""
+        self.is_tested = False
+        """Whether a `pong` has tested that claim. No bound rests on it until then."""
         self.doubt_ns = 0
         """Every reading so far may have waited this long. A prompt `pong` ends that doubt."""
         self._pings = self._oldest_ping_at = 0  # of those that are unanswered
@@ -47,7 +50,6 @@ class ClientClock(RemoteClock):
     def share(self, reading: int, now: int) -> None:
         """A `hello` with this reading has named this node's own clock."""
         self.is_shared = reading <= now + _SHARED_WITHIN_NS
-        self.blur_ns(now, now)
 
     def unshare(self) -> None:
         """A `pong` has belied the claim, so every bound that rests on it is false too."""
@@ -56,7 +58,7 @@ class ClientClock(RemoteClock):
 
     def blur_ns(self, heard_at: int, now: int) -> float:
         """How far the clock may have strayed since its last line. A shared one is read afresh."""
-        if not self.is_shared:
+        if not (self.is_shared and self.is_tested):
             return (now - heard_at) * self.drift
         self.sent_at(now - _SHARED_WITHIN_NS, now)
         return 0
@@ -77,6 +79,8 @@ class ClientClock(RemoteClock):
             if self.is_shared and reading < self._oldest_ping_at - _SHARED_WITHIN_NS:
                 self.unshare()
                 self.sent_at(reading, now)
+            self.is_tested = True
+            self.blur_ns(now, now)
             self.received_at(self._oldest_ping_at, reading)
             if now - self._oldest_ping_at < PONG_WITHIN_NS:
                 self.doubt_ns = 0
@@ -96,10 +100,11 @@ class ClientClock(RemoteClock):
 
         A client may keep a request that `can_wait` until it sends a release.
         """
-        if self.is_shared and reading <= now + _SHARED_WITHIN_NS:
+        if reading > now + _SHARED_WITHIN_NS:
+            self.is_shared = False
+        elif self.is_shared and self.is_tested:
             self.sent_at(now - _SHARED_WITHIN_NS, now)
             return False
-        self.is_shared = False
         if reading < self._latest and now - self._latest_at <= (TOGETHER_NS if can_wait else 0):
             return False  # The line has waited for a later one's company.
         self._latest, self._latest_at = reading, now

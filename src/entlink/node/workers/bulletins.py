@@ -138,6 +138,7 @@ class Bulletins:
     def ponged(
         self, connection: ClientConnection, round_trip_ns: int, is_first: bool, now: int
     ) -> None:
-        if connection.number in self._homed and (round_trip_ns or not connection.clock.is_shared):
+        is_news = is_first or round_trip_ns or not connection.clock.is_shared
+        if connection.number in self._homed and is_news:
             reading, is_shared = connection.clock.at_least(now), connection.clock.is_shared
             self.add(Ponged(connection.number, reading, now, round_trip_ns, is_first, is_shared))

@@ -145,6 +145,7 @@ class Guests:
         clock = connection.clock
         if clock.is_shared and not ponged.is_shared:
             clock.unshare()
+        clock.is_tested = True
         clock.showed(ponged.reading, ponged.at, now)
         if ponged.round_trip_ns and not connection.closed:
             clock.doubt_ns = 0
