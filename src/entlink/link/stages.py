@@ -20,9 +20,11 @@ from msgspec.structs import replace
 
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
+from entlink.model.limits import SILENT_HOLDER_NS
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.client_messages import State
+from entlink.wire.clock import RemoteClock
 from entlink.wire.records import BOTH_SIDES, RECEIVER, REQUESTER, Record, RecordedVerdict
 
 OVERDUE_NS = 5 * SECOND
@@ -173,6 +175,18 @@ def cannot_tell(order: LinkOrder, known_since: int, now: int) -> bool:
     if knowledge(order) is FAILURE_IF_SHOWN:
         over_at = min(over_at, order.quiet_since or NEVER)
     return now >= over_at + OVERDUE_NS
+
+
+def may_yet_be_confirmed(record: Record, clock: RemoteClock, now: int) -> bool:
+    """Whether a look-up says `catching_up` for `unconfirmed`, as the holder may only be cut off.
+
+    No pair or void waits for a look-up, so that can wait for longer than the receiver does.
+    """
+    verdict = record.verdict
+    if not (verdict and record.holder.lifeline and clock.known and record.clock == clock.name):
+        return False
+    may_live = verdict.holder_may_live or verdict.state != "unconfirmed"  # It has just returned.
+    return may_live and clock.at_least(now) < record.deadline + SILENT_HOLDER_NS
 
 
 def is_complete(order: LinkOrder) -> bool:

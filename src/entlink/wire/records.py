@@ -106,6 +106,8 @@ class RecordedVerdict(Struct, frozen=True, array_like=True):
     """The order was never acknowledged, and nobody knows whether its client heard the refusal."""
     may_be_refused: bool = False
     """Neither the node's process nor the holder has said that the order was acknowledged."""
+    holder_may_live: bool = False
+    """The node that said `unconfirmed` could not test the holder's lifeline."""
 
 
 class Seat(Struct, frozen=True, array_like=True, omit_defaults=True, order=True):

@@ -386,9 +386,9 @@ def _join_verdicts(
     return max(one, other, key=_rank)
 
 
-def _rank(verdict: RecordedVerdict) -> tuple[int, bool, str, bool]:
+def _rank(verdict: RecordedVerdict) -> tuple[int, bool, str, bool, bool]:
     state, reason = _VERDICT_RANK[verdict.state], verdict.reason or ""
-    return state, not verdict.refused, reason, verdict.may_be_refused
+    return state, not verdict.refused, reason, verdict.may_be_refused, verdict.holder_may_live
 
 
 def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:

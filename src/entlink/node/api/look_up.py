@@ -144,4 +144,7 @@ def _found(
     awaits_verdict = record.failure and not (record.verdict or record.both_ends_restarted)
     if awaits_verdict and link.readers.has_told_the_end(order, connection):  # It is the holder.
         found.state, found.reason = "failed", record.failure
+    clock = link.end.hardware.clock
+    if found.state == "unconfirmed" and stages.may_yet_be_confirmed(record, clock, now):
+        found.state, found.reason = "catching_up", None
     return qualified(link, order, found, now)

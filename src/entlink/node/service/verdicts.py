@@ -198,6 +198,8 @@ class Verdicts:
             if verdict.state != "unconfirmed":
                 self._tally.decided(order.record, verdict, None, now)
                 self._undecided.discard(order)
+            elif order.record.holder.lifeline and not has_heir:
+                verdict = replace(verdict, holder_may_live=self._holder_lives(order) is None)
             self._end.replica.decide(order, verdict)
             self._end.changed(order, now)
 
