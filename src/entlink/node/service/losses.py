@@ -23,8 +23,6 @@ def void(link: str, order: LinkOrder) -> Runs:
 
 
 def in_doubt(order: LinkOrder, voids: Runs) -> Runs:
-    if not order.stored:
-        return voids
     return voids and overlapping(voids, order.record.notes.in_doubt[1 - order.side])
 
 
