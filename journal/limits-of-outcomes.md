@@ -38,12 +38,21 @@ an old disk. The two orders stay apart, each with its own outcome, and a true re
 | [A running station forgets a failure after 4,096 others](bugs/witnesses-forget-failures.md), and a receiver after 1,024 | The station forgets none before its deadline, and a receiver keeps 2 million. | Past 4,096, the reason becomes `history_lost`. |
 | [A recalibration makes a station forget its counts](bugs/recalibration-puts-pairs-in-doubt.md) | The limit is gone. | There is none. |
 | [A later client hears `unconfirmed`, with `forgotten`](bugs/forgotten-order-is-called-unconfirmed.md) | It hears `unknown`. | `Outcome` has a fourth state. |
+| [A false claim to the node's clock is believed until the first `pong`](bugs/false-clock-believed-before-first-pong.md) | It is believed only afterwards. | An order behind a late `hello` waits for that `pong`. |
+| [Look-ups give up on a far holder after 3 s](bugs/look-ups-give-up-on-a-far-holder.md) | They wait until 60 s past the deadline, if it has a lifeline. | They wait as long for a dead one. |
 
-Two trades were not made.
+Four trades were not made.
 
 - **A longer wait for a holder whose connection broke.** We tried the wait of a silent holder, 60 s from the deadline, in place of 3 s. Look-ups then said `catching_up`
   through a cut of 55 s, and the verdict afterwards. But a dead holder's receiver gets its voids and its outcome only after that wait, and fault tests in
-  test_last_words.py, test_one_reader.py and test_regressions.py failed. It was undone. A longer wait for look-ups alone is untried.
+  test_last_words.py, test_one_reader.py and test_regressions.py failed. It was undone.
+- **Every measured void in doubt.** No node can tell whether its disk will later be put back, so only marking them all is true in both runs. The commit "Try marking every measured void in doubt" does so, and
+  `test_a_successor_gets_no_pair_that_was_surely_void` then passes. But promise 1 leaves a void unmarked when the other end is known to lack the pair, and the independent check 1.18 allows doubt only for a cause.
+  A holder that was merely paused then caused doubt, and test_needless_doubt.py failed. No application would gain, as it discards both kinds of void, and the successor gets the pairs either way.
+  The other true answer is to report all unacknowledged pairs lost after both nodes restart, which loses results in every plain power cut.
+- **Earlier voids after a node and its holder reboot together.** We feared that these came only after the retention time because a reboot no longer proves a holder dead. They did before too. With a retention time of 300 s, a sealed order's
+  void came after 307 s with that proof, and after 365 s without. A failed order's came after 309 s either way. A restarted node cannot tell a holder that missed the pairs from one that used them and
+  closed, and whose successor hands in its acknowledgements. An early void would have the receiver discard good pairs. Promise 1 sets no time for a void.
 - **`no_such_link` from a restarted node whose removed link's neighbour is down.** The node's disk may be old, and lack an order of that ID which was fulfilled on this link.
   A final refusal would contradict that order, and `link_down` is true in both runs. This is the rule for any link that has yet to catch up: it admits nothing, and the others serve.
 
@@ -52,7 +61,6 @@ Two trades were not made.
 | Bug | Why |
 |---|---|
 | A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. If it watched instead, a program that was replaced would run on for as long as the order, which can be days. It was not built. |
-| A client's false claim about its clock is believed until its first `pong` | The contract lets a lie harm the liar's own orders. Believing the claim later was not tried. |
 | A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
 
 ## These turned out not to be bugs

@@ -14,6 +14,8 @@
 
 **Not explained.** A repeated ID once took over a measured order from a holder of 0.3.0 that the test had only paused. The disks show that the holder had not let go. The node then
 allows a take-over only if the new client says that the holder's lifeline is dead, so the holder's process had probably died. It did not happen again in 192 tries.
+We later tried 60 more, with 0.3.0's library on both sides and the nodes of 0.5.0, and checked that the holder still ran. Each repeat raised `HeldElsewhere`. In three controls a SIGHUP ended the paused holder,
+and each repeat took the order. The kernel sends that signal to a paused process whose group is orphaned, so it is a possible cause, but nothing shows that it was this one.
 
 **Kept networks no longer depend on the date.** Their open orders have deadlines of a week, and a link's clock follows the wall clock after a reboot. So the tests now set those clocks, to
 a second after the release stopped, or to a reboot a year later.

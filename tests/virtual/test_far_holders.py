@@ -1,7 +1,5 @@
 """Look-ups wait for a holder on another machine for a minute past its deadline."""
 
-import pytest
-
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Terms
