@@ -8,6 +8,6 @@
 
 **Fix.** Every count of drains comes with the number of removals before it, from the operator as from the peer. An end keeps that number on its disk if its own file is behind. Refusing the drain until the reload was ruled out, as 0.4.0 allowed it.
 
-**Cost.** A node that still runs 0.4.0 cannot read the new field, so it must reload such a removal before today's command can drain that link.
+A node that still runs 0.4.0 cannot read the new field, so it is not sent that.
 
 **Test.** `test_a_removal_that_came_before_a_drain_does_not_undo_it` in tests/virtual/test_drained_links.py.
