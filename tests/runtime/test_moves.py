@@ -297,8 +297,9 @@ def test_a_drain_keeps_a_moves_pause_and_a_move_that_gives_up_ends_it(make_hosts
         next(bob.create_measure("a", "alice", **SMALL))
         bob.close(detach=True)
     with client(first, "b", "operator") as operator:
-        operator.drain(pause=True)
+        operator.drain(pause=True, until="closed")
         assert command(first, "drain", "b") == 0 and operator.inspect().links[0].is_paused
+        operator.drain(False, until="closed")
         assert command(first, "move", "b", "--to", NEW, "--timeout", 0) == 2
         assert "outcomes that no application has saved" in capsys.readouterr().err
         assert operator.inspect().draining and not operator.inspect().links[0].is_paused

@@ -3,8 +3,10 @@
 import subprocess
 import sys
 
-from tests.support.commands import command
-from tests.support.sites import C
+from entlink.runtime.config.board import Board
+from entlink.runtime.config.etcd import EtcdDown
+from tests.support.commands import await_link, command
+from tests.support.sites import SPARE, C
 
 KILLED_AT_ETCD = """
 import os, sys
@@ -31,3 +33,18 @@ def test_the_repeat_of_a_killed_removal_brings_it_to_etcd(site, capsys):
     said = site.said(capsys, "app", "remove", "alice", status=2)
     assert "alice" not in site.latest.nodes["c"].applications
     assert "An earlier edit" in said
+
+
+def test_a_node_stays_drained_while_etcd_may_still_write_its_move(site, capsys, monkeypatch):
+    def time_out(*request):
+        late.extend(request)
+        raise EtcdDown("etcd does not answer")
+
+    late = []
+    with monkeypatch.context() as patch:
+        patch.setattr(Board, "append", time_out)
+        assert command(site.first, "move", "c") == 2
+    assert all(link.is_paused for link in site.report("c").links)
+    assert "c stays drained" in capsys.readouterr().out
+    assert Board.append(*late) and site.latest.nodes["c"].host == SPARE
+    await_link(site.first, "b", "c")

@@ -108,7 +108,7 @@ def test_two_nodes_that_share_orders_return_in_turn(network, is_removed):
 def test_a_return_is_put_off_for_outcomes_that_stay_unsaved(network, monkeypatch, caplog):
     cluster, sender = Cluster([link()]), returns.Returns(None, "")
     order = leave_unsaved(cluster, "b", "a")
-    sender._leaving["b"] = 0, False
+    sender._leaving["b"] = 0
     monkeypatch.setattr(returns, "DRAIN_FOR_S", 0)
     cluster.operator("b").ask(wire.Drain, pause=True)
     report = with_waiting_link(cluster, "b")

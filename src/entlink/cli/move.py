@@ -14,11 +14,12 @@ import socket
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import permutations
 
 from msgspec.structs import replace
 
+from entlink import Client, EntlinkError
 from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
@@ -32,10 +33,11 @@ from entlink.runtime import leaving
 from entlink.runtime.config import changes, generations, incarnations, placement
 from entlink.runtime.config.addresses import Endpoint, machine
 from entlink.runtime.config.board import Board
+from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import listed
+from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.linux import raise_open_file_limit
 from entlink.wire.client_messages import LinkReport, Report
 
@@ -88,16 +90,21 @@ def run(args: argparse.Namespace) -> int:
     if not (args.now or args.force):
         _check_are_lost(layout, network, {node: readings[node] for node in silent})
     with tidying_on_signals(), ExitStack() as stack:
-        for node in [] if args.now else running:
-            stack.enter_context(steering.draining(layout, args, node, is_move=True))
-        if running and not args.now:  # The drains can take minutes.
+        clients = {
+            node: stack.enter_context(steering.draining(layout, args, node, is_move=True))
+            for node in ([] if args.now else running)
+        }
+        if clients:  # The drains can take minutes.
+            if network.takeover and (trouble := Board(layout, network).why_unchangeable()):
+                raise CommandError(f"nothing was moved, as {trouble}")
             readings = _ask_around(layout, network, hosts)
             waiting, left = _check(network, moving, readings, is_forced=args.force)
             left += _check_are_drained({n: readings[n] for n in running}, is_forced=args.force)
         edits = {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
         generations.keep_removals(layout, edits)
         asked = {node: network.incarnation(node).number for node in readings}
-        changes.move_parts(layout, hosts, running, asked)
+        with _drained_until_moved(layout, network, clients):
+            changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
     for problem in left:
@@ -116,6 +123,36 @@ def run(args: argparse.Namespace) -> int:
         )
     reload_here(layout)
     return 0
+
+
+@contextmanager
+def _drained_until_moved(
+    layout: Layout, network: Network, clients: Mapping[str, Client]
+) -> Iterator[None]:
+    """The drains outlast this command, unless the move has surely failed."""
+    held, may_be_in_etcd = [], False
+    try:
+        for node, client in clients.items():
+            _check_are_drained({node: (report := client.inspect())}, is_forced=True)
+            if report.is_moving is False:
+                held.append(node)
+                client.drain(until="moved")
+        may_be_in_etcd = network.takeover is not None
+        yield
+    except BaseException as error:
+        is_refused = isinstance(error, NetworkError) and not isinstance(error, EtcdDown)
+        now = load_network(layout)
+        held = [node for node in held if now.incarnation(node) == network.incarnation(node)]
+        for node in [*held] if is_refused or not may_be_in_etcd else []:
+            with suppress(EntlinkError):
+                clients[node].drain(False, until="moved")
+                held.remove(node)
+        for node in held:
+            print(
+                f"{node} stays drained. If `entlink status` shows later that it has not moved, "
+                f"repeat the move, or run `entlink drain {node} --undo`."
+            )
+        raise
 
 
 def _check(

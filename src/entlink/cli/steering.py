@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -124,26 +125,34 @@ def drain(
     *,
     is_move: bool = False,
     is_forced: bool = False,
+    until: Literal["closed"] | None = None,
 ) -> int:
     """Returns the qubits that running standing orders still hold.
 
     Their sets go on coming, so it waits a period for a moment with none, and no longer.
     """
     give_up_s = time.monotonic() + timeout_s
-    gap_by_s, standing = None, 0
+    gap_by_s, standing, pauses = None, 0, False
 
-    def ask(found: Report) -> None:
-        """A plain drain keeps the pause of a move that is waiting elsewhere."""
-        client.drain(pause=is_move or leaving.is_drained(found, is_move=True))
-        if is_move and any(link.open_orders for link in client.inspect().links):
+    def ask() -> None:
+        client.drain(pause=pauses, until=until)
+        if pauses and any(link.open_orders for link in client.inspect().links):
             time.sleep(leaving.PAUSE_TAKES_S)
 
-    ask(client.inspect())  # even if it is drained, so that it asks its neighbours anew
+    def drained_report() -> Report:
+        while not leaving.is_drained(found := client.inspect(), is_move=pauses):  # after a restart
+            ask()
+        return found
+
+    ask()  # even if it is drained, so that it asks its neighbours anew
 
     def obstacles() -> list[str]:
-        nonlocal gap_by_s, standing
-        while not leaving.is_drained(found := client.inspect(), is_move=is_move):  # after a restart
-            ask(found)
+        nonlocal gap_by_s, standing, pauses
+        found = drained_report()
+        if is_move and not pauses and not leaving.obstacles(found, is_move=False):
+            pauses = True  # Only now, so that long orders do not stand still behind the rest.
+            ask()
+            found = drained_report()
         in_use = leaving.obstacles(found, is_move=is_move)
         if leaving.obstacles(leaving.without_ended_outcomes(found), is_move=is_move):
             return in_use
@@ -155,7 +164,7 @@ def drain(
             gap_by_s = min(time.monotonic() + period_s, give_up_s)
         return ["standing orders"] if standing and time.monotonic() < (gap_by_s or 0) else []
 
-    wait_for(obstacles, timeout_s + 2 * POLL_S, complaint)
+    wait_for(obstacles, timeout_s + (leaving.PAUSE_TAKES_S if is_move else 2 * POLL_S), complaint)
     return standing
 
 
@@ -172,21 +181,23 @@ def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
 @contextmanager
 def draining(
     layout: Layout, args: argparse.Namespace, node: str, *, is_move: bool = False
-) -> Iterator[None]:
-    """Drain a running node on any machine. If what follows fails, it admits orders as before."""
+) -> Iterator[Client]:
+    """Drain a running node on any machine, for as long as this command is connected to it."""
     is_here = locks.is_running(layout, node)
     with operator(args, node) as client:
         before = client.inspect()
+        until: Literal["closed"] | None = None if before.is_moving is None else "closed"
         try:
             complaint, is_forced = f"{node} runs on, as it still has", is_move and args.force
-            drain(client, args.timeout, complaint, is_move=is_move, is_forced=is_forced)
-            yield
+            drain(
+                client, args.timeout, complaint, is_move=is_move, is_forced=is_forced, until=until
+            )
+            yield client
         except BaseException:
-            is_kept = exists(layout.hold(node, "drained"))  # by another command, meanwhile
-            has_ended = is_here and not locks.is_running(layout, node)
-            if not has_ended and (is_move or not (before.draining or is_kept)):
-                with suppress(EntlinkError):
-                    client.drain(before.draining or is_kept)
+            if not is_here or locks.is_running(layout, node):
+                is_wanted = before.draining or exists(layout.hold(node, "drained"))
+                with suppress(EntlinkError):  # A node that has yet to be upgraded has one drain.
+                    client.drain(is_wanted and not until, until=until)
             raise
 
 

@@ -131,6 +131,8 @@ class NodeConfig(Struct, frozen=True):
     start: Start = Start()
     clock: str = ""
     """The name of the node's clock, if a client can tell that it reads the same one."""
+    starts_moving: bool = False
+    """It was drained for a move, which its files do not show yet."""
 
 
 class StationConfig(Struct, frozen=True):

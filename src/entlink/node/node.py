@@ -67,7 +67,8 @@ class Node(metaclass=Slotted):
         processor.configure(config.processor, now)
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
         self._line = self._host.line
-        self._host.draining = config.starts_drained
+        self._host.draining = config.starts_drained or config.starts_moving
+        self._host.pauses = config.starts_moving
         self._links = NodeLinks(self._host, clients, self._deliver, self._greeted)
         self.channels = self._links.channels
         self.datagram_received = self.channels.receive
@@ -186,9 +187,11 @@ class Node(metaclass=Slotted):
         """A host on a real machine can tell a client that is cut off from one that is gone."""
         self._host.is_alive = is_alive
 
-    def use_kept_drains(self, end_kept_drain: Callable[[], str | None]) -> None:
-        """Only the node's own host can end a drain that was saved for the next start."""
-        self._host.end_kept_drain = end_kept_drain
+    def use_kept_drains(
+        self, end_kept_drain: Callable[[], str | None], note_move: Callable[[bool], None]
+    ) -> None:
+        """Only the node's own host can save a drain for the next start, or end that."""
+        self._host.end_kept_drain, self._host.note_move = end_kept_drain, note_move
 
     def use_loan_notes(
         self, note_loan: Callable[[str, bool], None], has_loan: Callable[[str], bool]

@@ -39,6 +39,7 @@ def unsaved_outcomes(report: Report) -> list[str]:
     """Outcomes are secret, so no other node ever has a copy."""
     return [
         f"{link.unsaved_outcomes} outcomes that no application has saved on the link to {link.peer}"
+        + (f" (see {', '.join(link.unsaved_orders)})" if link.unsaved_orders else "")
         for link in (*report.links, *report.removed_links)
         if link.unsaved_outcomes
     ]

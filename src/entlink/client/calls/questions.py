@@ -1,7 +1,7 @@
 """The calls that ask the node something."""
 
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.waiting import answer_to, ask, patiently
@@ -94,15 +94,17 @@ def drain(
     peer: str | None = None,
     drains: int | None = None,
     removals: int = 0,
+    until: Literal["closed", "moved"] | None = None,
 ) -> Steps[None]:
     """For operators: make the node refuse new orders, or stop refusing them.
 
     With `pause`, its measured orders get no pairs either. With `peer`, only that link is drained,
     at both its ends and across restarts. `drains` and `removals` number such a request, as
-    `entlink drain` does.
+    `entlink drain` does. With `until`, it begins or ends a separate drain of the node, which lasts
+    no longer than this connection, or than the node's stay on its host.
     """
-    link: dict[str, Any] = {"peer": peer, "drains": drains, "removals": removals}
-    yield from ask(client, wire.Drain, wire.Ok, draining=draining, pause=pause, **link)
+    scope: dict[str, Any] = {"peer": peer, "drains": drains, "removals": removals, "until": until}
+    yield from ask(client, wire.Drain, wire.Ok, draining=draining, pause=pause, **scope)
 
 
 def _identify(client: BaseClient, order: str | BaseOrder[Any]) -> tuple[str, str | None, int]:

@@ -36,7 +36,9 @@ MAX_WAITING_DRAINS = 1024
 
 class Console:
     def __init__(self, links: NodeLinks, clients: Clients, host: Host, started_at: int) -> None:
-        self.drain_wishes = DrainWishes()
+        self.drain_wishes = DrainWishes(
+            starts_drained=clients.config.starts_drained, starts_moving=clients.config.starts_moving
+        )
         self.waiting: dict[ClientConnection, list[tuple[Drain, int]]] = {}
         """The drains that await a `pong`, and those behind them, with when each arrived."""
         self._links = links
@@ -62,6 +64,11 @@ class Console:
         else:
             connection.send(self._report(request, now))
 
+    def hung_up(self, connection: ClientConnection, now: int) -> None:
+        self.waiting.pop(connection, None)
+        if self.drain_wishes.unbind(connection):
+            self.follow_drain(now)
+
     def ponged(self, connection: ClientConnection, now: int) -> None:
         for request, arrived in self.waiting.pop(connection, ()):
             self._consider(connection, request, arrived, now)
@@ -73,12 +80,15 @@ class Console:
         wishes = self.drain_wishes
         if connection in self.waiting or (
             (request.drains is None if request.peer else wishes.is_judge_of(connection))
+            and request.until is None
             and wishes.may_be_late(connection, request)
             and connection.pongs < connection.roll_call(arrived, now)
         ):
             self.waiting.setdefault(connection, []).append((request, arrived))
             if len(self.waiting[connection]) > MAX_WAITING_DRAINS:
                 connection.reject(Error("busy", "too many drains are waiting for a `pong`"))
+        elif request.peer and request.until:
+            connection.send(Error("invalid", "a link's drain takes no `until`", request.ref))
         elif request.peer:
             self._drain_link(connection, request, request.peer, arrived, now)
         else:
@@ -118,12 +128,18 @@ class Console:
     ) -> Ok | Error:
         wishes = self.drain_wishes
         is_judge = wishes.is_judge_of(connection)
-        if is_judge and wishes.is_latest(connection, request, arrived):
+        if is_judge and request.until == "closed":
+            wishes.bind(connection, request)
+        elif is_judge and request.until == "moved":
+            self._set_moving(request.draining, now)
+        elif is_judge and wishes.is_latest(connection, request, arrived):
             if not request.draining and (why := self._host.end_kept_drain()):
                 why = f"the drain is kept across restarts, and {why}"
                 return Error("invalid", why, request.ref)
             wishes.add(connection, request, arrived)
-        elif is_judge and wishes.state != state_of(request):
+            if wishes.is_moving and not request.draining:
+                self._set_moving(False, now)
+        elif is_judge and wishes.plain_state != state_of(request):
             return Error("busy", _OVERTAKEN, request.ref)
         self.follow_drain(now)
         for link in self._links:
@@ -131,10 +147,14 @@ class Console:
             self._links.stirred[link] = None
         return Ok(request.ref)
 
+    def _set_moving(self, is_moving: bool, now: int) -> None:
+        self._host.note_move(is_moving)
+        self.drain_wishes.set_moving(is_moving, now)
+
     def follow_drain(self, now: int) -> None:
         """Carry out the latest wish, which another worker may have heard."""
         host, state = self._host, self.drain_wishes.state
-        if state is None or state == (host.draining, host.pauses):
+        if state == (host.draining, host.pauses):
             return
         if host.draining != state[0]:
             _logger.info("an operator has %s", "drained it" if state[0] else "ended its drain")
@@ -180,6 +200,7 @@ class Console:
             self._clients.waits.sum_ms,
             [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
             edits=self._edits() if request.fresh else None,
+            is_moving=self.drain_wishes.is_moving,
         )
 
     def _edits(self) -> Edits:

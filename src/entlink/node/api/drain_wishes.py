@@ -15,10 +15,18 @@ def state_of(request: Drain) -> State:
 
 
 class DrainWishes:
-    """A cell has a wish's time and state in one number. That of the latest wish is the greatest."""
+    """The node is drained by the latest plain wish, by any connection that asks, or for a move.
 
-    def __init__(self) -> None:
+    Each worker has a cell for each of those. The first and the last have a wish's time and state in
+    one number, so that of the latest wish is the greatest.
+    """
+
+    def __init__(self, *, starts_drained: bool, starts_moving: bool) -> None:
+        self._at_start = int(starts_drained), int(starts_moving)
         self._cells: list[int] | memoryview = [0]
+        self._connection_cells: list[int] | memoryview = [0]
+        self._move_cells: list[int] | memoryview = [0]
+        self._by_connection: dict[ClientConnection, int] = {}
         self._own = 0
         self._homed: Container[int] | None = None
         self._by_peer: dict[str, int] = {}  # when each link's latest was made
@@ -26,13 +34,37 @@ class DrainWishes:
         """By `peer`, the connection and the time of the last wish that this worker added."""
 
     def share(self, cells: memoryview, worker: int, homed: Container[int]) -> None:
-        """Each worker has a cell, for the wishes of the connections whose home it is."""
-        self._cells, self._own, self._homed = cells, worker, homed
+        """A worker's cells are for the wishes of the connections whose home it is."""
+        self._cells, self._connection_cells, self._move_cells = (cells[i::3] for i in range(3))
+        self._own, self._homed = worker, homed
 
     @property
-    def state(self) -> State | None:
-        """That of the latest wish for the whole node, if there has been one."""
-        return _STATES[latest % len(_STATES)] if (latest := max(self._cells)) else None
+    def plain_state(self) -> State:
+        """That of the latest wish for the whole node that has no `until`."""
+        return _STATES[max(*self._cells, self._at_start[0]) % len(_STATES)]
+
+    @property
+    def is_moving(self) -> bool:
+        return bool(max(*self._move_cells, self._at_start[1]) % 2)
+
+    @property
+    def state(self) -> State:
+        moving = self.is_moving
+        return max(self.plain_state, _STATES[max(self._connection_cells)], (moving, moving))
+
+    def set_moving(self, is_moving: bool, now: int) -> None:
+        self._move_cells[self._own] = max(now, max(self._move_cells) // 2 + 1) * 2 + is_moving
+
+    def bind(self, connection: ClientConnection, request: Drain) -> None:
+        self._by_connection[connection] = _STATES.index(state_of(request))
+        self._connection_cells[self._own] = max(self._by_connection.values())
+
+    def unbind(self, connection: ClientConnection) -> bool:
+        """Returns whether the connection had a drain."""
+        if not self._by_connection.pop(connection, 0):
+            return False
+        self._connection_cells[self._own] = max(self._by_connection.values(), default=0)
+        return True
 
     def is_judge_of(self, connection: ClientConnection) -> bool:
         return self._homed is None or connection.number in self._homed

@@ -129,6 +129,9 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         ended_outcomes=sum(
             _unsaved_outcomes(link, order) for order in end.book.open.values() if order.record.ended
         ),
+        unsaved_orders=[n for n, each in end.book.open.items() if _unsaved_outcomes(link, each)][
+            :3
+        ],
         is_too_slow=_is_too_slow(link, now),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,

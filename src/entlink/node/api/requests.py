@@ -83,7 +83,7 @@ class Requests:
     def hang_up(self, connection: ClientConnection, now: int) -> None:
         """The orders of a closed connection wait for their clients to come back."""
         self._syncs.forget(connection)
-        self._console.waiting.pop(connection, None)
+        self._console.hung_up(connection, now)
         self._save_last_words(connection, now)
         read = self._orders_read_by(connection)
         awaited = (end.book.open.get(name) for end, name in self._parking.forget(connection))

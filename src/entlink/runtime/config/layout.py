@@ -124,6 +124,10 @@ class Layout:
         """While this file exists, the node stays so across restarts."""
         return self.directory / "holds" / f"{node}.{state}"
 
+    def move_hold(self, node: str) -> Path:
+        """It names the incarnation that was drained for a move, and starts drained again."""
+        return self.directory / "holds" / f"{node}.moving"
+
     def holds(self) -> list[Path]:
         return matching(self.directory, "holds/[!.]*")
 

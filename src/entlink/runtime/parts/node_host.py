@@ -25,7 +25,7 @@ from entlink.runtime.linux import now_ns
 from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.name_book import NameBook
-from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
+from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings, stay_of
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.runtime.workers.count import wanted_workers
 from entlink.storage.interface import DiskError
@@ -65,7 +65,7 @@ class NodeHost:
             self._node.note_restored(self._remove_mark)
         self._node.links.inherit(settings.baton.last)
         self._node.use_lifelines(lifeline.is_alive)
-        self._node.use_kept_drains(self._end_kept_drain)
+        self._node.use_kept_drains(self._end_kept_drain, self._note_move)
         self._loans: dict[str, bool] = {}
         self._node.use_loan_notes(self._note_loan, self._has_loan)
         self._node.use_stopwatch(time.thread_time_ns)
@@ -171,6 +171,19 @@ class NodeHost:
         except OSError as error:
             return f"the node cannot remove {error.filename}: {error.strerror}"
         return None
+
+    def _note_move(self, is_moving: bool) -> None:
+        """A node must be able to leave a disk that is full, or whose syncs hang.
+
+        With take-over, a node does not start with files from before its move.
+        """
+        hold = self._layout.move_hold(self._settings.name)
+        with suppress(OSError):
+            if is_moving and not self._settings.network.takeover:
+                hold.parent.mkdir(exist_ok=True)
+                hold.write_bytes(stay_of(self._settings.network, self._settings.name))
+            else:
+                hold.unlink()
 
     def _note_loan(self, link: str, is_open: bool) -> None:
         note = self._layout.loan(self._settings.name, link)

@@ -35,6 +35,7 @@ class NodeSettings(NamedTuple):
     """Where it listens, which changes only with a restart."""
     tls: ssl.SSLContext | None
     starts_drained: bool
+    starts_moving: bool
     cpus: int = 1
     workers: int = 1
     baton: Baton = Baton()
@@ -58,6 +59,7 @@ class NodeSettings(NamedTuple):
             ),
             max_clients=max_clients(),
             starts_drained=self.starts_drained,
+            starts_moving=self.starts_moving,
             clock=clock_name(),
         )
 
@@ -93,5 +95,12 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
+    moving = False
+    with suppress(OSError):
+        moving = layout.move_hold(name).read_bytes() == stay_of(network, name)
     at_start = (old.cpus, old.workers, old.baton, old.start) if old else ()
-    return NodeSettings(name, network, keyring, numbers, address, tls, drained, *at_start)
+    return NodeSettings(name, network, keyring, numbers, address, tls, drained, moving, *at_start)
+
+
+def stay_of(network: Network, node: str) -> bytes:
+    return f"incarnation {network.incarnation(node).number}".encode()

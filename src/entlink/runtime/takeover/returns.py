@@ -54,8 +54,8 @@ class Returns:
         self._ready: tuple[Revision, dict[str, list[str]]] = Revision(), {}
         self._staying: dict[str, int] = {}
         """The incarnation of each node that has no reason to return, or no right."""
-        self._leaving: dict[str, tuple[float, bool]] = {}
-        """Since when each node is being drained, and whether an operator had drained it before."""
+        self._leaving: dict[str, float] = {}
+        """Since when each node is being drained."""
         self._put_off: dict[str, float] = {}
         """When each node last had to stay for what only its disk has."""
 
@@ -80,11 +80,11 @@ class Returns:
                     self._staying[node] = network.incarnation(node).number
             elif self._may_leave(network, report):
                 waiting[node] = report
-                self._leaving.setdefault(node, (time.monotonic(), report.draining))
+                self._leaving.setdefault(node, time.monotonic())
         self._call_off(network, self._leaving.keys() - waiting.keys())
         idle = {n: _of_all_links(report) for n, report in waiting.items() if self._is_idle(report)}
         self._inspect(
-            network, waiting.keys() - idle.keys(), lambda client: client.drain(pause=True)
+            network, waiting.keys() - idle.keys(), lambda client: client.drain(until="moved")
         )
         self._ready = network.revision, rules.returning(network, idle)
 
@@ -94,7 +94,7 @@ class Returns:
         if not rules.waiting_links(network, node, report.links):
             return False
         is_put_off = now_s < self._put_off.get(node, -RETRY_AFTER_S) + RETRY_AFTER_S
-        is_overdue = node in self._leaving and now_s > self._leaving[node][0] + DRAIN_FOR_S
+        is_overdue = node in self._leaving and now_s > self._leaving[node] + DRAIN_FOR_S
         reasons = [*leaving.unshared_records(network, node, own.removed_links, ())]
         if is_put_off or is_overdue:
             reasons += (f"it has {what}" for what in leaving.unsaved_outcomes(own))
@@ -104,7 +104,7 @@ class Returns:
         return not reasons
 
     def _is_idle(self, report: Report) -> bool:
-        for_s = time.monotonic() - self._leaving[report.node][0]
+        for_s = time.monotonic() - self._leaving[report.node]
         if not leaving.is_drained(report, is_move=True):
             return False
         if for_s > DRAIN_FOR_S:
@@ -117,8 +117,9 @@ class Returns:
                 del self._leaving[node]
 
     def _undo(self, network: Network, node: str) -> bool:
-        _, was_draining = self._leaving[node]
-        return bool(self._inspect(network, [node], lambda client: client.drain(was_draining)))
+        return bool(
+            self._inspect(network, [node], lambda client: client.drain(False, until="moved"))
+        )
 
     def _inspect(
         self, network: Network, nodes: Iterable[str], first: local_nodes.Request | None = None

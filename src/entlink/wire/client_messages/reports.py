@@ -117,6 +117,8 @@ class LinkReport(Struct):
     """Of `unsaved_outcomes`, those of orders that have ended."""
     is_too_slow: bool = False
     """The round trip to the peer and the syncs take longer than an order waits for its answer."""
+    unsaved_orders: list[str] = []
+    """The names of up to three orders that have `unsaved_outcomes`."""
     is_lending_archive: bool = False
     """The peer has yet to copy some of this end's finished orders."""
 
@@ -150,6 +152,8 @@ class Report(BaseEvent):
     workers: int = 1
     edits: Edits | None = None
     """Only a `fresh` report has them."""
+    is_moving: bool | None = None
+    """Whether it is drained until it has moved. A node that knows no `until` leaves this out."""
 
 
 class Usage(BaseEvent):

@@ -1,0 +1,74 @@
+"""A command's drain ends with the command, and a finished move's lasts until the node has gone."""
+
+import subprocess
+import sys
+
+import pytest
+
+from entlink import Client
+from entlink.runtime.parts import locks
+from tests.runtime.test_moves import NEW, OLD, OTHER, SMALL, answers, await_link, client, make_hosts
+from tests.support.cluster import CHAIN, FAST, eventually
+from tests.support.commands import command
+
+__all__ = ["make_hosts"]
+
+
+def test_a_move_that_is_killed_leaves_no_drain(make_hosts):
+    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
+    words = sys.executable, "-m", "entlink", "move", "b", "--to", NEW, "--dir", first.directory
+    with (
+        client(first, "a", "alice") as alice,
+        client(first, "b", "bob") as bob,
+        client(first, "b", "operator") as operator,
+    ):
+        alice.accept("*/bob")
+        next(
+            bob.create_keep("a", "alice", **SMALL | {"pairs": 1, "min_fidelity": 0.5}, hold_ms=50e3)
+        )
+        with subprocess.Popen(words) as move:
+            eventually(lambda: operator.inspect().draining)
+            is_paused_behind_a_hold = operator.inspect().links[0].is_paused
+            move.kill()
+        assert not is_paused_behind_a_hold
+        eventually(lambda: not operator.inspect().draining)
+
+
+def test_a_moved_node_restarts_drained_with_old_files_and_serves_when_it_is_back(make_hosts):
+    hosts = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD)
+    assert command(hosts.first, "move", "b", "--to", NEW) == 0
+    hosts.kill(OLD)
+    hosts.start(OLD, with_old_files=True)
+    eventually(lambda: answers(hosts.layout(OLD), "b"))
+    with client(hosts.layout(OLD), "b", "operator") as operator:
+        assert operator.inspect().draining and operator.inspect().links[0].is_paused
+    assert command(hosts.first, "move", "b", "--to", OLD, "--force") == 0
+    hosts.kill(OLD)
+    hosts.reload(OTHER)
+    hosts.start(OLD)
+    eventually(lambda: locks.is_running(hosts.layout(OLD), "b"))
+    await_link(hosts.first, "a", "b")
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_each_drain_ends_by_itself(make_cluster, workers):
+    def states():
+        report = watcher.inspect()
+        return report.draining, {link.is_paused for link in report.links}, report.is_moving
+
+    cluster = make_cluster(CHAIN)
+    assert command(cluster.layout, "workers", workers, "b") == 0
+    assert command(cluster.layout, "restart", "b") == 0
+    credential = cluster.credential("b", "operator")
+    with Client(credential) as watcher, Client(credential) as one, Client(credential) as other:
+        assert watcher.inspect().workers == workers
+        one.drain(pause=True, until="closed")
+        other.drain(until="closed")
+        assert states() == (True, {True}, False)
+        one.close()
+        eventually(lambda: states() == (True, {False}, False))
+        other.drain(until="moved")
+        other.close()
+        assert states() == (True, {True}, True)
+        watcher.drain(False)
+        eventually(lambda: states() == (False, {False}, False))
