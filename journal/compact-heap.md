@@ -1,5 +1,7 @@
 # A compact heap in huge pages
 
+*This heap [has been removed](soak.md#with-and-without-the-compact-heap-and-shared-pages). Commit 159bfc74 has it.*
+
 ## The problem
 
 A node's core takes about twice as long after a sleep as in a loop. Most of a cold profile is the interpreter's main function, waiting for memory.

@@ -1,5 +1,7 @@
 # Sharing a node's pages again
 
+*This [has been removed](soak.md#with-and-without-the-compact-heap-and-shared-pages). Commit 159bfc74 has it.*
+
 ## The problem
 
 The metro took 5.5 GB, and its target is 4. [An earlier look](compact-heap.md#a-second-look-at-memory) had found no single change that gets there. Several together do, for a short run.

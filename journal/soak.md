@@ -350,3 +350,26 @@ Both runs were of `tidewater --scale 0.06` with `--retention 60`, on two cores o
 
 **Memory fails the soak's test, and in the second run its rise had not begun to slow again.** The 24 nodes went from 258 to 284 MB. Pages that stop being shared would
 look like this, but so would a leak, and these runs cannot tell them apart.
+
+## With and without the compact heap and shared pages
+
+Four copies of 159bfc74 ran `tidewater --scale 0.06 --seconds 4500 --seed 9701` with `--retention 60`, side by side on four cores of a busy machine. Each had 134,212 orders and no violation.
+Every 30 s we read each process's proportional anonymous and shared memory, which other programs cannot move. These are the means of 24 nodes and 8 stations.
+
+| Variant | A node's MB, first and last | kB a minute in minutes 10-20 | 30-40 | 40-50 | 50-60 | 60-70 | A station's MB at the end | Its kB a minute in 60-70 | Cores | Hand-over p50, ms |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Both | 10.3, 12.1 | 13.1 | 4.0 | 76 | 5.0 | 2.1 | 12.0 | 3.7 | 0.228 | 0.70 |
+| The compact heap alone | 12.1, 13.6 | 8.9 | 5.9 | 79 | 6.4 | -1.3 | 12.6 | 4.4 | 0.226 | 0.69 |
+| Shared pages alone | 10.8, 12.5 | 8.1 | 4.8 | 68 | 6.0 | -0.1 | 9.2 | 2.4 | 0.238 | 0.71 |
+| Neither | 12.7, 14.0 | 10.7 | 4.3 | 50 | 3.5 | 1.7 | 9.9 | 2.1 | 0.232 | 0.70 |
+
+**We had blamed both for the rise, and were wrong: it is about the same without them.** A fifth run, without either, showed what it is. It had eight nodes at twice the load for 40 minutes, and two of them and a station ran `tracemalloc`.
+
+- **A node leaks nothing.** One had 331,751 live blocks at minute 4 and 331,569 at minute 40, and `malloc` had 9,487 and 9,485 kB in use.
+- **Its resident memory keeps its peak.** That node gained 0.9 MB between minutes 16 and 22, when other work overloaded the machine, and 32 kB in its last 16 minutes. The table's minutes 40 to 50 are the same spell.
+- **A station's tables fill slowly.** Its counts of grants and streams take 16 bytes for each order, up to 1,024 and 256 orders on each link. A link of the metro needs 40 minutes for that on average.
+
+We removed both all the same, since neither is safe. A failed remapping could leave the launcher without its heap. The compact heap trusted the word before each block, so a driver's small overrun became a wild write, and it hid its blocks from the count above.
+The cost here is 1.9 MB a node and 2% of the CPU, while a station saves 2.1 MB. Commit 159bfc74 has their code.
+
+**The soak's test still fails,** with 2.08 kB a node a minute in the last third of the run without either. A quiet machine may pass it, as it did before 0.4.0. We had none for so long.
