@@ -88,7 +88,7 @@ class Delivery(ClientOrder, eq=False, kw_only=True):
 
     def leave_late_pairs(self, now: int) -> None:
         """A client that closes cannot be asked for room, so it gives its answer beforehand."""
-        if not self._keeps and self.stream.acknowledged >= self.read_to:
+        if not (self._keeps or self.detached) and self.stream.acknowledged >= self.read_to:
             self._out.send(replace(self.last_ack(now), peer=self.peer, last=True))
 
     def take_plea_for_room(self) -> bool:
