@@ -6,7 +6,7 @@
 
 **Cause.** The lead named each order's hour on its own clock's word.
 
-**Fix.** link/usage/calendar.py. The follower tells its time in each session, after a jump, and hourly. If the ends differ by over a minute and the link's clock is clearly nearer to the follower's, that one counts. The message rides on other datagrams, so a jump of the follower's clock is known up to 12 s later. The time that two old disks may lack now ends by the later of the two clocks.
+**Fix.** link/usage/calendar.py. The follower tells its time in each session, after a jump, and hourly. If the ends differ by over a minute and the link's clock is clearly nearer to the follower's, that one counts. The time that two old disks may lack now ends by the later of the two clocks.
 
 **Test.** tests/virtual/test_wall_clocks.py. A quarter of the search's seeds let followers overrule their leads.
 

@@ -7,6 +7,7 @@ from entlink.lab.virtual.search.usage import usage_at
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.timing import Timing
 from entlink.link.usage import meter
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.storage import shelf
 from entlink.wire.usage import HOUR_NS
 from tests.support.virtual import link
@@ -36,9 +37,10 @@ def test_usage_keeps_the_orders_of_the_last_minute(monkeypatch, node, step_ns, r
 
 def test_both_ends_together_overrule_a_station_that_started_at_a_wrong_time():
     cluster = Cluster([link()])
+    cluster.run(1)
     for node in cluster.nodes.values():
         node.skews_ns.append(5 * HOUR_NS)
-    cluster.run(13)
+    cluster.run(HOUSEKEEPING_NS / 1e9 + 0.1)
     fulfil(cluster)
     assert hours(cluster) == {5}
 

@@ -41,13 +41,13 @@ class Calendar:
 
     # At the follower
 
-    def tell(self, now: int) -> None:
+    def tell(self, now: int, pace: Pace = Pace.LATER) -> None:
         wall_ns = self._wall_ns()
         self._offset_ns, self._told_at = wall_ns - now, now
-        self._channel.send(WallTime(wall_ns // SECOND), Pace.LATER)
+        self._channel.send(WallTime(wall_ns // SECOND), pace)
 
     def keep_house(self, now: int) -> None:
         """Tell the time after a jump, and hourly, as the ends' steady clocks drift apart."""
         has_jumped = abs(self._wall_ns() - now - (self._offset_ns or 0)) > TOLERANCE_NS // 2
         if has_jumped or now - self._told_at > HOUR_NS:
-            self.tell(now)
+            self.tell(now, Pace.URGENT)
