@@ -31,7 +31,9 @@ def checkpoint(cluster, node):
 def flip_bits(paths, rng, bits):
     """In place, as a running node may have them open. Each file is as likely as its used part."""
     paths = sorted(paths)
-    used = [len(path.read_bytes().rstrip(b"\0")) for path in paths]
+    for _ in range(2):  # A checkpoint between the reads of two logs makes both seem empty.
+        if any(used := [len(path.read_bytes().rstrip(b"\0")) for path in paths]):
+            break
     for index in rng.choices(range(len(paths)), used, k=bits):
         flip_bit(paths[index], rng.randrange(8 * used[index]))
 
