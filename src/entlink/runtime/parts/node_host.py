@@ -191,7 +191,7 @@ class NodeHost:
         with suppress(OSError):
             if not is_open:
                 note.unlink()
-            elif not note.exists():
+            elif not os.path.exists(note):
                 note.touch()
                 files.flush([note.parent])
 
