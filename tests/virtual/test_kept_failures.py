@@ -25,7 +25,7 @@ def fail_others(cluster):
     cluster.run(0.5)
 
 
-def test_a_failed_order_stays_failed_after_any_number_of_others():
+def test_a_failed_order_is_not_revived_after_any_number_of_others():
     cluster = Cluster([link()], seed=1)
     order, app = acknowledged(cluster, "a", "b", key(3000)), cluster.app("a")
     cluster.run(0.1)
@@ -38,7 +38,24 @@ def test_a_failed_order_stays_failed_after_any_number_of_others():
     cluster.run(1)
     heir = app.session.resume(Cursor(order.name, "b"), app.now())
     app.nudge()
-    assert run_to_end(cluster, heir) == ["failed: history_lost"]
+    assert run_to_end(cluster, heir) == ["unconfirmed: history_lost"]
+
+
+def test_a_fulfilled_order_among_merged_failures_is_never_called_failed():
+    cluster = Cluster([link()], seed=1)
+    fail_others(cluster)
+    order, app = acknowledged(cluster, "a", "b", key(3000)), cluster.app("a")
+    cluster.run(0.1)
+    disks = copy_disks(cluster)
+    assert run_to_end(cluster, order) == ["fulfilled"]
+    cluster.run(0.5)
+    fail_others(cluster)
+    restart_applications(cluster)
+    restart(cluster, disks)
+    cluster.run(1)
+    heir = app.session.resume(Cursor(order.name, "b"), app.now())
+    app.nudge()
+    assert run_to_end(cluster, heir) == ["unconfirmed: history_lost"]
 
 
 def test_an_order_among_merged_failures_survives_a_restart_of_both_nodes():

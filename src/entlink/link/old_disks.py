@@ -15,7 +15,7 @@ from entlink.model.failed_orders import FailedOrders, Failures
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Channel
-from entlink.wire.records import REQUESTER, STAMP_BITS, Notes, Record, StrayVerdicts
+from entlink.wire.records import BOTH_SIDES, REQUESTER, STAMP_BITS, Notes, Record, StrayVerdicts
 from entlink.wire.station_messages import FailedOrderHashes, Totals
 
 _SPARE_PART, _SPARE_NS = 0.01, 30 * SECOND
@@ -88,6 +88,8 @@ class OldDisks:
         if record.both_ends_restarted and not record.ended:
             is_resumable = record.ticket.terms.is_resumable
             if is_resumable and (reason := self._failed.reason_for(record.opened, now)):
+                if reason is Reason.HISTORY_LOST:  # A range covers fulfilled orders too.
+                    self._replica.note(order, Notes(restored=BOTH_SIDES))
                 self._cancel(order, reason, now)
             elif stages.trust_in(record) is stages.Trust.RESTORED:
                 self._cancel(order, Reason.HISTORY_LOST, now)
