@@ -12,11 +12,13 @@ periods. It stays drained until --undo, and its nodes' other links serve on.
 """
 
 import argparse
+from contextlib import suppress
 
-from entlink.cli import link_drain, steering
+from entlink.cli import holds, link_drain, steering
 from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import NetworkError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,17 +31,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     if ":" in args.node:
         return link_drain.run(args, args.node)
+    if args.undo:
+        return _undo(args)
     if args.keep:
-        life = upkeep.life_in(layout := steering.own_layout(args), load_network(layout), args.node)
-        upkeep.keep_hold(layout, args.node, "drained", life)
-    elif args.undo:
-        files.remove([Layout(args.dir).hold(args.node, "drained")])
+        network = load_network(layout := steering.own_layout(args))
+        upkeep.keep_hold(layout, args.node, "drained", upkeep.life_in(layout, network, args.node))
     with steering.operator(args) as client:
-        if args.undo:
-            client.drain(False)
-            print(f"{args.node} admits orders again.")
-            return 0
         held = steering.drain(client, args.timeout, "it still refuses new orders, and still has")
+    if args.keep:
+        holds.await_record(layout, network, args.node, "drained", is_held=True)
     standing = f", but for {held} qubits of standing orders, which carry on" if held else ""
     print(f"{args.node} is drained{standing}.")
+    return 0
+
+
+def _undo(args: argparse.Namespace) -> int:
+    """This needs only the operator's credential."""
+    layout = Layout(args.dir)
+    files.remove([layout.hold(args.node, "drained")])
+    with steering.operator(args) as client:
+        client.drain(False)
+    with suppress(NetworkError):
+        holds.await_record(layout, load_network(layout), args.node, "drained", is_held=False)
+    print(f"{args.node} admits orders again.")
     return 0
