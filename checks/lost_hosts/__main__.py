@@ -1,6 +1,7 @@
-"""python -m checks.lost_hosts --out DIR [--seed N] [--rounds N] [--split] [FAULT...]
+"""python -m checks.lost_hosts --out DIR [--seed N] [--rounds N] [--split] [--cuts] [FAULT...]
 
-It needs etcd and about four cores. On a folder that exists, it only judges the records again.
+It needs etcd and about four cores, and with --cuts also root, iproute2 and nftables. On a folder
+that exists, it only judges the records again.
 """
 
 import argparse
@@ -17,7 +18,8 @@ from checks.independent.checker import files
 from checks.independent.recorder.network import command
 from checks.independent.recorder.record import Record
 
-from .faults import KINDS, Faults
+from . import firewall
+from .faults import CUTS, KINDS, Faults
 from .judge import Judge
 from .site import APPS, NODES, Site, comes_true
 
@@ -60,17 +62,21 @@ def ask_both_ends(site: Site, record: Record) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("faults", nargs="*", default=KINDS, help=", ".join(sorted({*KINDS})))
+    parser.add_argument("faults", nargs="*", help=", ".join(sorted({*KINDS, *CUTS})))
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each fault strikes")
     parser.add_argument("--split", action="store_true", help="give every node workers, not only m")
+    parser.add_argument("--cuts", action="store_true", help="also cut hosts and members off")
     args = parser.parse_args()
+    if args.cuts and not firewall.is_available():
+        return firewall.run_again_inside()
+    kinds = args.faults or [*KINDS, *(CUTS if args.cuts else ())]
     if not (out := args.out.resolve()).exists():
         record = Record(out / "records", "the-operator")
         with closing(Site(out)) as site:
             site.create(NODES if args.split else "m")
-            record_run(site, record, args.seed, [*args.faults] * args.rounds)
+            record_run(site, record, args.seed, kinds * args.rounds)
             ask_both_ends(site, record)
         for log in (*out.glob("*.log"), *out.glob("*/logs/*")):
             record.observe("H0 nothing crashes or hangs", "Traceback" not in log.read_text(), log)

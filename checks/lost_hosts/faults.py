@@ -3,23 +3,28 @@
 import shutil
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 from random import Random
 
 from checks.independent.recorder.network import command
 from checks.independent.recorder.record import Record
 
-from .site import NODES, SPARE, Site, comes_true, link_of, peers, send
+from .site import MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers, send
 
 KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
 KINDS += "parts", "parts", "workers", "etcd"
 KINDS += "host_and_member", "host_in_edit", "host_in_rotation"
+KINDS += "host_in_node_drain", "host_in_link_drain", "host_in_move"
+CUTS = ("host_without_etcd",)
+_CUT_FROM = {"cut": ("etcd", "hosts", "clients"), "cut but for clients": ("etcd", "hosts")}
 
 
 class Faults:
     def __init__(self, site: Site, record: Record, rng: Random):
         self._site, self._record, self._rng = site, record, rng
-        self._paused: set[str] = set()
+        self._ways = ["killed", "paused", *(_CUT_FROM if site.firewall.can_cut else ())]
+        self._lost: dict[str, str] = {}
 
     def strike(self, kind: str) -> bool:
         """Returns whether the network is whole again."""
@@ -27,6 +32,7 @@ class Faults:
         peer = self._rng.choice(peers(node))
         self._record.write("fault", what=kind, node=node, peer=peer)
         getattr(self, f"_{kind}")(node, peer)
+        self._bring_back_members()
         if is_whole := self._await_health(kind):
             for part in [part for part, host in self._site.hosts().items() if host == SPARE]:
                 moved = command(self._site.first, "move", part)
@@ -41,34 +47,52 @@ class Faults:
         return is_whole
 
     def _lose(self, node: str) -> str:
-        host, is_paused = self._site.hosts()[node], self._rng.random() < 0.4
-        self._record.write("lost", host=host, paused=is_paused)
-        if is_paused:
-            self._paused.add(host)
-            self._site.signal(host, signal.SIGSTOP)
-        else:
-            self._site.kill(host)
+        self._lose_machine(host := self._site.hosts()[node])
         return host
+
+    def _lose_machine(self, machine: str) -> None:
+        self._lost[machine] = how = self._rng.choice(self._ways)
+        self._record.write("lost", host=machine, how=how)
+        if how == "killed":
+            self._site.kill(machine)
+        elif how == "paused":
+            self._site.signal(machine, signal.SIGSTOP)
+        elif machine in MEMBERS and how != "cut":  # The hosts are its clients.
+            self._site.cut(machine, "etcd")
+        else:
+            self._site.cut(machine, *_CUT_FROM[how])
+
+    def _maybe_lose_a_member(self) -> None:
+        if self._rng.random() < 0.6:
+            self._lose_machine(self._rng.choice(MEMBERS))
 
     def _await_take_over(self, node: str, within_s: float = 20) -> None:
         is_taken = comes_true(lambda: self._site.hosts()[node] == SPARE, within_s)
         self._record.observe("H1 a lost host is taken over", is_taken, node)
         time.sleep(self._rng.choice([0, 0.3, 2]))
 
-    def _bring_back(self, host: str) -> None:
-        self._record.write("back", host=host)
-        if host in self._paused:
-            self._paused.remove(host)
-            self._site.signal(host, signal.SIGCONT)
-        else:
-            self._site.start(host)
+    def _bring_back(self, *machines: str) -> None:
+        for machine in machines:
+            self._record.write("back", host=machine)
+            if (how := self._lost.pop(machine)) == "killed":
+                self._site.start(machine)
+            elif how == "paused":
+                self._site.signal(machine, signal.SIGCONT)
+            else:
+                self._site.firewall.mend(machine)
         time.sleep(3)
+
+    def _bring_back_members(self) -> None:
+        if members := self._lost.keys() & MEMBERS:
+            self._bring_back(*members)
 
     def _host(self, node: str, _: str) -> None:
         host = self._lose(node)
         self._await_take_over(node)
         self._await_health("a take-over")
-        if host not in self._paused and self._rng.random() < 0.5:
+        status = command(self._site.first, "status")
+        self._record.observe("H9 status shows the trouble", status.returncode == 1, status)
+        if self._lost[host] == "killed" and self._rng.random() < 0.5:
             shutil.rmtree(self._site.out / host / "data" / node)
         self._bring_back(host)
 
@@ -117,17 +141,67 @@ class Faults:
             self._bring_back(host)
 
     def _host_and_member(self, node: str, _: str) -> None:
-        member = self._rng.choice(self._site.members)
-        member.process.send_signal(self._rng.choice([signal.SIGKILL, signal.SIGSTOP]))
+        self._lose_machine(self._rng.choice(MEMBERS))
         host = self._lose(node)
         self._await_take_over(node)
-        member.kill()
-        member.start()
+        self._bring_back(host)
+
+    def _host_without_etcd(self, node: str, _: str) -> None:
+        before = self._site.hosts()
+        self._site.cut(before[node], "etcd")
+        time.sleep(6)
+        status = command(self._site.first, "status")
+        self._record.observe("H9 status shows the trouble", status.returncode == 1, status)
+        self._record.observe("H5 etcd's loss moves nothing", self._site.hosts() == before, before)
+        self._site.firewall.mend(before[node])
+        time.sleep(3)
+
+    def _host_in_node_drain(self, node: str, peer: str) -> None:
+        drained = self._rng.choice([node, node, peer])
+        links = [link_of(drained, other) for other in peers(drained)]
+        self._lose_in_drain(node, links, self._site.folder(drained), drained, "--keep")
+        self._undo_drain(self._site.folder(drained), drained)
+
+    def _host_in_link_drain(self, node: str, peer: str) -> None:
+        self._lose_in_drain(node, [link := link_of(node, peer)], self._site.first, link)
+        self._undo_drain(self._site.first, link)
+
+    def _lose_in_drain(self, node: str, links: list[str], folder: Path, *words: str) -> None:
+        """A drain that says it is done must outlast the take-over. Any other may have failed."""
+
+        def drain() -> None:
+            if not command(folder, "drain", *words, "--timeout", "8").returncode:
+                self._record.write("drained", links=links)
+
+        self._maybe_lose_a_member()
+        with ThreadPoolExecutor() as pool:
+            wait([pool.submit(drain)], self._rng.choice([self._rng.uniform(0.5, 2), 10]))
+            host = self._lose(node)
+            self._await_take_over(node)
+        self._bring_back(host)
+
+    def _undo_drain(self, folder: Path, target: str) -> None:
+        self._record.write("undrained")
+        self._site.insist("drain", target, "--undo", folder=folder)
+
+    def _host_in_move(self, node: str, _: str) -> None:
+        """The node's host is lost while a move drains it, or just afterwards."""
+        self._maybe_lose_a_member()
+        host, words = self._site.hosts()[node], ("move", node, "--to", SPARE, "--timeout", "8")
+        with ThreadPoolExecutor() as pool:
+            wait([pool.submit(command, self._site.first, *words)], self._rng.uniform(0.5, 4))
+            self._lose_machine(host)
+            self._await_take_over(node)
         self._bring_back(host)
 
     def _host_in_edit(self, node: str, _: str) -> None:
-        """The standby lacks a new application's token, and takes the node once it has that."""
-        command(self._site.first, "app", "add", "passing", node)
+        """Only the standby lacks a new application's token, and takes the node once it has that."""
+        self._maybe_lose_a_member()
+        if command(self._site.first, "app", "add", "passing", node).returncode:
+            self._site.insist("reload")
+        self._site.export(but=SPARE)
+        has_token = comes_true(lambda: self._site.has_its_secrets(self._site.hosts()[node]))
+        self._record.observe("H10 a host notices its export", has_token, node)
         host = self._lose(node)
         time.sleep(5)
         self._record.observe(
@@ -141,6 +215,7 @@ class Faults:
     def _host_in_rotation(self, node: str, _: str) -> None:
         """The lost host misses the last two phases, and returns before its export."""
         self._site.rotate("prepare")
+        self._maybe_lose_a_member()
         host = self._lose(node)
         self._await_take_over(node)
         for phase in ("switch", "retire"):
@@ -176,10 +251,10 @@ class Faults:
 
     def _etcd(self, *_: str) -> None:
         before = self._site.hosts()
-        for member in self._site.members:
-            member.kill()
+        for member in self._rng.sample(MEMBERS, self._rng.choice([2, 3])):
+            self._lose_machine(member)
         time.sleep(4)
-        for member in self._site.members:
-            member.start()
-        time.sleep(3)
+        status = command(self._site.first, "status")
+        self._record.observe("H9 status shows the trouble", status.returncode == 1, status)
+        self._bring_back_members()
         self._record.observe("H5 etcd's loss moves nothing", self._site.hosts() == before, before)

@@ -7,7 +7,7 @@ from checks.independent.checker.files import Records
 from checks.independent.checker.findings import Findings
 from checks.independent.checker.truth import Truth
 
-from .site import DECAY_MS, PERFECT, link_of, peers
+from .site import DECAY_MS, MEMBERS, PERFECT, link_of, peers
 
 MS, ROUNDING = 1_000_000, 1e-9
 
@@ -38,9 +38,16 @@ class Judge:
         self.bits()
         self.groups()
         self.waits()
+        self.drains()
         self.usage()
         self.findings.figures = {
             "faults": dict(Counter(fault["what"] for fault in self.all["fault"])),
+            "hosts and members": dict(
+                Counter(
+                    f"{'member' if lost['host'] in MEMBERS else 'host'} {lost['how']}"
+                    for lost in self.all["lost"]
+                )
+            ),
             "orders": dict(Counter(self.states.values())),
             "groups": dict(Counter(call["result"] for call in self.all["call"])),
             "programs not done": dict(Counter(gone["error"] for gone in self.all["gone"])),
@@ -210,6 +217,18 @@ class Judge:
                 if link_of(each["node"], each["peer"]) == swap["link"]
             ]
             self.expect("H6 an old disk's link waits", not served, served)
+
+    def drains(self) -> None:
+        for drain in self.all["drained"]:
+            undone = min(each["t"] for each in self.all["undrained"] if each["t"] > drain["t"])
+            admitted = [
+                each["order"]
+                for each in self.all["submit"]
+                if drain["t"] < each["t"] and link_of(each["node"], each["peer"]) in drain["links"]
+                for answer in self.orders[each["order"]][each["node"], "acknowledged"]
+                if answer["t"] < undone
+            ]
+            self.expect("H8 a drain lasts until it is undone", not admitted, (drain, admitted[:5]))
 
     def usage(self) -> None:
         """Each end's bill has every fulfilled order once."""

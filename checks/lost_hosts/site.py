@@ -18,7 +18,10 @@ from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.parts import locks
 
+from .firewall import Firewall
+
 *HOSTS, SPARE = (f"127.0.3.{number}" for number in range(1, 6))
+MEMBERS = "etcd0", "etcd1", "etcd2"
 NODES, APPS = "abmz", ("key", "sensor", "group", "gates")
 PERFECT, REST_S = 1e12, 8
 DECAY_MS = {"a:m": PERFECT, "m:z": PERFECT, "a:b": 500, "b:m": 500, "b:z": 500}
@@ -58,42 +61,49 @@ class Site:
     def __init__(self, out: Path):
         self.out, self.first = out, out / "first"
         ports = [*itertools.islice(free_ports(LOOPBACK), 3)]
-        self.members = [LocalEtcd(out / f"etcd{n}", (), ports[n:] + ports[:n]) for n in range(3)]
+        self.firewall = Firewall([*HOSTS, SPARE, *MEMBERS])
+        self.members: dict[str, LocalEtcd] = {}
+        self._ports: dict[str, str] = {}
+        for n, name in enumerate(MEMBERS):
+            with self.firewall.starting(name):
+                self.members[name] = member = LocalEtcd(out / name, (), ports[n:] + ports[:n])
+            self._ports[name] = f"{ports[n]}, {member.url.rpartition(':')[2]}"
         self._ups: dict[str, subprocess.Popen] = {}
 
     def create(self, hubs: str) -> None:
         rows = (f"{a},{b},20,20,10,100000,0.0003,1,{ms}\n" for (a, _, b), ms in DECAY_MS.items())
         header = "a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms\n"
         (self.out / "links.csv").write_text(header + "".join(rows))
-        urls = [member.url for member in self.members]
-        comes_true(lambda: all(member.serves() for member in self.members))
+        urls = [member.url for member in self.members.values()]
+        comes_true(lambda: all(member.serves() for member in self.members.values()))
         hosts = "--hosts", ",".join(HOSTS), "--standby", SPARE, "--etcd", ",".join(urls)
         apps = (f"--app={app}" for app in APPS)
-        self._edit("init", str(self.out / "links.csv"), "--tls", *hosts, *apps)
+        self.insist("init", str(self.out / "links.csv"), "--tls", *hosts, *apps)
         with Described(self.first).editing() as network:
             network["takeover"]["rest_s"] = REST_S
-        self._edit("workers", "3", *hubs)
-        self._edit("processor", "set", "--decay-ms", "none", "--show-states")
+        self.insist("workers", "3", *hubs)
+        self.insist("processor", "set", "--decay-ms", "none", "--show-states")
         self.export()
         for host in (*HOSTS, SPARE):
             self.start(host)
 
     def export(self, but: str = "") -> None:
         for host in {*HOSTS, SPARE} - {but}:
-            self._edit("export", host, str(self.out / host))
+            self.insist("export", host, str(self.out / host))
 
     def hand_out_credentials(self) -> None:
         """The applications' copies are not rewritten when a node moves."""
         shutil.copytree(self.first / "credentials", self.out / "credentials", dirs_exist_ok=True)
 
     def rotate(self, phase: str, but: str = "") -> None:
-        self._edit("rotate", phase)
+        self.insist("rotate", phase)
         self.export(but)
         self.hand_out_credentials()
         time.sleep(1)
 
-    def _edit(self, *words: str) -> None:
-        if (result := command(self.first, *words)).returncode:
+    def insist(self, *words: str, folder: Path | None = None) -> None:
+        """Run a command that must succeed."""
+        if (result := command(folder or self.first, *words)).returncode:
             raise SystemExit(result.stdout + result.stderr)
 
     def close(self) -> None:
@@ -102,21 +112,54 @@ class Site:
             self._ups[host].terminate()
         for up in self._ups.values():
             up.wait()
-        for member in self.members:
+        for member in self.members.values():
             member.kill()
 
-    def start(self, host: str) -> None:
+    def start(self, machine: str) -> None:
+        with self.firewall.starting(machine):
+            if machine in MEMBERS:
+                self.members[machine].start()
+            else:
+                self._start_host(machine)
+
+    def _start_host(self, host: str) -> None:
         with (self.out / f"{host}.log").open("ab") as log:
             words = [ENTLINK, "up", "--host", host, "--truth", "--no-pin", "-d", self.out / host]
             self._ups[host] = subprocess.Popen(words, stdout=log, stderr=log)
 
-    def signal(self, host: str, number: int) -> None:
-        send(family(self._ups[host].pid), number)
+    def signal(self, machine: str, number: int) -> None:
+        send(family(self._process(machine).pid), number)
 
-    def kill(self, host: str) -> None:
-        self.signal(host, signal.SIGSTOP)
-        self.signal(host, signal.SIGKILL)
-        self._ups.pop(host).wait()
+    def kill(self, machine: str) -> None:
+        self.signal(machine, signal.SIGSTOP)
+        self.signal(machine, signal.SIGKILL)
+        self._process(machine).wait()
+        self._ups.pop(machine, None)
+
+    def _process(self, machine: str) -> subprocess.Popen:
+        return self.members[machine].process if machine in MEMBERS else self._ups[machine]
+
+    def cut(self, machine: str, *others: str) -> None:
+        """Cut a machine off from some of "etcd", "hosts" and "clients"."""
+        sent_by, office = self.firewall.sent_by, f"meta skgid {os.getgid()}"
+        to_etcd = f"{sent_by(machine)} tcp dport {{ {', '.join(self._ports.values())} }}"
+        if machine in MEMBERS:
+            to_it = f"tcp dport {{ {self._ports[machine]} }}"
+            fellows = (f"{sent_by(each)} {to_it}" for each in MEMBERS if each != machine)
+            ways = {
+                "etcd": [f"{to_etcd} tcp dport != {{ {self._ports[machine]} }}", *fellows],
+                "hosts": [f"{sent_by(host)} {to_it}" for host in (*HOSTS, SPARE)],
+                "clients": [f"{office} {to_it}"],
+            }
+        else:
+            rest = f"{{ {', '.join({*HOSTS, SPARE} - {machine})} }}"
+            pairs = (machine, rest), (rest, machine)
+            ways = {
+                "etcd": [to_etcd],
+                "hosts": [f"ip saddr {source} ip daddr {target}" for source, target in pairs],
+                "clients": [f"{office} ip daddr {machine}"],
+            }
+        self.firewall.cut(machine, [match for other in others for match in ways[other]])
 
     def hosts(self) -> dict[str, str]:
         """Each part's host, as the spare has it."""
@@ -130,6 +173,10 @@ class Site:
     def processes(self, part: str) -> list[int]:
         pid = locks.holder(Layout(self.folder(part)), part)
         return family(pid) if pid else []
+
+    def has_its_secrets(self, host: str) -> bool:
+        hosts = json.loads(command(self.first, "status", "--json").stdout)["takeover"]["hosts"]
+        return any(each["name"] == host and not each["needs_secrets"] for each in hosts)
 
     def is_whole(self) -> bool:
         """Whether every link serves, and both of its ends have all its orders."""
