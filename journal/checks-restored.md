@@ -22,7 +22,7 @@ The last two vary no more than 120 independent orders would, and their means mee
 |---|---|---|
 | `drains` 600045007 | 37 of 300, and none of 130 now | It passed by luck, and hid [a wrong outcome](bugs/guessed-timetable-fails-fulfilled-order.md). |
 | `turmoil` 400001723 | 19 of 300, and none of 130 now | It is [mended](bugs/rest-passes-while-qubit-is-held.md). |
-| `hosts` 500039739 | none of 300, and 2 of 20 in 0.4.0 | The changes to moves seem to have mended it. Which one did was not traced. |
+| `hosts` 500039739 | none of 300, and 2 of 20 in 0.4.0 | [Neighbours no longer return together](bugs/neighbours-return-together-and-wait.md). |
 | `standing` 600070014 | 27 of 300 | Standing orders play no part. One direction of an idle link turns slow, which test_unforeseen.py now scripts. |
 | `standing` 400040374 | three in four | test_early_unconfirmed.py has it with one order and six faults. Two simpler scripts did not show it. |
 | `hosts` 600039414 | 2 of 300 | It passed by luck. The first order got a stored pair with 6 ms left, and the receiver's hand-over took 8. It has no small test yet. |

@@ -81,6 +81,7 @@ def test_orders_that_fail_behind_one_slow_order_break_no_promise():
         *[("standing", 9161083, False, 8), ("mixed", 882105, False, 8)],
         *[("mixed", 7400520, False, 8), ("drains", 600045007, False, 16)],
         *[("hosts", 500039739, True, 8), ("turmoil", 400001723, True, 0)],
+        ("hosts", 600088128, False, 0),
     ],
 )
 def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, seed, split, lives):
