@@ -34,7 +34,12 @@ mark in etcd. But a host may start and serve while etcd is down, which leaves th
 a copy of the clean stop, the mark fits an old disk. [The model](moves_model.py) loses a safe fact that way, without
 `NO_MARKS_IN_ETCD`. The price of a fix would be that no host starts without etcd.
 
+No other place for the mark helps. A standby's memory misses a start by `trust-files`, and the machine's own memory misses a start on
+a machine that replaces it. Take two runs in which `up` stops cleanly, and starts again once the neighbour's host is lost. In one,
+nothing happens between. In the other, a replacement starts by `trust-files` while it reaches neither etcd nor the standby, serves
+the link, and is switched off. The first machine, etcd and the standby are the same in both, but in the second only the lost host has the latest orders.
+
 **A host whose folder is restored can still start while etcd is down, if no standby that it asks has heard of a move.** The idea was
 for `entlink move` to wait until those standbys have recorded the move. A part that moves to its standby needs no wait, since that
 host saves the version before it runs the part. What remains is a former standby that was down for the change. It may be gone for
-good, so the command cannot wait for it. This was reasoned out, and not built.
+good, so the command cannot wait for it. That reasoning overlooked the other hosts that can be asked, and the limit [has since been mended](bugs/restored-host-asks-only-a-former-standby.md).

@@ -138,13 +138,14 @@ def test_an_operator_is_told_to_wait_only_for_a_host_to_which_the_node_can_retur
     assert network.lost_hosts_of("a:b") == ()
 
 
-def test_a_host_starts_without_etcd_only_if_its_neighbours_standbys_agree_too():
+def test_a_host_starts_without_etcd_only_if_both_hosts_of_its_neighbours_agree_too():
     network = planned({("a", "b"): FAST}, spares=HOSTS[2:4], hosts=HOSTS[:2])
     network.nodes["a"].standby, network.nodes["b"].standby = HOSTS[2:4]
     same, later = network.revision.without_ancestors(), network.revision.next()
-    both = dict.fromkeys(HOSTS[2:4], same)
+    both = dict.fromkeys(HOSTS[1:4], same)
     assert rules.may_start_without_etcd(network, HOSTS[0], both)
-    assert not rules.may_start_without_etcd(network, HOSTS[0], {HOSTS[2]: same})
+    for two in itertools.combinations(both, 2):
+        assert not rules.may_start_without_etcd(network, HOSTS[0], dict.fromkeys(two, same))
     assert not rules.may_start_without_etcd(network, HOSTS[0], both | {HOSTS[1]: later})
 
 

@@ -1,7 +1,7 @@
 """When a part changes hosts by itself, and when a host may start without etcd.
 
-These are pure functions. Only the rule for starting bears on safety: a take-over by mistake costs
-time and unsaved outcomes, but the incarnations still let just one pair of ends serve a link.
+These are pure functions. Only the rules for starting and for new standbys bear on safety: a
+take-over by mistake costs time and unsaved outcomes, but just one pair of ends still serves a link.
 """
 
 import copy
@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 from entlink.model.names import ends_of, link_name
 from entlink.runtime import leaving
+from entlink.runtime.config import new_standbys
 from entlink.runtime.config.board import HostReport, Notices
 from entlink.runtime.config.layout import Hold
 from entlink.runtime.config.network import Arrival, Network, Revision
@@ -34,7 +35,7 @@ def current_reports(network: Network, notices: Notices) -> dict[str, HostReport]
 
 
 def unfitness(
-    network: Network, notices: Notices, report: HostReport | None, parts: Iterable[str]
+    network: Network, notices: Notices, report: HostReport | None, parts: Collection[str]
 ) -> str | None:
     """Why a host could not run these parts, by its current report. No part goes to such a host."""
     if report is None:
@@ -45,6 +46,8 @@ def unfitness(
         places = network.parts
         if any(_lacks_more(report, notices.reports.get(places[n].host), n) for n in lacking):
             return "lacks the secrets"
+    if awaited := new_standbys.awaited_hosts(network, notices, parts):
+        return f"must wait until {' or '.join(awaited)} has heard of the new standbys"
     return report.disk_trouble or None
 
 
@@ -208,10 +211,10 @@ def _with_hosts_swapped(network: Network, names: list[str]) -> Network:
 
 
 def guarantors(network: Network, host: str) -> set[str]:
-    """The hosts that would know if a part of `host`, or a neighbour of one, had been taken over."""
+    """One of these hosts would know if a part of `host`, or a neighbour of one, had moved."""
     own, parts = set(network.parts_on(host)), network.parts
     near = {end for ends in map(ends_of, network.links) if own.intersection(ends) for end in ends}
-    return {parts[name].standby for name in own | near} - {host, ""}
+    return {each for name in own | near for each in parts[name].hosts} - {host}
 
 
 def may_start_without_etcd(network: Network, host: str, heard: Mapping[str, Revision]) -> bool:

@@ -104,7 +104,7 @@ class Warden:
             if is_stuck and rules.may_start_without_etcd(
                 self._network, self._host, self._probes.heard
             ):
-                self.start_without_etcd("as the standbys have no later version")
+                self.start_without_etcd("as the other hosts have no later version")
         if trouble != self._trouble:
             log.log(
                 logging.ERROR if trouble else logging.INFO, "%s", trouble or "follows etcd again"
