@@ -12,3 +12,6 @@ Waiting would not do, as usage does not expire on a link without orders. The los
 **Cost.** Such a node needs `--force` to move.
 
 **Test.** The last test in tests/virtual/test_leaving.py, and `test_a_move_that_would_leave_a_removed_links_orders_behind_is_refused` in tests/runtime/test_moves.py.
+
+**Why a lost host has no fix.** A link's records are kept only at its two ends, and one has left. Take two runs that differ only in an order on that link, and lose the remaining disk in both.
+All that survives is the same, so no figure is true in both. `unavailable` is the only true answer. A third copy would avoid that, and a backup is one.

@@ -52,8 +52,9 @@ class CatchUp:
         paired: Paired = Paired(),  # noqa: B008 (it is frozen)
         may_serve: bool = True,
         is_current: bool = False,
+        may_begin_records: bool = True,
     ) -> None:
-        """The last three come from this end's `Succession`."""
+        """The last four come from this end's `Succession`."""
         self.sent_all = False
         """Whether the backlog is all sent. From then on, facts go to the peer as they happen."""
         self.cold = restarted
@@ -83,7 +84,7 @@ class CatchUp:
         self._corrections: deque[OrderArchived | Forgotten | OrderOpened] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
-        self._usage = UsageExchange(book, save, is_current=is_current)
+        self._usage = UsageExchange(book, save, is_current=is_current, may_begin=may_begin_records)
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
         self._unread_through = 0

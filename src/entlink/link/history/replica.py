@@ -175,6 +175,7 @@ class Replica:
                 paired=self._succession.paired,
                 may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
                 is_current=self.has_had_history,
+                may_begin_records=self._succession.config.may_begin_records,
             )
 
     def go_alone(self) -> None:

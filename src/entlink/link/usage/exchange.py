@@ -34,7 +34,10 @@ _BYTES_A_MESSAGE = 32 << 10
 
 
 class UsageExchange:
-    def __init__(self, book: Book, save: Callable[[Entry], object], *, is_current: bool) -> None:
+    def __init__(
+        self, book: Book, save: Callable[[Entry], object], *, is_current: bool, may_begin: bool
+    ) -> None:
+        self._may_begin = may_begin
         self._book = book
         self._save = save
         self._meter = meter = book.meter
@@ -172,6 +175,8 @@ class UsageExchange:
         gaps, restarts = joined(meter.gaps, theirs.gaps), joined(meter.restarts, theirs.restarts)
         may_have_served = any(each.stamp or each.is_backup for each in (self.summary, theirs))
         may_have_lost = are_disks_old and may_have_served
+        if not (gaps or self._may_begin or meter.labels or meter.recent):
+            return None
         if not gaps:  # Backups that have no usage do not show how old they are.
             gaps = ((EVER, now_s), (0, now_s)) if may_have_lost else ((EVER, now_s),)
         elif may_have_lost:

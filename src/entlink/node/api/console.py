@@ -98,7 +98,7 @@ class Console:
         self, connection: ClientConnection, request: Inspect, since: int, now: int
     ) -> None:
         report = self._report(request, now)
-        for link in report.links:
+        for link in report.links + report.removed_links:
             link.hears_peer = self._links.by_peer[link.peer].end.peer.heard_at >= since
         connection.send(report)
 
@@ -170,7 +170,8 @@ class Console:
             return Usage(request.ref, b"")
         days = request.first_day, request.last_day
         page = usage.page_of(link.end, *days, is_hourly=request.hourly)
-        return Usage(request.ref, encode_page(page))
+        has_record = page.gaps or page.days or link.end.config.may_begin_records
+        return Usage(request.ref, encode_page(page) if has_record else b"")
 
     def _report(self, request: Inspect, now: int) -> Report:
         def reports_of(links: list[ServedLink]) -> list[LinkReport]:

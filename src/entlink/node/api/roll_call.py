@@ -25,7 +25,7 @@ class RollCall:
 
     def then(self, waiter: _Waiter, now: int) -> None:
         """Call `waiter` with the time, once each part has answered or counts as down."""
-        if not (links := self._links.present) or len(self._waiting) >= _MAX_WAITING:
+        if not (links := self._called()) or len(self._waiting) >= _MAX_WAITING:
             waiter(now)
             return
         for link in links:
@@ -35,9 +35,14 @@ class RollCall:
         self._waiting[waiter] = now
         links[0].end.alarms.setdefault((self._look, links[0]), now + _FIRST_LOOK_NS)
 
+    def _called(self) -> list[ServedLink]:
+        """A node that is about to move relies on its former neighbours' copies."""
+        former = (link for link in self._links.removed if not link.end.config.is_peer_gone)
+        return self._links.present + [link for link in former if link.end.host.pauses]
+
     def _look(self, keeper: ServedLink, now: int) -> None:
         """Only links have alarms, so the `keeper` lends its own."""
-        channels = (channel for link in self._links.present for channel in _channels(link))
+        channels = (channel for link in self._called() for channel in _channels(link))
         heard_at = min(
             (each.heard_at for each in channels if not each.is_down(now, 0)), default=now
         )
@@ -53,5 +58,7 @@ class RollCall:
 def _channels(link: ServedLink) -> tuple[Channel, ...]:
     """A device in its station's process lives and dies with that."""
     end = link.end
+    if end.config.is_removed:
+        return (end.peer,)
     is_apart = end.config.device_address != end.config.station_address
     return end.channels if is_apart else (end.peer, end.hardware.station)

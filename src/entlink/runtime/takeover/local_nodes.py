@@ -24,6 +24,8 @@ def inspect(
     nodes: Iterable[str],
     heard: Callable[[Report], object],
     first: Request | None = None,
+    *,
+    fresh: bool = False,
 ) -> None:
     """Pass on each node's report as it comes, and return once all have answered or timed out."""
 
@@ -35,7 +37,7 @@ def inspect(
             async with AsyncClient(here, timeout_s=_ANSWER_WITHIN_S) as client:
                 if first:
                     await first(client)
-                heard(await client.inspect())
+                heard(await client.inspect(fresh=fresh))
 
     async def ask_all() -> None:
         await asyncio.gather(*map(ask, nodes))

@@ -107,6 +107,9 @@ class Returns:
         for_s = time.monotonic() - self._leaving[report.node]
         if not leaving.is_drained(report, is_move=True):
             return False
+        removed = _of_this_stay(report).removed_links
+        if not all(end.hears_peer for end in removed if end.kept_orders or end.has_usage):
+            return False
         if for_s > DRAIN_FOR_S:
             return not leaving.unsaved_outcomes(_of_this_stay(report))
         return for_s > leaving.PAUSE_TAKES_S and has_nothing_to_lose(report)
@@ -125,5 +128,7 @@ class Returns:
         self, network: Network, nodes: Iterable[str], first: local_nodes.Request | None = None
     ) -> list[Report]:
         reports: list[Report] = []
-        local_nodes.inspect(self._layout, network, nodes, reports.append, first)
+        local_nodes.inspect(
+            self._layout, network, nodes, reports.append, first, fresh=bool(self._leaving)
+        )
         return reports

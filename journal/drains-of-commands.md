@@ -1,0 +1,24 @@
+# Who owns a node's drain
+
+**The problem.** A node had one drain, in memory. Each command set it, and guessed what to put back if it failed. Five bugs came of that:
+the drain outlived a command that was killed, cut off or overlapped, and it ended too early if etcd was slow or the node restarted.
+
+**The choice.** A node now has three drains, and obeys the strongest.
+
+| Drain | Who asks | When it ends |
+|---|---|---|
+| Plain | An operator | When it is undone, as before. |
+| `until="closed"` | `move`, `restart`, `stop` and `restore` | With that command's connection. |
+| `until="moved"` | `move` just before it writes, and a warden that sends a node back | With the incarnation, when the move has surely failed, or by `drain --undo`. |
+
+**Options that were weighed, and not built.** A term that the command renews needs a thread in each command, and lapses under a starved one.
+Writing the drain into etcd does nothing for a network without it.
+
+**What is left.**
+
+- A command that dies between the last drain and its write leaves the node drained. The node cannot tell that from a write that etcd has yet to make.
+- The note for a restart is not synced, since a node must be able to leave a disk that hangs or is full. A power cut within seconds loses it.
+- With take-over there is no note, because a restarted warden would not know to end its drain. A node that restarts while etcd still sits on the write serves until the write is made.
+- A node of 0.4.0 refuses `until`, so commands still use its one drain.
+
+**A wrong guess.** With the pause put last, `move --timeout 0 --force` never succeeded. The pause's half second had also been the time in which neighbours answered. A move now waits at least that long.
