@@ -8,7 +8,7 @@
 |---|---|
 | `expect_psi_plus` turned qubit 0 once for each pair. | Each pair's own qubit is turned. |
 | Compiled for NV centres, S and T were their inverses, and a measurement after an allocation could exchange two qubits. | They become rotations, and the SDK's short cut is avoided. |
-| An outcome in a register took a later subroutine's value, and `add` took it for 0. | A subroutine saves such outcomes as it ends. |
+| An outcome in a register took a later subroutine's value, and `add` took it for 0. | Each has [a register of its own](netqasm-condition-uses-a-registers-old-value.md). |
 | `rot_X(300, 9)` was cut to eight bits, and a future as an operand was 0. | Subroutines run without being made into bytes. |
 | `ValueAtMostConstraint` excluded its limit. A loop that stepped over `stop` never ended, and a named `loop_register` raised. | They do as the SDK's manual says. |
 | A remote preparation that was tried again kept its old results. A pair's duration left out its lost tries. | Results are cleared, and the duration covers all tries. |

@@ -21,6 +21,7 @@ from netqasm.sdk.build_types import NVHardwareConfig
 from netqasm.sdk.classical_communication.message import StructuredMessage
 from netqasm.sdk.config import LogConfig
 from netqasm.sdk.constraint import ValueAtMostConstraint
+from netqasm.sdk.futures import RegFuture
 from netqasm.sdk.qubit import QubitMeasureAxes, QubitMeasureBasis
 from netqasm.sdk.transpile import NVSubroutineTranspiler
 
@@ -83,6 +84,27 @@ def case_measurements(me):
         with first.if_eq(0):
             turned.X()
         assert bits(turned) == [1]
+
+
+def case_futures_that_are_used_again(me):
+    with me.connect() as conn:
+        table, count = conn.new_array(init_values=[10, 20]), conn.builder.new_register(5)
+        for future in RegFuture(conn), conn.new_array().get_future_index(0):
+            entry = table.get_future_index(future)
+            Qubit(conn).measure(future), conn.flush()
+            for bit in 1, 0, 1:
+                (one if bit else Qubit)(conn).measure(future), count.add(future)
+                (turned := Qubit(conn)).rot_X(future, 0)
+                looped = Qubit(conn)
+                with conn.loop(future):
+                    looped.X()
+                assert bits(turned, looped) + values(conn, future) == [bit] * 3
+                assert int(entry) == table[future] == 10 + 10 * bit
+        with count.if_ne(9):
+            skipped = Qubit(conn).measure(store_array=False)
+        first, *others = (one(conn).measure(store_array=False) for _ in range(20))
+        conn.flush()
+        assert skipped.value is None and [first ^ each for each in others] == [0] * 19
 
 
 def case_addresses(me):
@@ -173,12 +195,14 @@ def case_instructions_that_only_text_can_name(me):
         array 6 @0; set R0 7; set R1 2; sub R2 R0 3; mul R3 R0 R1; store R3 @0[0]; div R3 R0 R1;
         store R3 @0[1]; rem R3 R0 R1; store R3 @0[2]; subm R3 R1 R0 R2; store R3 @0[3]; lea R3 @5;
         store R3 @0[4]; wait_any @0[0:6]; set Q0 0; set Q1 1; qalloc Q0; qalloc Q1; rot_x Q0 1 0;
-        crot_y Q0 Q1 1 1; meas_basis_yzy Q1 M0 24 0 0 4; store M0 @0[5]; ret_arr @0
+        crot_y Q0 Q1 1 1; meas_basis_yzy Q1 M0 24 0 0 4; store M0 @0[5]; ret_arr @0;
+        ret_reg R2
     """
     lines = "\n".join(line.strip() for line in text.split(";"))
     with me.connect() as conn:
         conn.commit_subroutine(parse_text_subroutine(HEADER + lines, flavour=NVFlavour()))
         assert conn.shared_memory.get_array_part(0, slice(0, 6)) == [14, 3, 1, 3, 5, 1]
+        assert conn.shared_memory.get_register("R2") == 4
         for kind in TrappedIonFlavour().instrs:
             with refused(kind.mnemonic):
                 conn.commit_subroutine(Subroutine(instructions=[kind()], app_id=0))
@@ -281,6 +305,8 @@ def case_slow_pairs_are_tried_again(me):
             assert me.swap(found) == found
     with refused("all of its `max_tries`"), me.first_pair_is_slow(), me.connect():
         getattr(me.epr, f"{me.verb}_keep")(**TRIES | {"max_tries": 1})
+    with refused("all of its `max_tries`"), me.first_pair_is_slow(), me.connect():
+        getattr(me.epr, f"{me.verb}_rsp")(**TRIES | {"max_tries": 1})
 
 
 def case_a_half_that_is_lost_between_the_moves_is_made_again(me):

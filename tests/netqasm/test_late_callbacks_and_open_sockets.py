@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from entlink.netqasm.deadlocks import Deadlocks
 from entlink.netqasm.roles import NetqasmRole
 from entlink.netqasm.sockets import SocketHub
 from tests.netqasm.running import run, write
@@ -42,8 +43,8 @@ def test_a_callback_reads_its_own_subroutines_measurement(tmp_path, action, stor
     assert run(write(tmp_path, alice=body))[0]["alice"] == [1, 0]
 
 
-@pytest.mark.parametrize("is_closed", [True, False])
-def test_a_socket_with_a_name_of_its_own_ends_with_its_role(is_closed):
+@pytest.mark.parametrize(("is_closed", "is_opener_known"), [(True, False), (False, True)])
+def test_a_socket_with_a_name_of_its_own_ends_with_its_role(is_closed, is_opener_known):
     def socket(near, far):
         keys = {"key": (near, far, 0), "remote_key": (far, near, 0)}
         return SimpleNamespace(
@@ -51,8 +52,8 @@ def test_a_socket_with_a_name_of_its_own_ends_with_its_role(is_closed):
         )
 
     a, b = (NetqasmRole(name, 0, name, None, 32) for name in "ab")
-    b.thread, b.has_ended = current_thread(), True
-    hub = SocketHub([a, b])
+    b.thread, b.has_ended = current_thread() if is_opener_known else None, True
+    hub = SocketHub([a, b], Deadlocks())
     hers, his = socket("Alice", "Bob"), socket("Bob", "Alice")
     with pytest.raises(TimeoutError):
         hub.connect(hers, timeout=0)

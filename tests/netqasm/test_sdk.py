@@ -8,6 +8,9 @@ from tests.netqasm.running import command, fidelity, run, write
 from tests.netqasm.test_command import CERTAIN, keep_and_measure, pair_of, party
 from tests.support.cluster import FAST
 
+HERS, HIS = 'Socket("alice", "bob")', 'Socket("bob", "alice")'
+TRIES = "min_fidelity_all_at_end=0, max_tries=200"
+
 
 def one_by_one(role, peers, verb, rounds, options="", socket="", first=""):
     return f"""
@@ -179,6 +182,13 @@ def test_a_seed_fixes_a_lone_roles_bits_which_it_can_return_as_an_array(tmp_path
             "for alice, which has ended",
         ),
         ('Socket("alice", "bob").recv()', 'Socket("bob", "alice").recv()', "all others wait"),
+        (f"Qubit(conn); conn.flush(False); {HERS}.recv()", f"{HIS}.recv()", "all others wait"),
+        (f"{HERS}.wait()", f"{HIS}.recv()", "all others wait"),
+        ("epr.recv_keep(); conn.flush(False)", "epr.recv_keep()", "pair, and all others wait"),
+        (f"epr.create_keep(); {HERS}.recv()", "epr.recv_keep()", "all others wait"),
+        (f"{HERS}.recv(timeout=3600)", HIS, "for bob, which has ended"),
+        (f"epr.create_keep({TRIES})", "epr.recv_keep()", "the same `min_fidelity_all_at_end`"),
+        (f"epr.create_keep(2, {TRIES})", f"epr.recv_keep({TRIES})", "and `number`"),
         ("pass", 'Socket("bob", "carol")', "for carol, which has ended"),
         ("epr.create_measure()", "epr.recv_keep()", "alice has created a pair for it to measure"),
         ("epr.create_keep()", "epr.recv_measure()", "alice has created a pair for it to keep"),

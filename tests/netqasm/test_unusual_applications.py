@@ -2,8 +2,10 @@
 
 import pytest
 
+from entlink.model.processor import ProcessorSettings
 from tests.netqasm.running import run, write
-from tests.netqasm.test_sdk import on
+from tests.netqasm.test_command import pair_of
+from tests.netqasm.test_sdk import HERS, HIS, on
 from tests.support.cluster import FAST
 
 
@@ -79,3 +81,15 @@ def test_early_pairs_leave_a_role_the_qubits_that_it_declared(make_cluster, tmp_
         line.send(word or line.recv())
     """
     run(write(tmp_path, a=hers, b=his), *on(cluster))
+
+
+@pytest.mark.parametrize("wait", ["line.recv(timeout=1000)", "heard.wait()"])
+def test_a_receiver_that_declares_nothing_gets_early_pairs_on_five_qubits(
+    make_cluster, tmp_path, wait
+):
+    settings = ProcessorSettings(qubits_per_application=5)
+    cluster = make_cluster({("a", "b"): FAST}, processor=settings)
+    meet = "import sys, threading; heard = vars(sys).setdefault('heard', threading.Event()); line ="
+    hers = f"{meet} {HERS}; epr.create_keep(); conn.flush(); line.send('made'); heard.set()"
+    folder = pair_of(tmp_path, hers, f"{meet} {HIS}; {wait}; epr.recv_keep()")
+    run(folder, *on(cluster, alice="a", bob="b"), "--timeout=3600")

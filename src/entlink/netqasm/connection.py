@@ -11,7 +11,7 @@ from typing import Any, ClassVar
 import numpy
 from netqasm.backend import messages, qnodeos
 from netqasm.lang.instr.flavour import NVFlavour, VanillaFlavour
-from netqasm.lang.operand import Immediate, Template
+from netqasm.lang.operand import Template
 from netqasm.sdk import connection
 
 import entlink
@@ -57,6 +57,7 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         self._is_broken_off = False
         self._callbacks: deque[Callback] = deque()
         """Their subroutines have run. Each is called once the one before it has returned."""
+        self._declares_qubits = "max_qubits" in options or len(arguments) > 1
         for address in ("addr", "port", "dev"):  # These name another back end's hardware.
             options.pop(address, None)
         super().__init__(app_name, None, *arguments, **options)
@@ -101,7 +102,8 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
                 self._run_next()
                 self._posted.task_done()
         elif worker:
-            self._posted.join()
+            with self.source.deadlocks.waiting(lambda: self._posted.unfinished_tasks):
+                self._posted.join()
             self._posted.put(None)
             worker.join()
             self._worker = None
@@ -119,7 +121,9 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
 
     def _run_next(self) -> bool:
         """Returns False if the worker is to end."""
-        if posted := self._posted.get():
+        with self.source.deadlocks.waiting(lambda: not self._posted.unfinished_tasks):
+            posted = self._posted.get()
+        if posted:
             run, callback = posted
             run()
             if callback:
@@ -133,15 +137,14 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         self.executor.consume_execute_subroutine(subroutine)
         self.executor.run_collected()
         self._is_broken_off = False
-        for future, register in getattr(subroutine, "in_registers", ()):
-            future._value = self.shared_memory.get_register(register)
 
     def _get_network_info(self) -> Any:
         return connection.DebugNetworkInfo
 
     def _init_new_app(self, max_qubits: int) -> None:
-        self.source.reserve(self._role, max_qubits)
+        self.source.reserve(self._role, max_qubits, is_declared=self._declares_qubits)
         super()._init_new_app(max_qubits)
+        self.executor.share_outcomes(self.app_id)
 
     def _setup_epr_socket(
         self, epr_socket_id: int, remote_node_id: int, remote_epr_socket_id: int, min_fidelity: int
@@ -181,9 +184,7 @@ def _as_it_stands(subroutine: Any) -> Any:
     subroutine = copy(subroutine)
     subroutine.instructions = [*map(copy, subroutine.instructions)]
     for instruction in subroutine.instructions:
-        for field, operand in vars(instruction).items():
+        for operand in vars(instruction).values():
             if isinstance(operand, Template):
                 raise ApplicationError(f"`instantiate` has given `{operand.name}` no value")
-            if isinstance(operand, Immediate):
-                setattr(instruction, field, Immediate(int(operand.value)))
     return subroutine

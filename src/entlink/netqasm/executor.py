@@ -1,11 +1,15 @@
 """NetQASM's interpreter, with its quantum instructions run on a node's processor."""
 
 import math
+import sys
 from collections.abc import Iterator
 from contextlib import ExitStack
+from copy import copy
 from typing import Any
 
 from netqasm.backend import executor, network_stack
+from netqasm.lang.encoding import RegisterName
+from netqasm.lang.operand import Immediate
 from netqasm.sdk.shared_memory import SharedMemoryManager
 
 import entlink
@@ -14,7 +18,7 @@ from entlink.model.physics import Z
 from entlink.model.processor import MAX_OPERATIONS
 from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.pairs import ROTATION_AXES, PairSource
-from entlink.netqasm.roles import NetqasmRole
+from entlink.netqasm.roles import Arrival, NetqasmRole
 
 _MEASUREMENTS = dict(
     zip(("meas_basis", "meas_basis_yzy", "meas_basis_zxz"), ROTATION_AXES, strict=True)
@@ -45,6 +49,8 @@ class Executor(executor.Executor):
     def __init__(self, name: str, source: PairSource, role: NetqasmRole, **options: Any) -> None:
         super().__init__(name, **options)
         self.network_stack = _Sockets()
+        self.retry_limits: dict[int, int] = {}
+        """Each request's `min_fidelity_all_at_end`, by the address of its results."""
         self._source, self._role = source, role
         self._qubits: dict[int, entlink.Qubit] = {}  # by NetQASM's physical address
         self._open = ExitStack()
@@ -57,6 +63,12 @@ class Executor(executor.Executor):
     @property
     def node_id(self) -> int:
         return self._role.number
+
+    def share_outcomes(self, app_id: int) -> None:
+        """The application reads the M registers as it does arrays, and has any number of them."""
+        outcomes = self._registers[app_id][RegisterName.M]
+        outcomes._size = sys.maxsize
+        self._shared_memories[app_id]._registers[RegisterName.M] = outcomes
 
     def run_collected(self) -> None:
         self._collected, self._calls = None, 0
@@ -85,6 +97,13 @@ class Executor(executor.Executor):
         return self._qubit_at(self._get_position(subroutine_id, address))
 
     # The rest overrides NetQASM's hooks.
+
+    def _execute_command(self, subroutine_id: int, command: Any) -> Any:
+        """A future that stands for a number is read as its instruction runs."""
+        for field, operand in vars(command).items():
+            if isinstance(operand, Immediate) and type(operand.value) is not int:
+                setattr(command := copy(command), field, Immediate(int(operand.value)))
+        return super()._execute_command(subroutine_id, command)
 
     def _do_single_qubit_instr(self, instr: Any, subroutine_id: int, address: int) -> None:
         if instr.mnemonic == "init":
@@ -189,19 +208,32 @@ class Executor(executor.Executor):
             )
         if not (creating or receiving):
             raise ApplicationError("it waits for a pair that has no free qubit")
-        requests = [each.request for each in creating.values()]
+        requests = [
+            each.request._replace(minimum_fidelity=self._retry_limit(each))
+            for each in creating.values()
+        ]
         arrival = self._source.next_arrival(self._role, receiving, requests)
         if (response := arrival.response).directionality_flag:
-            asked = receiving[response.remote_node_id, response.purpose_id]
-            if (asked.q_array_address is None) != (arrival.qubit is None):
-                far, use = (
-                    self._source.roles[response.remote_node_id],
-                    "keep" if arrival.qubit else "measure",
-                )
-                raise ApplicationError(f"{far.name} has created a pair for it to {use}")
+            self._check_match(arrival, receiving[response.remote_node_id, response.purpose_id])
         if arrival.qubit:
             self._qubits[arrival.response.logical_qubit_id] = arrival.qubit
         self._handle_epr_response(arrival.response)
+
+    def _retry_limit(self, asked: Any) -> int | None:
+        return self.retry_limits.get(asked.ent_results_array_address)
+
+    def _check_match(self, arrival: Arrival, asked: Any) -> None:
+        """Each end decides alone whether to try again, so both need the same terms."""
+        far, created = self._source.roles[arrival.response.remote_node_id], arrival.request
+        if (asked.q_array_address is None) != (arrival.qubit is None):
+            use = "keep" if arrival.qubit else "measure"
+            raise ApplicationError(f"{far.name} has created a pair for it to {use}")
+        own, theirs = self._retry_limit(asked), created.minimum_fidelity
+        if own != theirs or (own is not None and asked.tot_pairs != created.number):
+            raise ApplicationError(
+                f"both ends need the same `min_fidelity_all_at_end` and `number`, but it gives "
+                f"{own} and {asked.tot_pairs}, and {far.name} gives {theirs} and {created.number}"
+            )
 
     def _wait_to_handle_epr_responses(self) -> None:
         """`_do_wait` tries them again."""

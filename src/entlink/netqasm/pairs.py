@@ -23,6 +23,7 @@ from entlink.client.qlink_bases import BasisChoice, draw
 from entlink.client.reader import Steps, T
 from entlink.model.orders import Cause
 from entlink.netqasm.application import ApplicationError
+from entlink.netqasm.deadlocks import DEADLOCK_AFTER_S, Deadlocks
 from entlink.netqasm.roles import Arrival, NetqasmRole, SocketKey
 
 HOLD_MS = 500
@@ -36,6 +37,8 @@ _STEP = math.pi / 16
 _FULLY_MIXED = 0.25
 _LONGEST_ORDER_S = 3600
 _LOOK_EVERY_S = 0.01
+_PATIENCE_S = 0.2
+"""An early pair waits so long for a receiver that keeps no room."""
 _SECONDS_PER_TIME_UNIT = 1e-6, 1e-3, 1
 _OFFER_S = 10
 """An order that its receiver has not been offered by then is placed again."""
@@ -62,15 +65,17 @@ class PairSource:
             client.accept(f"*/{client.credential.app}/{self._prefix}{role.number}-", max_periods=0)
             for link in client.links():
                 self._fidelities[role.name, link.peer] = link.calibration.fidelity
+        self.deadlocks = Deadlocks()
 
     def role(self, name: str) -> NetqasmRole:
         if role := next((role for role in self.roles if role.name == name), None):
             return role
         raise ApplicationError(f"there is no role {name!r}, as no app_{name}.py exists")
 
-    def reserve(self, role: NetqasmRole, max_qubits: int) -> None:
+    def reserve(self, role: NetqasmRole, max_qubits: int, *, is_declared: bool) -> None:
         with self._changed:
             role.max_qubits = max_qubits
+            role.keeps_room = max_qubits <= role.room if is_declared else max_qubits < role.room
             self._changed.notify_all()
 
     def end(self, role: NetqasmRole) -> None:
@@ -86,24 +91,39 @@ class PairSource:
         def has_room(request: Any, is_forced: bool = False) -> bool:
             far, key = self._far_socket(role, request)
             is_forced |= looks_held_up[far] > 1  # At one look, it may just have been woken.
+            is_forced |= not far.keeps_room and time.monotonic() - began > _PATIENCE_S
             return request.type is qlink.RequestType.M or far.has_room(key, is_forced=is_forced)
 
         def can_go_on(is_forced: bool = False) -> bool:
             has_arrival = any(role.arrivals[key] for key in awaited)
             return has_arrival or any(has_room(each, is_forced) for each in requests)
 
-        give_up_at = time.monotonic() + self._timeout_s
+        def needs_others() -> bool:
+            return not (can_go_on(is_forced=True) or all(each.has_ended for each in others))
+
+        began = time.monotonic()
+        give_up_at = began + self._timeout_s
         numbers = {number for number, _ in awaited} | {each.remote_node_id for each in requests}
         others = [self.roles[number] for number in sorted(numbers)]
+        names = " or ".join(each.name for each in others)
+        task = "receive its pairs" if requests else "create a pair"
         looks_held_up = dict.fromkeys(others, 0)
         with self._changed:
             role.awaited = {*awaited}
             self._changed.notify_all()
-            with role.waiting_for(lambda: [] if can_go_on() else others):
+            with (
+                role.waiting_for(lambda: [] if can_go_on() else others),
+                self.deadlocks.waiting(needs_others),
+            ):
                 while not (can_go_on() or all(each.has_ended for each in others)):
                     left_s = give_up_at - time.monotonic()
                     if left_s <= 0 or (left_s < self._timeout_s / 2 and can_go_on(is_forced=True)):
                         break
+                    is_long = time.monotonic() - began > DEADLOCK_AFTER_S
+                    if is_long and self.deadlocks.are_all_stuck(needs_others):
+                        raise ApplicationError(
+                            f"{role.name} waits for {names} to {task}, and all others wait"
+                        )
                     if not self._changed.wait(_LOOK_EVERY_S):
                         for far, looks in looks_held_up.items():
                             looks_held_up[far] = looks + 1 if far.is_held_up_by(role) else 0
@@ -111,8 +131,6 @@ class PairSource:
             request = next((each for each in requests if has_room(each, is_forced)), None)
             role.awaited = set()
             if is_stuck:
-                names = " or ".join(each.name for each in others)
-                task = "receive its pairs" if requests else "create a pair"
                 raise ApplicationError(
                     f"{role.name} waits for {names} to {task}, but that role has ended"
                     if all(each.has_ended for each in others)
@@ -124,7 +142,7 @@ class PairSource:
             far, key = self._far_socket(role, request)
             far.untaken[key] += request.type is not qlink.RequestType.M
         own, theirs = self._make(role, request, give_up_at)
-        theirs.creating_socket = request.purpose_id
+        theirs.request = request
         with self._changed:
             far.arrivals[key].append(theirs)
             self._changed.notify_all()
@@ -134,10 +152,10 @@ class PairSource:
         arrival, minimum = role.arrivals[key].popleft(), role.sockets[key].min_fidelity
         role.untaken[key] -= arrival.qubit is not None
         self._changed.notify_all()
-        if arrival.creating_socket != role.sockets[key].remote_id:
+        if (creating_socket := arrival.request.purpose_id) != role.sockets[key].remote_id:
             raise ApplicationError(
                 f"{self.roles[key[0]].name} made a pair on its EPR socket "
-                f"{arrival.creating_socket}, which is not {role.name}'s `remote_epr_socket_id`"
+                f"{creating_socket}, which is not {role.name}'s `remote_epr_socket_id`"
             )
         if minimum and arrival.fidelity < minimum:
             raise ApplicationError(

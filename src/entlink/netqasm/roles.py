@@ -28,7 +28,8 @@ class Arrival(Struct):
     response: Any
     fidelity: float
     qubit: entlink.Qubit | None = None
-    creating_socket: int = 0
+    request: Any = None
+    """At the receiver, this is the request that made it."""
 
 
 class EprSocket(Struct):
@@ -48,6 +49,8 @@ class NetqasmRole:
         """It may have so many qubits in its node's processor."""
         self.max_qubits: int | None = None
         """Its connection may use so many of those. Halves that come early get the rest."""
+        self.keeps_room = True
+        """It does not if `max_qubits` is beyond its room, or fills that only by default."""
         self.sockets: dict[SocketKey, EprSocket] = {}
         self.arrivals: dict[SocketKey, deque[Arrival]] = defaultdict(deque)
         self.untaken: dict[SocketKey, int] = defaultdict(int)
@@ -76,9 +79,8 @@ class NetqasmRole:
 
     @contextmanager
     def waiting_for(self, awaited: Awaited, *, gives_up: bool = False) -> Iterator[None]:
-        """A role that `gives_up` in time keeps its declared qubits, if there are so many."""
-        keeps_room = gives_up and self.max_qubits and self.max_qubits <= self.room
-        waits = [] if keeps_room else self._waits
+        """A role that `gives_up` in time may then need the room that it keeps."""
+        waits = [] if gives_up and self.max_qubits and self.keeps_room else self._waits
         waits.append(awaited)
         try:
             yield

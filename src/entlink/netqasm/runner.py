@@ -73,7 +73,7 @@ def _install(source: PairSource, fail: Callable[[str, BaseException], None]) -> 
     external: Any = importlib.import_module("netqasm.sdk.external")
     external.NetQASMConnection, external.get_qubit_state = NetqasmConnection, get_qubit_state
     DebugConnection.node_ids = {role.name: role.number for role in source.roles}
-    SocketHub(source.roles).install()
+    SocketHub(source.roles, source.deadlocks).install()
     mend_sdk()
     NetqasmConnection.source, NetqasmConnection.fail = source, fail
 

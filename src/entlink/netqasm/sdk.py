@@ -3,21 +3,22 @@
 import dataclasses
 import functools
 import inspect
-from collections.abc import Callable
-from copy import copy
+import itertools
 from typing import Any
 
+from netqasm.lang.encoding import REG_INDEX_BITS, RegisterName
 from netqasm.lang.ir import GenericInstr, ICmd
+from netqasm.lang.operand import Register
 from netqasm.sdk import builder, connection
 from netqasm.sdk.epr_socket import EPRSocket
 from netqasm.sdk.futures import Future, RegFuture
 
 from entlink.netqasm.application import ApplicationError
+from entlink.netqasm.futures import Method, mend_futures
 
 _HALVINGS_OF_PI = {GenericInstr.S: 1, GenericInstr.T: 2}
+_USUAL_REGISTERS = 2**REG_INDEX_BITS
 _REQUESTS = {"K": "keep", "M": "measure", "R": "rsp"}
-
-Method = Callable[..., Any]
 
 
 def mend_sdk() -> None:
@@ -25,7 +26,7 @@ def mend_sdk() -> None:
     EPRSocket.create, EPRSocket.recv = _by_type(EPRSocket.create), _by_type(EPRSocket.recv)
     EPRSocket.create_measure = _with_one_basis(EPRSocket.create_measure)
     EPRSocket.create_rsp = _with_one_basis(EPRSocket.create_rsp)
-    Future.add, RegFuture.add = _adding_registers(Future.add), _adding_registers(RegFuture.add)
+    mend_futures()
 
 
 class Builder(builder.Builder):
@@ -35,13 +36,16 @@ class Builder(builder.Builder):
         super().__init__(**options)
         self._line_tracker = self._connection._line_tracker
         self._track_lines = self._connection._track_lines
-        self._in_registers: list[tuple[Any, Any]] = []
+        self._counts_down = False
+        self._own_registers = (
+            Register(RegisterName.M, index) for index in itertools.count(_USUAL_REGISTERS)
+        )
+        """Each is one future's for good. Every subroutine may overwrite the usual registers."""
 
-    def subrt_compile_subroutine(self, pre_subroutine: Any) -> Any:
-        """The subroutine notes the outcomes in its registers, which the next will overwrite."""
-        subroutine = copy(super().subrt_compile_subroutine(pre_subroutine))
-        subroutine.in_registers, self._in_registers = self._in_registers, []
-        return subroutine
+    def new_register(self, init_value: int = 0, return_reg: bool = True) -> Any:
+        future = RegFuture(self._connection, next(self._own_registers))
+        self._add(GenericInstr.SET, future.reg, init_value)
+        return future
 
     def sdk_epr_keep(self, role: Any, params: Any, reset_results_array: bool = False) -> Any:
         """For Ψ+ the SDK would turn qubit 0, whichever has the pair. All pairs come as Φ+."""
@@ -58,29 +62,51 @@ class Builder(builder.Builder):
 
     def sdk_create_epr_keep(self, params: Any) -> Any:
         qubits, results = super().sdk_create_epr_keep(_with_tries(params))
-        self._wait_for(results[-1].generation_duration)  # This fails if no try was kept.
+        self._end_tries(params, results)
         return qubits, results
 
     def sdk_recv_epr_keep(self, params: Any) -> Any:
         qubits, results = super().sdk_recv_epr_keep(_with_tries(params))
-        self._wait_for(results[-1].generation_duration)
+        self._end_tries(params, results)
         return qubits, results
 
     def sdk_create_epr_rsp(self, params: Any) -> Any:
-        return super().sdk_create_epr_rsp(_with_tries(params))
+        """Here the SDK would keep the results of a last try that was too slow."""
+        results = super().sdk_create_epr_rsp(_with_tries(params))
+        if (limit := params.min_fidelity_all_at_end) is not None:
+            duration = results[-1].generation_duration
+            with duration.if_ge(builder.NVEprCompiler.get_max_time_for_fidelity(limit) + 1):
+                self._add(GenericInstr.UNDEF, duration.get_address_entry())
+        self._end_tries(params, results)
+        return results
 
     def sdk_recv_epr_rsp(self, params: Any) -> Any:
         """The instruction is the same, but the SDK frees no qubit here before it tries again."""
         return self.sdk_recv_epr_keep(params)
 
+    def _end_tries(self, params: Any, results: Any) -> None:
+        """The subroutine fails here if the last try has missed the limit too."""
+        if (limit := params.min_fidelity_all_at_end) is not None:
+            duration = results[-1].generation_duration
+            self._connection.executor.retry_limits[duration._address] = limit
+            self._wait_for(duration)
+
     def _wait_for(self, future: Any) -> None:
-        wait = ICmd(instruction=GenericInstr.WAIT_SINGLE, operands=[future.get_address_entry()])
-        self.subrt_add_pending_command(wait)
+        self._add(GenericInstr.WAIT_SINGLE, future.get_address_entry())
+
+    def _add(self, instruction: Any, *operands: Any) -> None:
+        self.subrt_add_pending_command(ICmd(instruction=instruction, operands=[*operands]))
 
     def _build_cmds_measure(self, qubit_id: int, future: Any, **options: Any) -> None:
-        super()._build_cmds_measure(qubit_id, future, **options)
-        if isinstance(future, RegFuture):
-            self._in_registers.append((future, future.reg))
+        if not isinstance(future, RegFuture):
+            super()._build_cmds_measure(qubit_id, future, **options)
+            return
+        super()._build_cmds_measure(qubit_id, outcome := RegFuture(self._connection), **options)
+        self._mem_mgr.get_registers_to_return().remove(outcome.reg)
+        self._mem_mgr.meas_register_set_unused(outcome.reg)
+        if future.reg is None or future.reg.index < _USUAL_REGISTERS:
+            future.reg = next(self._own_registers)
+        self._add(GenericInstr.ADD, future.reg, outcome.reg, 0)
 
     def _build_cmds_single_qubit(self, instr: Any, qubit_id: int) -> None:
         """The compiler for NV centres would invert S and T."""
@@ -94,14 +120,20 @@ class Builder(builder.Builder):
         self._build_cmds_set_register_value(self._get_qubit_register(), virtual_address)
         super()._build_cmds_free_up_qubit_location(virtual_address)
 
-    def _build_cmds_loop(self, *, stop: Any, start: Any, step: Any, **others: Any) -> None:
-        """The SDK's loop ends only if it meets `stop` exactly."""
-        if all(isinstance(each, int) for each in (start, stop, step)):
-            if not step:
-                raise ApplicationError("a loop's `step` cannot be 0")
-            start, step = int(start), int(step)
-            stop = start + step * len(range(start, int(stop), step))
-        super()._build_cmds_loop(stop=stop, start=start, step=step, **others)
+    def _build_cmds_loop(self, *, step: Any, **others: Any) -> None:
+        if not step:
+            raise ApplicationError("a loop's `step` cannot be 0")
+        self._counts_down = isinstance(step, int) and step < 0
+        super()._build_cmds_loop(step=step, **others)
+
+    def _loop_get_entry_commands(self, *, stop: Any, **others: Any) -> Any:
+        """The SDK's loop ends only if it meets `stop` exactly. This one reads that as it begins."""
+        bound = next(self._own_registers)
+        *entry, branch = super()._loop_get_entry_commands(stop=bound, **others)
+        index, _, label = branch.operands
+        branch.instruction = GenericInstr.BGE
+        branch.operands = [bound, index, label] if self._counts_down else [index, bound, label]
+        return [ICmd(instruction=GenericInstr.ADD, operands=[bound, stop, 0]), *entry, branch]
 
     def _loop_get_register(self, register: Any, activate: bool = False) -> Any:
         """The SDK does not set a register aside if the application has named it."""
@@ -111,10 +143,10 @@ class Builder(builder.Builder):
         return found
 
     def _get_condition_operand(self, value: Any) -> Any:
-        """An earlier subroutine's outcome is no longer in its register."""
-        is_outcome = isinstance(value, RegFuture) and value.reg.name.name == "M"
-        if is_outcome and value._value is not None:
-            value = value._value
+        """The SDK would not load an index that is itself a future."""
+        if isinstance(value, Future):
+            register = self._mem_mgr.get_inactive_register(activate=True)
+            return value.get_load_commands(register), register
         return super()._get_condition_operand(value)
 
     def _loop_until_get_break_commands(self, context: Any, exit_label: str) -> Any:
@@ -128,18 +160,6 @@ def _with_tries(params: Any) -> Any:
     if params.min_fidelity_all_at_end is not None and params.max_tries is None:
         raise ApplicationError("`min_fidelity_all_at_end` needs a call that is given `max_tries`")
     return params
-
-
-def _adding_registers(method: Method) -> Method:
-    """The SDK would add a future in a register as the constant 0."""
-
-    @functools.wraps(method)
-    def add(self: Any, other: Any, mod: int | None = None) -> None:
-        if isinstance(other, RegFuture):
-            other = other.reg if other._value is None else other._value
-        method(self, other, mod)
-
-    return add
 
 
 def _given(method: Method, *arguments: Any, **options: Any) -> dict[str, Any]:

@@ -1,10 +1,9 @@
 """NetQASM's classical sockets, on which no role waits for ever for one that has ended."""
 
 import math
-import threading
 import time
-from collections.abc import Callable, Collection, Iterator
-from contextlib import contextmanager, nullcontext
+from collections.abc import Callable, Collection
+from contextlib import nullcontext
 from threading import Thread, current_thread
 from typing import Any
 
@@ -12,22 +11,25 @@ from netqasm.sdk.classical_communication import ThreadBroadcastChannel, ThreadSo
 from netqasm.sdk.classical_communication.thread_socket.socket_hub import _SocketHub
 
 from entlink.netqasm.application import ApplicationError
-from entlink.netqasm.roles import Awaited, NetqasmRole
+from entlink.netqasm.deadlocks import DEADLOCK_AFTER_S, Deadlocks
+from entlink.netqasm.roles import NetqasmRole
 
 _LOOK_EVERY_S = 0.001
 """At the SDK's own 0.1 s, qubits would decay between messages."""
 _OPEN_WITHIN_S = 0.1
 """A role's own thread has so long to open a socket whose name is no role's."""
-_DEADLOCK_AFTER_S = 1
+
+
+class _FutileWait(ApplicationError, TimeoutError):
+    """A wait could only end in its timeout."""
 
 
 class SocketHub(_SocketHub):
-    def __init__(self, roles: list[NetqasmRole]) -> None:
+    def __init__(self, roles: list[NetqasmRole], deadlocks: Deadlocks) -> None:
         super().__init__()
         self._roles = {role.name: role for role in roles}
         self._openers: dict[tuple[str, str, int], Thread] = {}
-        self._runners_threads = {*threading.enumerate()}
-        self._endless_waits: dict[Thread, Awaited] = {}
+        self._deadlocks = deadlocks
 
     def install(self) -> None:
         ThreadSocket._SOCKET_HUB = self
@@ -62,8 +64,9 @@ class SocketHub(_SocketHub):
         self._wait(lambda _: any(socket.remote_key in keys for keys in known), [socket], timeout)
 
     def _wait_until_lost(self, socket: Any) -> None:
-        while self.is_connected(socket) and not self._has_ended(socket):
-            time.sleep(_LOOK_EVERY_S)
+        self._wait(
+            lambda _: not self.is_connected(socket) or self._has_ended(socket), [socket], None
+        )
 
     def _wait(
         self, is_ready: Callable[[Any], bool], sockets: Collection[Any], timeout: float | None
@@ -76,11 +79,14 @@ class SocketHub(_SocketHub):
             far = [self._role_at(each.remote_key) for each in sockets]
             return [role for role in self._roles.values() if role in far or None in far]
 
+        def is_stuck() -> bool:
+            return bool(awaited()) and not all(map(self._has_ended, sockets))
+
         began, role = time.monotonic(), next((self._role_at(s.key) for s in sockets), None)
         names = " or ".join(each.remote_app_name for each in sockets)
         with (
             role.waiting_for(awaited, gives_up=timeout is not None) if role else nullcontext(),
-            self._endless(awaited) if timeout is None else nullcontext(),
+            self._deadlocks.waiting(is_stuck) if timeout is None else nullcontext(),
         ):
             while True:
                 had_ended, waited_s = all(map(self._has_ended, sockets)), time.monotonic() - began
@@ -90,28 +96,14 @@ class SocketHub(_SocketHub):
                     raise TimeoutError(f"it waited {timeout} s on a socket for {names}")
                 if had_ended and timeout is None and waited_s > _OPEN_WITHIN_S:
                     raise ApplicationError(f"it waits on a socket for {names}, which has ended")
-                if (
-                    waited_s > _DEADLOCK_AFTER_S
-                    and self._is_deadlocked()
-                    and not all(map(self._has_ended, sockets))
-                ):
-                    raise ApplicationError(f"it waits on a socket for {names}, and all others wait")
+                if waited_s > DEADLOCK_AFTER_S:
+                    if timeout is None and self._deadlocks.are_all_stuck(is_stuck):
+                        raise ApplicationError(
+                            f"it waits on a socket for {names}, and all others wait"
+                        )
+                    if had_ended and self._deadlocks.are_all_stuck(awaited):
+                        raise _FutileWait(f"it waits on a socket for {names}, which has ended")
                 time.sleep(_LOOK_EVERY_S)
-
-    @contextmanager
-    def _endless(self, awaited: Awaited) -> Iterator[None]:
-        self._endless_waits[current_thread()] = awaited
-        try:
-            yield
-        finally:
-            del self._endless_waits[current_thread()]
-
-    def _is_deadlocked(self) -> bool:
-        """Whether all the application's threads wait in vain, and none moved during this look."""
-        waits = self._endless_waits.copy()
-        threads = {*threading.enumerate()} - self._runners_threads
-        is_stuck = all(thread in waits and waits[thread]() for thread in threads)
-        return is_stuck and waits == self._endless_waits
 
     def _role_at(self, key: tuple[str, str, int]) -> NetqasmRole | None:
         """The role that opened this end of a socket, or else the one that it is named after."""

@@ -1,0 +1,32 @@
+"""Tells when none of an application's threads can go on."""
+
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+DEADLOCK_AFTER_S = 1
+"""A thread looks for a deadlock once it has waited so long."""
+
+
+class Deadlocks:
+    """The threads that start after it is made are the application's."""
+
+    def __init__(self) -> None:
+        self._runners_threads = {*threading.enumerate()}
+        self._waits: dict[threading.Thread, Callable[[], object]] = {}
+
+    @contextmanager
+    def waiting(self, is_stuck: Callable[[], object]) -> Iterator[None]:
+        """`is_stuck` is new for each wait. It says whether only another thread can end that."""
+        self._waits[threading.current_thread()] = is_stuck
+        try:
+            yield
+        finally:
+            del self._waits[threading.current_thread()]
+
+    def are_all_stuck(self, is_caller_stuck: Callable[[], object]) -> bool:
+        """Whether all threads wait in vain, and none moved during this look."""
+        waits = self._waits.copy()
+        others = {*threading.enumerate()} - self._runners_threads - {threading.current_thread()}
+        are_stuck = all(thread in waits and waits[thread]() for thread in others)
+        return are_stuck and bool(is_caller_stuck()) and waits == self._waits
