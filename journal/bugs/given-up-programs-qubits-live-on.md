@@ -8,7 +8,7 @@
 
 **Fix.** The client keeps the names until a release of them has been done, and repeats a refused one. They count as gone in its programs meanwhile. It also releases the halves that the program was to move. That alone would not help an application that closes its client and tries again with another. So the node gives releases four times the room, and never refuses one for having waited.
 
-A node that never refuses a release was the first idea. It would need a queue without a bound. A client that ends while it is cut off cannot tell its node anything, so its qubits stay until `hold_s`.
+A node that never refuses a release was the first idea. It would need a queue without a bound. A client that ends while it is cut off cannot tell its node anything, so its qubits stay until `hold_s`. No fix is possible there. In one run, a client makes a qubit, is cut off, gives up an `x` that is lost, and ends. In another it does the same without the `x`. The node sees the same bytes in both, and in the second it must let another client use the qubit.
 
 The same reading found three more mistakes. A credential that was withdrawn during a program raised `Denied`, which says that nothing was done, and now raises `NodeUnreachable`. The releases were dropped if 1,024 calls were waiting. One thread could use its answer before another had passed on which qubits were spoilt, and now waits for that.
 

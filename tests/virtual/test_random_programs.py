@@ -63,7 +63,7 @@ class Register:
 
     def check(self, counts):
         """Calculates the state from what the application was told, in the order of its programs."""
-        gone, half, is_moved = set(), self._pair.id, False
+        gone = set()
         for operations, call in self._sent:
             counts[type(call.error).__name__] += 1
             named = {name for _, names, *_ in operations for name in names}
@@ -72,16 +72,15 @@ class Register:
             if isinstance(call.error, REFUSALS + NO_ANSWERS):
                 continue
             reported, done = {*(call.error.qubits if call.error else ())}, []
-            if half in named - reported and not is_moved:
-                gone.discard(half)  # The node may never have heard of it. It is then untouched.
-            is_moved |= half in named - reported
             for operation, result in zip(operations, call.filled, strict=True):
                 if gone.isdisjoint(operation[1]):
                     done.append((*operation, result))
                 else:
                     gone.update(operation[1])
             assert reported >= named & gone, "a qubit that counts as gone was used"
-            if reported - gone or any(result in ([], [None]) for *_, result in done):
+            empty = {name for _, names, *_, got in done if got in ([], [None]) for name in names}
+            assert reported >= empty, "a result is missing, though its qubit was not reported gone"
+            if reported - gone or empty:
                 counts["lost by the node"] += 1
                 return
             for each in done:
@@ -156,6 +155,7 @@ def test_every_answer_fits_the_calculated_state(first_seed, workers, monkeypatch
     seeds = range(first_seed, first_seed + 6)
     counts = sum((play(seed, workers, monkeypatch) for seed in seeds), Counter())
     assert counts["states"] > 100 and counts["NodeUnreachable"] and counts["QubitGone"], counts
+    assert counts["lost by the node"] <= 24, "over a third of the registers went unchecked"
 
 
 @pytest.fixture
@@ -191,6 +191,21 @@ def test_a_release_that_is_refused_is_repeated_and_its_qubits_count_as_gone_mean
     cluster.run(1)
     assert not client._given_up.among({qubit.name})
     assert is_gone(VirtualClient(cluster, "a", "second"), qubit.name)
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize("peer", "bc")
+def test_a_half_is_gone_though_the_node_never_heard_of_its_program(workers, peer, monkeypatch):
+    links = [link("a", each, fidelity=1.0, decay_ms=1e12) for each in "bc"]
+    cluster = Cluster(links, seed=1, timing=Timing(workers=workers), processor=PERFECT)
+    use_clock_of(cluster, monkeypatch)
+    client, ((pair, _),) = VirtualClient(cluster, "a", "first"), stored(cluster, "a", peer, 1)
+    half = entlink.StoredPair(pair, "a/app/o", 0, Bell(0), 0, 1, False, True)
+    monkeypatch.setattr(client.session, "release", lambda *_: None)  # That line is lost.
+    client.cut(SECOND // 10)
+    Call(client, lambda p: p.x(p.move(half))).cancel()
+    cluster.run_until(lambda: not client._given_up.among({pair}))
+    assert client.run(lambda p: p.measure(p.move(half))).filled == [None]
 
 
 def test_a_client_that_is_cut_off_keeps_only_so_many_qubits_to_release(client, monkeypatch):

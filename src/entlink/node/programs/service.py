@@ -26,7 +26,7 @@ from entlink.node.programs.accounts import Account, ProcessorQubit, ProgramRun
 from entlink.node.programs.halves import Halves
 from entlink.node.programs.steps import steps_of
 from entlink.wire import client_messages as client
-from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, frees
+from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, ReleaseQubit, frees
 
 MAX_WAITING = 128
 MAX_STARTED = 16
@@ -294,9 +294,20 @@ class Programs:
         held = [name for name in program.names if name in account.qubits]
         for link, halves in self._moves_of(program, held).items():
             self.halves.release(link, program.app, halves, now)
+        self._release_unmoved(program, held, now)
         self._reclaim(program.app, held, now)
         account.waiting.remove(program)
         program.asked.finish(client.ProgramResults(program.ref, [None] * len(program.operations)))
+
+    def _release_unmoved(self, program: ProgramRun, moved: Container[str], now: int) -> None:
+        """A release also frees a half that is still in its link, which no later `move` finds."""
+        held, unmoved = self._accounts[program.app].qubits, defaultdict[str, list[MoveQubit]](list)
+        for each in program.operations:
+            if type(each) is ReleaseQubit and each.qubit not in held and each.qubit not in moved:
+                unmoved[link_of(each.qubit)].append(MoveQubit(each.qubit))
+        for link, halves in unmoved.items():
+            if not self.halves.is_removed(link):
+                self.halves.release(link, program.app, halves, now)
 
     # Moving and executing
 
@@ -330,6 +341,8 @@ class Programs:
     def _move(self, program: ProgramRun, moves: _Moves, run: int, now: int) -> None:
         program.moved_at, program.has_moved = now, bool(moves)
         self._reclaim(program.app, self._to_displace(program), now)
+        coming = {half.qubit for halves in moves.values() for half in halves}
+        self._release_unmoved(program, coming, now)
         for link, halves in moves.items():
             for half in halves:
                 program.qubits[half.qubit].half_turn = half.half_turn

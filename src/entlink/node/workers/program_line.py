@@ -2,7 +2,7 @@
 
 A program must not overtake a rotation or release of its halves, which takes another lane. So such a
 lane first answers an *echo*. A program also waits for earlier ones that name its qubits.
-One that waits for too long is refused.
+One that waits for too long is refused, and so is the oldest of too many.
 """
 
 from collections.abc import Callable, Sized
@@ -11,6 +11,8 @@ from typing import NamedTuple
 from entlink.link.hardware.processor import PATIENCE_NS
 from entlink.wire.client_messages import RunProgram
 from entlink.wire.program_messages import qubits_of
+
+MAX_WAITING = 256
 
 Echo = Sized
 """It is empty once its lane has answered."""
@@ -55,8 +57,9 @@ class ProgramLine:
         return self._waiting[0].until
 
     def take_overdue(self, now: int) -> list[RunProgram]:
-        overdue = [each.program for each in self._waiting if each.until <= now]
-        del self._waiting[: len(overdue)]
+        count = max(sum(each.until <= now for each in self._waiting), len(self) - MAX_WAITING)
+        overdue = [each.program for each in self._waiting[:count]]
+        del self._waiting[:count]
         return overdue
 
     def take_ready(self) -> list[bytes]:

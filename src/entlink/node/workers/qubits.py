@@ -26,7 +26,10 @@ from entlink.node.workers.messages import (
     StepsRun,
     Tell,
 )
-from entlink.wire.program_messages import MoveQubit
+from entlink.wire.program_messages import MoveQubit, ReleaseQubit
+
+MAX_UNREAD_RELEASES = 16_384
+"""After so many halves, a worker must answer a question before it is told to release more."""
 
 _Asked = dict[ProgramRun, Callable[[int], None]]
 
@@ -44,12 +47,16 @@ class SharedHalves(Halves):
         self._moving: Counter[str] = Counter()  # for other workers, by `link/application`
         self._asked: defaultdict[tuple[int, str], _Asked] = defaultdict(dict)
         """By worker and application, the programs whose `FindHalves` are unanswered, in order."""
+        self._released: Counter[int] = Counter()  # by worker, since its last answer
 
     def has_found(self, program: ProgramRun, then: Callable[[int], None]) -> bool:
         """The processor must not hear of a pair before its worker has said whose it is."""
-        if program.brings_in and not program.held_elsewhere:
-            owners = sorted({*map(self._owner_of, _moved_by(program))} - {self._worker})
-            program.held_elsewhere = dict.fromkeys(owners)
+        behind = {owner for owner, count in self._released.items() if count >= MAX_UNREAD_RELEASES}
+        if (program.brings_in or behind) and not program.held_elsewhere:
+            owners = {*map(self._owner_of, _moved_by(program))} - {self._worker}
+            released = (each.qubit for each in program.operations if type(each) is ReleaseQubit)
+            owners |= behind & {*map(self._worker_of, {*map(link_of, released)} & self.present)}
+            program.held_elsewhere = dict.fromkeys(sorted(owners))
         for owner, held in program.held_elsewhere.items():
             asked = self._asked[owner, program.app]
             if held is None and program not in asked and len(asked) < MAX_WAITING:
@@ -71,6 +78,7 @@ class SharedHalves(Halves):
         asked = self._asked[owner, answer.app]
         program = next(iter(asked))
         program.held_elsewhere[owner] = {*answer.pairs}
+        del self._released[owner]
         asked.pop(program)(now)
 
     def is_removed(self, link: str) -> bool:
@@ -96,6 +104,7 @@ class SharedHalves(Halves):
         if (owner := self._worker_of(link)) == self._worker:
             super().release(link, app, halves, now)
         else:
+            self._released[owner] += len(halves)
             self._tell(owner, ReleaseHalves(link, app, halves))
 
     def move_for(self, asker: int, request: MoveHalves, now: int) -> None:

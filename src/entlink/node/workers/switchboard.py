@@ -26,7 +26,6 @@ from entlink.wire import client_messages as client
 
 MAX_WAITING = 2048
 """So many of a connection's requests may await several workers."""
-MAX_WAITING_PROGRAMS = 256
 MAX_UNANSWERED_PINGS = 4096
 MAX_HELD_BYTES = 1 << 20
 
@@ -206,10 +205,7 @@ class Switchboard:
         echo = partial(self._echo, request, partial(self._send_programs, runner), now)
         self._programs.add(request, line, self._routes.movers_for(request) - {runner}, echo, now)
         self._send_programs(runner, now)
-        if len(self._programs) > MAX_WAITING_PROGRAMS:
-            self._connection.reject(STALLED)
-        elif self._programs:
-            self._wires.wake_by(self._programs.overdue_at)
+        self._refuse_overdue(now)
 
     def _echo(
         self, program: client.RunProgram, then: Callable[[int], None], now: int, worker: int
@@ -224,6 +220,10 @@ class Switchboard:
             self._to_lane(runner, ready, now)
 
     def refuse_overdue(self, now: int) -> None:
+        self._refuse_overdue(now)
+        self._wires.flush()
+
+    def _refuse_overdue(self, now: int) -> None:
         """Only the runner can tell a repeat. Its echo shows that it knows the client."""
         for program in self._programs.take_overdue(now):
             (runner,) = self._routes.workers_for(program)
@@ -231,7 +231,6 @@ class Switchboard:
             self._send_programs(runner, now)
         if self._programs:
             self._wires.wake_by(self._programs.overdue_at)
-        self._wires.flush()
 
     # From the lanes
 
