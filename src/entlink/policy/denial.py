@@ -12,7 +12,9 @@ from entlink.policy.job import Job
 
 MEMORY_NS = 3 * SECOND
 """Demand and use are averaged over about this long."""
-_MOST_USED, _MOST_DENIED, _LIMITED_NS = 0.2, 0.45, 30 * SECOND
+_MOST_USED, _MOST_DENIED, _BLAMED_NS = 0.2, 0.45, 30 * SECOND
+_GOES_ON = 3
+"""A flow that was kept out is expected to go on ordering so many times as long as it has so far."""
 _FLOOD_CUT, _LATEST_RUN = 4, 0.15
 """A flood gets so many times less. The latest run of timed sets has this weight in `flooding`."""
 
@@ -22,7 +24,11 @@ class Denial:
     part: float = 0.0
     """The part of the time that the flow had denied to others when its last timed set ended."""
     ended_at: int = 0
+    blamed_since: int = 0
     limited_until: int = 0
+    forgiven_at: int = 0
+    victim: str = ""
+    """The flow that was last kept out. The limit ends before `forgiven_at` if it stops ordering."""
     gap_ns: float = 0.0
     """The longest gap that an order needed, of those that the flow has lately kept out."""
     is_held_back: bool = False
@@ -30,10 +36,19 @@ class Denial:
     flooding: float = 0.0
     """The part of the flow's recent runs that were held back."""
 
-    def kept_out(self, gap_ns: float, now: int) -> None:
+    def kept_out(self, victim: str, gap_ns: float, now: int) -> None:
         """The flow's timed sets have kept out an order that needed such a gap."""
         self.gap_ns = max(gap_ns, self.gap_ns * (now < self.limited_until))
-        self.limited_until = now + _LIMITED_NS
+        if now >= self.forgiven_at:
+            self.blamed_since = now
+        self.victim, self.forgiven_at = victim, now + _BLAMED_NS
+        self.heard_from(victim, now)
+
+    def heard_from(self, flow: str, now: int) -> None:
+        """That flow has placed an order."""
+        if flow == self.victim:
+            expected_ns = max(_GOES_ON * (now - self.blamed_since), MEMORY_NS)
+            self.limited_until = min(now + expected_ns, self.forgiven_at)
 
     def ended(self, job: Job, ends_a_run: bool, now: int) -> None:
         """A run ends when the flow has no other timed set in the queue."""

@@ -80,7 +80,8 @@ def blame_timed_sets(
 ) -> None:
     """Limit the flows without whose timed sets the refused job `gets_in`, whatever its kind.
 
-    If some flows' sets would keep it out by themselves, only those flows are to blame.
+    If some flows' sets would keep it out by themselves, only those flows are to blame. No flow
+    is limited for one that would have more than its share, its bookings included.
     """
     queue, own = schedule.queue, shares.flows.get(job.flow)
     others = {e: shares.seated[e.job] for e in queue.timed if e.job.flow != job.flow}
@@ -89,16 +90,21 @@ def blame_timed_sets(
         with queue.without({entry for entry, its in others.items() if its is not flow}, now):
             return gets_in()
 
-    if not (others and (own is None or shares.is_modest(own)) and fits_beside(None)):
+    if not others or (own and not shares.is_modest(own)):
         return
     flows = list(dict.fromkeys([others[entry] for entry in queue.entries if entry in others]))
+    plan, (booked, _) = schedule.plan(job, TIGHT), schedule.booked(job.flow)
+    if job.terms.periods or is_booking(job.terms):
+        booked += plan.alone.time[0] / (job.terms.period_ns or job.terms.deadline_ns)
+    share = job.weight / (job.weight + sum([flow.job.weight for flow in flows]))
+    if booked > share or not fits_beside(None):
+        return
     if len(flows) > 1:
         flows = [flow for flow in flows if not fits_beside(flow)] or flows
-    gap_ns: float = job.terms.deadline_ns
-    if not job.terms.periods:
-        gap_ns = min(quantile(*schedule.plan(job, TIGHT).alone.time, _OUTLASTS_ITS_GAP), gap_ns)
+    at_once = plan.work(min(plan.pairs, schedule.link.qubits), [])  # No order needs more unbroken.
+    gap_ns = min(quantile(*at_once.time, _OUTLASTS_ITS_GAP), job.terms.deadline_ns)
     for flow in flows:
-        flow.denial.kept_out(gap_ns, now)
+        flow.denial.kept_out(job.flow, gap_ns, now)
 
 
 def spare_qubits(schedule: Schedule, shares: Shares, job: Job) -> int:

@@ -169,7 +169,7 @@ class Shares(metaclass=Slotted):
         self._examples: list[Flow] | None = None  # found once a survey, if room must be left
         self._in_the_way: tuple[Flow, float] | None = None  # the last flow over its share
         self._kept_out: Flow | None = None
-        self._limited: list[Flow] = []  # the flows whose timed sets have lately kept others out
+        self._denying: list[Flow] = []  # the flows whose timed sets have lately kept others out
         self._answered_at = self._blames_from = 0
 
     def flow_of(self, job: Job, plan: Plan, now: int) -> Flow:
@@ -180,6 +180,8 @@ class Shares(metaclass=Slotted):
         return flow
 
     def asked(self, job: Job, plan: Plan, cost_ns: float, capacity: float, now: int) -> Flow:
+        for blamed in self._denying:
+            blamed.denial.heard_from(job.flow, now)
         if (flow := self.flows.get(job.flow)) is None:
             flow = self.flow_of(job, plan, now)
             if len(self.flows) < 16:
@@ -215,12 +217,12 @@ class Shares(metaclass=Slotted):
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
 
     def timed_set_ended(self, job: Job, flow: Flow, ends_a_run: bool, now: int) -> None:
-        """A flow is remembered while it is limited, or a rest would clear its record."""
+        """A flow is remembered until it is forgiven, or a rest would clear its record."""
         flow.denial.ended(job, ends_a_run, now)
-        least = max(now + _LEAST_EXPECTED_NS, flow.denial.limited_until)
+        least = max(now + _LEAST_EXPECTED_NS, flow.denial.forgiven_at)
         flow.expected_until = max(flow.expected_until, least)
-        flows = dict.fromkeys([*self._limited, flow])
-        self._limited = [each for each in flows if now < each.denial.limited_until]
+        flows = dict.fromkeys([*self._denying, flow])
+        self._denying = [each for each in flows if now < each.denial.forgiven_at]
 
     def refresh(self, capacity: float, now: int) -> None:
         """Bring the shares up to date for a quote. This changes nothing for the next order."""
@@ -295,7 +297,7 @@ class Shares(metaclass=Slotted):
         if job.starts is None or now >= flow.denial.limited_until:
             return 0
         own = flow.use_of_limit(now)
-        others = [other.use_of_limit(now) for other in self._limited if other is not flow]
+        others = [other.use_of_limit(now) for other in self._denying if other is not flow]
         return flow.denial.rest_ns(own + sum([min(each, own) for each in others]))
 
     def answered(self, job: Job, is_crowded_out: bool, would_idle: bool, now: int) -> None:
