@@ -11,7 +11,6 @@ Model-run testing raised these. None has a script or a test yet. Each is from re
 - Seen once: after the policy was changed to `wfq`, a key order stood still for 12 s. That policy promises no pace.
 
 **Clients**
-- qlink's `_number("")` would raise on a void without pair IDs.
 
 **Standing orders**
 - Seen: if the nodes restart while their station is paused, one makes the link refuse newcomers for about 5 s.

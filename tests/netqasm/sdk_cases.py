@@ -325,6 +325,10 @@ def case_a_half_that_is_lost_between_the_moves_is_made_again(me):
 def case_requests_that_cannot_be_met(me):
     with refused("`max_tries`"), me.connect():
         me.epr.create_keep_with_info(min_fidelity_all_at_end=80)
+    with refused("a percentage"), me.connect():
+        me.epr.create_rsp(min_fidelity_all_at_end=110, max_tries=1)
+    with pytest.raises(RuntimeError, match="`post_routine`"), me.connect() as conn:
+        me.epr.create_keep(post_routine=lambda _, qubit, pair: qubit.X()), Qubit(conn)
     with refused("`basis_local` means nothing"), me.connect():
         me.epr.create(basis_local=EprMeasBasis.X)
     with refused("`rotations_remote`, but not both"), me.connect():

@@ -7,7 +7,7 @@ import functools
 from collections.abc import Callable
 from typing import Any
 
-from netqasm.sdk.futures import Array, BaseFuture, Future, RegFuture
+from netqasm.sdk.futures import Array, BaseFuture, Future, NonConstantIndexError, RegFuture
 
 Method = Callable[..., Any]
 
@@ -26,6 +26,11 @@ def _value_of_entry(future: Any) -> Any:
     index = future._index.value if isinstance(future._index, BaseFuture) else future._index
     if index is None:
         return None
+    if not isinstance(index, int):
+        raise NonConstantIndexError(
+            "an entry at a loop's index has no value outside its subroutine, and nor has the "
+            "address of a qubit that a `post_routine` or an EPR context has not measured or freed"
+        )
     return Future(future._connection, future._address, index)._try_get_value()
 
 

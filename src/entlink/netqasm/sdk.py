@@ -159,6 +159,8 @@ class Builder(builder.Builder):
 def _with_tries(params: Any) -> Any:
     if params.min_fidelity_all_at_end is not None and params.max_tries is None:
         raise ApplicationError("`min_fidelity_all_at_end` needs a call that is given `max_tries`")
+    if not 0 <= (params.min_fidelity_all_at_end or 0) <= 100:
+        raise ApplicationError("`min_fidelity_all_at_end` is a percentage, from 0 to 100")
     return params
 
 
