@@ -28,6 +28,8 @@ For the ID, we tried refusing orders while any link of an emptied node has yet t
 refused 60 of 60 orders that it otherwise fulfils. It would also stop a new network until its last node starts, and does nothing for
 an old disk. The two orders stay apart, each with its own outcome, and a true retry names the same peer.
 
+An independent reading disputes two rows. The ID on a second link and the void that turns false can both be avoided at a price, so they are trades. The known issues keep both.
+
 ## Limits that a refusal, a wait or some memory has narrowed
 
 | Former limit | Now | Cost |
@@ -61,7 +63,7 @@ Four trades were not made.
 | Bug | Why |
 |---|---|
 | A connected holder that `resume` replaces says `unconfirmed` | Programs of 0.2.0 are told that its order ends at once, when nobody knows the outcome. If it watched instead, a program that was replaced would run on for as long as the order, which can be days. It was not built. |
-| A receiver misses over 1,024 outcomes for the retention time (test_open_absences.py) | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
+| A receiver misses over 5,120 outcomes for the retention time | A node's memory is bounded, and the absence is not. Refusing its orders would not help, as it has already accepted these. |
 
 ## These turned out not to be bugs
 

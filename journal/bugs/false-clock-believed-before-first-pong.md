@@ -14,3 +14,6 @@ The claim still decides at once how pings are weighed, or a crowd that dials a h
 **What is left.** A `pong` cannot show an error that is smaller than its own delay, or that a clock will later be slewed.
 
 **Test.** `test_no_time_limit_rests_on_a_claim_that_no_pong_has_tested` in tests/virtual/test_shared_clocks.py.
+
+**What failed.** An independent test then had a paused node admit an honest client's order a second after its deadline, as the `pong` was late. An untested claim is now enough to refuse an expired order, which can only shorten a limit.
+`test_an_untested_claim_is_enough_to_refuse_an_expired_order` shows that.

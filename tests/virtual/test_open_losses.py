@@ -86,7 +86,7 @@ def test_an_outcome_that_was_read_is_not_unconfirmed_for_a_later_client(is_forgo
     restart_applications(cluster)
     cluster.run(FORGOTTEN_S if is_forgotten else 1)
     (told,) = resumed(cluster, "b", Cursor(order.name, "a", opened=order.opened))
-    assert "unconfirmed" not in told
+    assert told == ("unknown: forgotten" if is_forgotten else "fulfilled")
 
 
 @fails_if("is_copying", "the copy of an archive is paced even on an idle link")

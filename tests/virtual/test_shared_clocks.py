@@ -94,3 +94,15 @@ def test_no_time_limit_rests_on_a_claim_that_no_pong_has_tested(workers, monkeyp
         cluster.run(1)
         left_ns.append(client.of_type("stored_pairs")[0]["deliver_by"] - client.now)
     assert left_ns[0] == pytest.approx(left_ns[1], abs=MS)
+
+
+def test_an_untested_claim_is_enough_to_refuse_an_expired_order(monkeypatch):
+    monkeypatch.setattr(ShiftedClient, "answer_pings", lambda _: None)
+    cluster = Cluster([link()], seed=1, timing=TIMING)
+    cluster.inject("pause", "a", for_s=5)
+    cluster.run(0.01)
+    client = ShiftedClient(cluster, TIMING.shared_clock, 0)
+    client.order(terms("keep", 1) | {"deadline_ms": 500})
+    cluster.run(6)
+    assert not client.of_type("acknowledged")
+    assert [event["quote"]["reason"] for event in client.of_type("refused")] == ["deadline"]

@@ -38,7 +38,7 @@ class Ordering:
         ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         submitted = request.submitted
         deadline = min(submitted, request.now) + request.terms.deadline_ns
-        is_new = name not in link.placing.asked
+        is_new, clock = name not in link.placing.asked, connection.clock
         used_on = self._links.asked_on(name) or self._links.of_order(name)
         if withheld := request.withheld or 0:
             link.tally.count_withheld(connection.app, withheld)
@@ -50,7 +50,7 @@ class Ordering:
             connection.send(refused)
         elif is_new and _may_have_been_forgotten(link, connection, request.submitted):
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
-        elif is_new and connection.clock.at_least(now) >= deadline:
+        elif is_new and (now if clock.is_shared else clock.at_least(now)) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
         elif is_new and link.end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
