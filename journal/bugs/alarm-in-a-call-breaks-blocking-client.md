@@ -6,6 +6,8 @@
 
 **Cause.** The client recovered only after `KeyboardInterrupt` and `SystemExit`. A write also took that error for a full socket, and could send its bytes twice.
 
-**Fix.** The client recovers after every error that is not an `EntlinkError`. A `TypeError` from a wrong argument can so cost a reconnection. Having one thread own all state was not built, as each delivery would then cross threads after its last reading of the clock.
+**Fix.** The client also recovers after an error that has come through a signal's handler. The traceback shows that, since a handler is given the frame that it interrupts. Having one thread own all state was not built, as each delivery would then cross threads after its last reading of the clock.
 
-**Test.** `test_the_node_hears_the_outcome_wherever_a_delivery_is_interrupted` and `test_an_alarm_just_after_a_write_is_not_taken_for_a_full_socket`.
+**What failed.** We first recovered after every error but an `EntlinkError`. An independent test showed that a caller's `TypeError` then broke the connection, and cost other orders their pairs.
+
+**Test.** `test_only_a_handlers_error_costs_the_connection`, `test_the_node_hears_the_outcome_wherever_a_delivery_is_interrupted` and `test_an_alarm_just_after_a_write_is_not_taken_for_a_full_socket`.

@@ -2,6 +2,7 @@
 
 import ctypes
 import itertools
+import signal
 import socket
 import subprocess
 import sys
@@ -188,6 +189,26 @@ def test_a_release_outlasts_an_interrupt_of_its_write(node, monkeypatch):
             client.release(block)
         eventually(lambda: node.said(wire.Release))
         assert node.said(wire.Release)[0].pairs == block.ids
+
+
+@pytest.mark.parametrize("is_alarm", [False, True])
+def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm):
+    def fail(*_):
+        raise TypeError
+
+    def pairs():
+        yield signal.raise_signal(signal.SIGUSR1) if is_alarm else fail()
+
+    former = signal.signal(signal.SIGUSR1, fail)
+    try:
+        with Client(node.credential) as client:
+            breaks = []
+            monkeypatch.setattr(client._connection, "start_afresh", lambda: breaks.append(1))
+            with pytest.raises(TypeError):
+                client.measure(pairs())
+            assert bool(breaks) == is_alarm
+    finally:
+        signal.signal(signal.SIGUSR1, former)
 
 
 def test_an_alarm_just_after_a_write_is_not_taken_for_a_full_socket(node):

@@ -1,6 +1,9 @@
 """What can go wrong, by whose doing: the caller's, the service's or the connection's."""
 
+import traceback
 from collections.abc import Sequence
+from itertools import chain, pairwise, starmap
+from types import FrameType
 
 from entlink.model.orders import Quote, Reason
 from entlink.model.processor import Limit
@@ -145,5 +148,12 @@ def other_release(answer: Error, node: str) -> ProtocolError | None:
 
 
 def may_be_interrupt(error: BaseException) -> bool:
-    """A signal's handler can raise any other error than ours, between any two instructions."""
-    return not isinstance(error, EntlinkError)
+    """Whether it may have struck between any two instructions, as a signal's handler can."""
+    frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
+    return not isinstance(error, Exception) or any(starmap(_interrupts, pairwise(frames)))
+
+
+def _interrupts(outer: FrameType, inner: FrameType) -> bool:
+    """Python gives a handler the frame that it interrupts, perhaps in `*args`."""
+    given = (each if type(each) is tuple else (each,) for each in inner.f_locals.values())
+    return any(each is outer for each in chain.from_iterable(given))
