@@ -2,11 +2,13 @@
 
 import subprocess
 import sys
+import time
 
 import pytest
 
 from entlink import Client
 from entlink.runtime.parts import locks
+from tests.runtime.test_draining import read
 from tests.runtime.test_moves import NEW, OLD, OTHER, SMALL, answers, await_link, client, make_hosts
 from tests.support.cluster import CHAIN, FAST, eventually
 from tests.support.commands import command
@@ -72,3 +74,24 @@ def test_each_drain_ends_by_itself(make_cluster, workers):
         assert states() == (True, {True}, True)
         watcher.drain(False)
         eventually(lambda: states() == (False, {False}, False))
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_a_node_that_restarts_before_its_move_makes_no_measured_pairs(make_cluster, node, peer):
+    layout = (cluster := make_cluster({("a", "b"): FAST})).layout
+    with client(layout, peer, "alice") as alice, client(layout, node, "bob") as bob:
+        bob.accept("*/alice", max_pairs=10**7)
+        read(alice.create_measure(node, "bob", **SMALL | {"pairs": 300_000, "deadline_ms": 900e3}))
+        read(theirs := bob.receive())
+        with client(layout, node, "operator") as operator:
+            operator.drain(until="moved")
+            cluster.kill_and_restart(node)
+            eventually(lambda: operator.inspect().links[0].has_whole_history)
+
+        def stands_still():
+            before = theirs.cursor
+            time.sleep(2)
+            return theirs.cursor == before
+
+        assert any(stands_still() for _ in range(4))
+        assert bob.look_up(theirs.name).state == "running"

@@ -17,7 +17,10 @@ PAUSE_TAKES_S = 0.5
 
 def is_drained(report: Report, *, is_move: bool) -> bool:
     """Whether the node takes on nothing more that it could lose."""
-    return report.draining and not (is_move and any(not end.is_paused for end in report.links))
+    shows_pause = report.is_moving is not None  # A node of 0.4.0 pauses, but does not say so.
+    return report.draining and not (
+        is_move and shows_pause and any(not end.is_paused for end in report.links)
+    )
 
 
 def obstacles(report: Report, *, is_move: bool) -> list[str]:
