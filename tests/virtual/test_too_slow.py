@@ -35,3 +35,18 @@ def test_a_slow_link_admits_easy_orders_or_is_down_until_it_is_quick(
     assert admits or any("too slow" in view.why for view in views[15:])
     cluster.run(45)
     assert shown(cluster).state in SERVING
+
+
+@pytest.mark.parametrize("restarted", "ab")
+def test_an_idle_link_recovers_although_no_operator_asks(restarted):
+    def states():
+        ends = cluster.nodes.values()
+        return {state for end in ends for state in end.node.link_states(end.now()).values()}
+
+    cluster = Cluster([link()], seed=1)
+    cluster.inject("delay", "a:b", 8, 520)
+    cluster.inject("kill", restarted, for_s=0.1)
+    cluster.run(7)
+    assert "down" in states()
+    cluster.run(6)
+    assert states() == {"idle"}

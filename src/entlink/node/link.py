@@ -12,6 +12,7 @@ from entlink.link.order import LinkOrder
 from entlink.link.removal import Removal
 from entlink.link.steps import Steps
 from entlink.model.config import LinkEnd
+from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.names import is_quote
 from entlink.model.orders import Quote
 from entlink.model.slotted import Slotted
@@ -151,6 +152,14 @@ class ServedLink(metaclass=Slotted):
         if deadlines.restate(order, deadline, client_clock, now):
             self.end.role.new_condition(now)
 
+    def is_too_slow(self, now: int) -> bool:
+        """Whether orders are refused before both ends can have them on disk.
+
+        An order waits for a round trip and for up to two syncs, so in between only trying can tell.
+        """
+        syncs_ns = 2 * self.end.disks.slowest_sync_ns(now) if self.tally.answers_late else 0
+        return self.end.peer.usual_rtt_ns + syncs_ns >= ANSWER_PATIENCE_NS
+
     def keep_house(self, retention_ns: int, now: int) -> bool:
         """Returns whether the link may have something to send."""
         end = self.end
@@ -168,8 +177,10 @@ class ServedLink(metaclass=Slotted):
         if end.replica.caught_up:
             self.last_words.keep_house(now)
             end.old_disks.keep_house()
+        if is_too_slow := self.is_too_slow(now):
+            end.peer.probe()  # Only a new round trip can show that it has recovered.
         if not (end.book.open and end.replica.caught_up):
-            return end.is_removed
+            return is_too_slow or end.is_removed
         for order in end.book.open.values():
             if not order.record.verdict:
                 deadlines.refine(order, end.clock)

@@ -6,7 +6,6 @@ from entlink.link.hardware.qubits import hold_ns_of
 from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.model.config import History
-from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.orders import Reason, Terms
 from entlink.model.time import NEVER, SECOND
 from entlink.node.api.look_up import qualified
@@ -40,7 +39,7 @@ def state(link: ServedLink, now: int) -> LinkState:
             return "down"
         case Reason.LINK_DARK:
             return "dark"
-    if _is_too_slow(link, now):
+    if link.is_too_slow(now):
         return "down"
     if link.end.fidelity_loss:
         return "noisy"
@@ -48,15 +47,6 @@ def state(link: ServedLink, now: int) -> LinkState:
         return "overloaded"
     running = any(not order.record.ended for order in link.end.book.open.values())
     return "busy" if running else "idle"
-
-
-def _is_too_slow(link: ServedLink, now: int) -> bool:
-    """Whether orders are refused before both ends can have them on disk.
-
-    An order waits for a round trip and for up to two syncs, so in between only trying can tell.
-    """
-    spare_ns = ANSWER_PATIENCE_NS - link.end.peer.usual_rtt_ns
-    return spare_ns <= (2 * link.end.disks.slowest_sync_ns(now) if link.tally.answers_late else 0)
 
 
 def history(link: ServedLink, started_at: int, now: int) -> History:
@@ -81,7 +71,7 @@ def probe_quiet_hardware(link: ServedLink, now: int) -> bool:
     channels = [end.hardware.station] if end.leads else []
     if end.config.device_address != end.config.station_address:
         channels.append(end.hardware.device)
-    if _is_too_slow(link, now):  # Only a new round trip can show that it has recovered.
+    if link.is_too_slow(now):
         channels.append(end.peer)
     quiet = [channel for channel in channels if now - channel.heard_at > _FRESH_NS]
     for channel in quiet:
@@ -132,7 +122,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         unsaved_orders=[n for n, each in end.book.open.items() if _unsaved_outcomes(link, each)][
             :3
         ],
-        is_too_slow=_is_too_slow(link, now),
+        is_too_slow=link.is_too_slow(now),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,
         has_usage=not end.book.meter.is_empty,
