@@ -14,7 +14,8 @@ from entlink.lab.virtual.timing import Timing
 from entlink.link.hardware.grants import Withdrawn
 from entlink.link.history import deferral
 from entlink.link.lead.epochs import Epochs
-from entlink.link.usage import calendar, meter
+from entlink.link.usage import meter
+from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND
 from entlink.monitor.usage_report import UsageReport
 from entlink.storage import shelf
@@ -36,9 +37,11 @@ def small_files(monkeypatch):
     monkeypatch.setattr(shelf, "MAX_UNWRITTEN_BYTES", 0)
 
 
-@pytest.fixture(autouse=True)
-def days_pass_by_the_leads_clock(monkeypatch):
-    monkeypatch.setattr(calendar, "TOLERANCE_NS", 4 * NEVER)
+def step_clocks(cluster, step_ns, nodes="ab"):
+    """Returns once the lead has heard the follower's new time."""
+    for node in nodes:
+        cluster.nodes[node].skews_ns.append(step_ns)
+    cluster.run(HOUSEKEEPING_NS / SECOND + 0.1)
 
 
 def fulfil(cluster, count=1):
@@ -77,7 +80,7 @@ def checkpointed(cluster, node):
 def order_daily(cluster, days):
     for _ in range(days):
         fulfil(cluster)
-        cluster.nodes["a"].skews_ns.append(DAY_NS)
+        step_clocks(cluster, DAY_NS)
 
 
 def use_for_days(cluster, days):
@@ -94,9 +97,11 @@ def rot(cluster, node, prefix):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_days_of_orders_and_faults_are_counted_as_the_clients_recorded_them(seed):
+@pytest.mark.parametrize("skew_ns", [0, 365 * DAY_NS], ids=["overruled", "no_clock_agrees"])
+def test_days_of_orders_and_faults_are_counted_as_the_clients_recorded_them(seed, skew_ns):
     rng, timing = Random(seed), replace(Timing(), workers=1 + seed % 2)
-    cluster, old_disks = Cluster([link()], seed=seed, timing=timing, retention_s=20), []
+    cluster = Cluster([link()], seed=seed, timing=timing, retention_s=20, wall_skew_ns=skew_ns)
+    old_disks = []
     for _ in range(25):
         cluster.nodes["a"].skews_ns.append(rng.choice((0, 1, 9, 30, -5)) * HOUR_NS)
         for _ in range(rng.randrange(5)):
@@ -111,7 +116,9 @@ def test_days_of_orders_and_faults_are_counted_as_the_clients_recorded_them(seed
             restart(cluster, **rng.choice(old_disks))
         cluster.run(rng.choice((2, 2, 90)))
     cluster.run(70)
-    assert len(agreed(cluster).amounts()) > 10 > end_of(cluster, "a").book.archive_size // 3
+    rows = agreed(cluster).amounts()
+    assert len(rows) > 10 if skew_ns else len({hour for hour, *_ in rows}) == 1
+    assert end_of(cluster, "a").book.archive_size // 3 < 10
 
 
 @either_end
@@ -155,7 +162,7 @@ def test_a_day_that_a_wrong_clock_has_dropped_out_of_turn_is_a_gap(monkeypatch):
     cluster = Cluster([link()])
     first = end_of(cluster, "a").book.wall_s // DAY_S
     for day in 0, 1, 2, 0, 3, 4, 5:
-        cluster.nodes["a"].skews_ns[:] = [day * DAY_NS]
+        step_clocks(cluster, day * DAY_NS - sum(cluster.nodes["a"].skews_ns))
         fulfil(cluster)
         cluster.run(5)
     usage = usage_at(cluster, "a", "a:b")
@@ -163,15 +170,16 @@ def test_a_day_that_a_wrong_clock_has_dropped_out_of_turn_is_a_gap(monkeypatch):
 
 
 @pytest.mark.parametrize("years", [-60, 70])
-def test_a_clock_that_is_decades_wrong_expires_nothing(years):
+@pytest.mark.parametrize("nodes", ["a", "b", "ab"])
+def test_a_clock_that_is_decades_wrong_expires_nothing(years, nodes):
     cluster = Cluster([link()])
     use_for_days(cluster, 3)
     for sign in 1, -1:
-        for node in cluster.nodes.values():
-            node.skews_ns.append(sign * years * 365 * DAY_NS)
+        step_clocks(cluster, sign * years * 365 * DAY_NS, nodes)
         use_for_days(cluster, 2)
         cluster.run(70)
-    assert len(agreed(cluster).amounts()) == 7
+    hours = sorted(hour for hour, *_ in agreed(cluster).amounts())
+    assert len(hours) == 7 and (hours[-1] - hours[0] == 6 * 24) == (nodes != "ab")
 
 
 def test_an_order_that_late_news_opens_again_counts_once():
@@ -275,8 +283,8 @@ def test_a_lead_adds_to_a_day_that_it_cannot_read_without_losing_it():
     cluster = Cluster([link()])
     use_for_days(cluster, 3)
     cluster.run(70)
+    step_clocks(cluster, -3 * DAY_NS)
     rot(cluster, "a", "usage-")
-    cluster.nodes["a"].skews_ns.clear()
     fulfil(cluster, 3)
     cluster.run(5)
     agreed(cluster)
@@ -316,10 +324,12 @@ def test_rows_that_two_old_disks_may_lack_orders_of_are_not_called_complete(is_b
         assert [row.state for row in rows] == ["complete", *["presumed"] * 3, "complete"]
 
 
-def test_a_restart_of_both_ends_shows_although_the_clock_has_gone_back_decades():
+@pytest.mark.parametrize("nodes", ["a", "b", "ab"])
+def test_a_restart_of_both_ends_shows_although_the_clock_has_gone_back_decades(nodes):
     cluster = Cluster([link()])
     use_for_days(cluster, 1)
-    cluster.nodes["a"].skews_ns.append(-20_000 * DAY_NS)
+    for node in nodes:
+        cluster.nodes[node].skews_ns.append(-20_000 * DAY_NS)
     restart(cluster, **{node: checkpointed(cluster, node) for node in "ab"})
     agreed(cluster, "presumed")
 

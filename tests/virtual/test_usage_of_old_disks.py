@@ -16,7 +16,6 @@ from tests.virtual.test_usage import (
     agreed,
     archive_at_the_lead_alone,
     checkpointed,
-    days_pass_by_the_leads_clock,  # noqa: F401 (a fixture)
     fulfil,
     restart,
     total,

@@ -11,7 +11,8 @@ from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.storage import shelf
 from entlink.wire.usage import HOUR_NS
 from tests.support.virtual import link
-from tests.virtual.test_usage import DAY_NS, fulfil, total
+from tests.virtual.test_archive_copy import filed
+from tests.virtual.test_usage import DAY_NS, checkpointed, fulfil, restart, total
 
 
 def hours(cluster):
@@ -54,3 +55,28 @@ def test_a_restart_of_both_ends_is_marked_until_now_although_the_leads_clock_is_
     cluster.run(1)
     ((start_s, end_s),) = usage_at(cluster, "a", "a:b").restarts
     assert end_s - start_s == 30
+
+
+@pytest.mark.parametrize(("is_restored", "state"), [(False, "presumed"), (True, "incomplete")])
+@pytest.mark.parametrize("has_crashed", [False, True])
+@pytest.mark.parametrize("saved_orders", [0, 1])
+@pytest.mark.parametrize(("node", "days"), [("a", 3), ("a", -3), ("b", 3), ("b", -3)])
+def test_the_hour_that_two_old_disks_lack_is_marked_although_a_clock_was_always_wrong(
+    node, days, saved_orders, has_crashed, is_restored, state
+):
+    cluster = Cluster([link()])
+    cluster.nodes[node].skews_ns.append(days * DAY_NS)
+    restart(cluster, a={}, b={})
+    fulfil(cluster, saved_orders)
+    filed(cluster)
+    if has_crashed:
+        restart(cluster, **{each: checkpointed(cluster, each) for each in "ab"})
+    old = {each: checkpointed(cluster, each) for each in "ab"}
+    fulfil(cluster)
+    for each in cluster.nodes.values():
+        each.is_restored = is_restored
+    restart(cluster, **old)
+    for each in "ab":
+        usage = usage_at(cluster, each, "a:b")
+        usage.hours = range(hour := WALL_CLOCK_NS // HOUR_NS, hour + 1)
+        assert usage.state == state

@@ -191,13 +191,16 @@ class UsageExchange:
     def _unwitnessed(self, began_s: int) -> Gap:
         """The time whose orders two old disks would lack, wholly or in part.
 
-        Either end's clock may have named their hours, so the later counts. If both are behind all
-        that the disks show, it runs up to their first record.
+        Either end's clock may have named their hours, so the later ends it. If the disks show no
+        earlier order, it spans the records' beginning, which is by the lead's clock, and the
+        follower's time.
         """
         now_s = max(self.summary.wall_s, self._theirs.wall_s)
         times = (each.whole_before_s for each in (self.summary, self._theirs))
-        start_s = max((time for time in times if EVER < time <= now_s), default=began_s)
-        return min(start_s, now_s), max(start_s, now_s)
+        if shown := [time for time in times if EVER < time <= now_s]:
+            return max(shown), now_s
+        follower = self._theirs if self._book.leads else self.summary
+        return min(began_s, follower.wall_s), max(began_s, now_s)
 
 
 def _count_of(record: Record) -> Counted:

@@ -190,10 +190,9 @@ class Meter(metaclass=Slotted):
         return len(self.labels) > KEPT_DAYS
 
     def last_known_s(self, now_s: int) -> int:
-        """The latest time that this disk shows. A wrong clock's later times are left out."""
+        """The start of the last hour that has orders. A wrong clock's later hours are left out."""
         hours = [key[0] for key in self.recent] + [each.last_hour for each in self.labels.values()]
-        times = [hour * HOUR_S for hour in hours] + [end for _, end in self.gaps + self.restarts]
-        return max((time for time in times if time <= now_s), default=EVER)
+        return max((hour * HOUR_S for hour in hours if hour * HOUR_S <= now_s), default=EVER)
 
     def sheet(self, day: int) -> Sheet | None:
         """None if the day has none, or it cannot be read. A catch-up then brings the peer's."""
