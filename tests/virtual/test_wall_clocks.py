@@ -8,6 +8,7 @@ from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.timing import Timing
 from entlink.link.usage import meter
 from entlink.model.limits import HOUSEKEEPING_NS
+from entlink.model.time import SECOND
 from entlink.storage import shelf
 from entlink.wire.usage import HOUR_NS
 from tests.support.virtual import link
@@ -48,6 +49,7 @@ def test_both_ends_together_overrule_a_station_that_started_at_a_wrong_time():
 
 def test_a_restart_of_both_ends_is_marked_until_now_although_the_leads_clock_is_behind():
     cluster = Cluster([link()])
+    fulfil(cluster)
     cluster.run(30)
     cluster.nodes["a"].skews_ns.append(-5 * HOUR_NS)
     for node in "ab":
@@ -80,3 +82,18 @@ def test_the_hour_that_two_old_disks_lack_is_marked_although_a_clock_was_always_
         usage = usage_at(cluster, each, "a:b")
         usage.hours = range(hour := WALL_CLOCK_NS // HOUR_NS, hour + 1)
         assert usage.state == state
+
+
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_new_records_claim_no_earlier_time_although_a_clock_is_behind(node, is_restored):
+    cluster = Cluster([link()])
+    fulfil(cluster)
+    cluster.run(10)
+    cluster.nodes[node].skews_ns.append(-3 * DAY_NS)
+    for each in cluster.nodes.values():
+        each.is_restored = is_restored
+    restart(cluster, a={}, b={})
+    usage = usage_at(cluster, "a", "a:b")
+    usage.hours = range(hour := WALL_CLOCK_NS // HOUR_NS, hour + 1)
+    assert usage.since_s == WALL_CLOCK_NS // SECOND + 10 and bool(usage.gaps) == is_restored

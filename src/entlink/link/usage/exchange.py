@@ -169,9 +169,9 @@ class UsageExchange:
                 self._save(OrderOpened(replace(record, hour=None)))
 
     def _new_gaps(self, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:
-        """The records begin by the lead's wall clock."""
+        """The records begin by the later wall clock, so that one wrong clock claims no lost time."""
         meter, theirs = self._meter, self._theirs
-        now_s = (self.summary if self._book.leads else theirs).wall_s
+        now_s = max(self.summary.wall_s, theirs.wall_s)
         gaps, restarts = joined(meter.gaps, theirs.gaps), joined(meter.restarts, theirs.restarts)
         may_have_served = any(each.stamp or each.is_backup for each in (self.summary, theirs))
         may_have_lost = are_disks_old and may_have_served
@@ -192,15 +192,13 @@ class UsageExchange:
         """The time whose orders two old disks would lack, wholly or in part.
 
         Either end's clock may have named their hours, so the later ends it. If the disks show no
-        earlier order, it spans the records' beginning, which is by the lead's clock, and the
-        follower's time.
+        earlier order, it spans the records' beginning and both clocks' times.
         """
-        now_s = max(self.summary.wall_s, self._theirs.wall_s)
+        earlier_s, now_s = sorted((self.summary.wall_s, self._theirs.wall_s))
         times = (each.whole_before_s for each in (self.summary, self._theirs))
         if shown := [time for time in times if EVER < time <= now_s]:
             return max(shown), now_s
-        follower = self._theirs if self._book.leads else self.summary
-        return min(began_s, follower.wall_s), max(began_s, now_s)
+        return min(began_s, earlier_s), max(began_s, now_s)
 
 
 def _count_of(record: Record) -> Counted:
