@@ -1,5 +1,6 @@
 """The dashboard's page, in a real browser."""
 
+import json
 import os
 import random
 import shutil
@@ -11,8 +12,12 @@ import pytest
 
 from entlink import Refused
 from entlink.lab.scenario.blocks import metro
+from entlink.lab.virtual.cluster import Cluster
+from entlink.monitor.routes import Routes
 from tests.support.commands import command
 from tests.support.monitor import PATIENCE_S
+from tests.support.snapshots import snapshot_of
+from tests.support.virtual import ONE_PAIR
 
 playwright = pytest.importorskip("playwright.sync_api")
 expect = playwright.expect
@@ -178,6 +183,23 @@ def test_a_metro_stays_readable_and_text_stays_text(dashboard, page):
     page.mouse.wheel(0, -300)
     expect(page.get_by_role("button", name="Show all")).to_be_visible()
     assert page.locator("#map text").count() > labels
+
+
+def test_hundreds_of_running_nodes_are_drawn_with_their_faults(dashboard, page):
+    """The nodes run on virtual time, and the dashboard's own code answers from their reports."""
+    cluster = Cluster(links := metro(random.Random(1), 200, multiplexed=True))
+    cluster.inject("cut", cut := links[0].name, for_s=600)
+    cluster.app(links[0].a).order(links[0].b, ONE_PAIR)
+    cluster.run(2)
+    routes = Routes(partial(snapshot_of, cluster), lambda _: None)
+    answer = json.loads(routes.get("/api/network", trusted=True).body)
+    page.route("**/api/network", lambda route: route.fulfill(json=answer))
+    sign_in(page, dashboard)
+    expect(page.locator("#map circle")).to_have_count(200)
+    expect(page.locator("#map line")).to_have_count(600)
+    expect(page.locator("#health")).to_have_text("Degraded")
+    page.get_by_role("button", name="down").click()
+    expect(page.locator("#ranking td a")).to_have_text([cut])
 
 
 def test_a_standing_order_is_shown_by_its_periods_and_no_failure_as_100_percent(

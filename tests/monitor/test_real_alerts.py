@@ -75,7 +75,9 @@ def test_crashes_fire_but_planned_work_does_not(cluster, dashboard, well, tmp_pa
     assert_fired(tmp_path, scrapes, ["NodeKeepsRestarting"])
 
 
-def test_a_scrape_without_the_token_fires(dashboard, well, tmp_path):
+def test_scrapes_that_fail_or_lack_the_token_fire(dashboard, well, tmp_path):
+    assert_fired(tmp_path, well + [""] * 30, ["Unwatched"])
+    assert_fired(tmp_path, well * 3, ["Unwatched"], is_stuck=True)
     assert_fired(
         tmp_path, well + [dashboard.get("metrics", signed_in=False)[1]] * 30, ["TokenMissing"]
     )

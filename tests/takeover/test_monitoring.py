@@ -9,7 +9,9 @@ from tests.support.alerts import RULES, assert_fired
 from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
 from tests.support.monitor import running_dashboard
-from tests.support.sites import SPARE, Site
+from tests.support.sites import SPARE, A, B, Site
+
+SPARE_IS_READY = [f'host_{lack}{{host="{SPARE}"}} 0' for lack in ("unfit", "needs_secrets")]
 
 
 @pytest.fixture
@@ -69,3 +71,33 @@ def test_a_lost_host_is_shown_and_the_network_exports_every_metric_of_the_rules(
     used = set(re.findall(r"\bentlink_\w+", RULES.read_text()))
     assert len(used) > 10 and used <= set(re.findall(r"# TYPE (\w+)", text))
     assert_fired(tmp_path, [text] * 60, ["HostLost"])
+
+
+def test_each_threat_to_take_overs_fires_its_own_alert(site, dashboard, tmp_path):
+    def fires(alert, *samples):
+        assert_fired(tmp_path, [scrape_with(dashboard, "healthy 1", *samples)] * 60, [alert])
+
+    unfit = f'host_unfit{{host="{SPARE}"}}'
+    scrape_with(dashboard, f"{unfit} 0")
+    (disk := site.layout(SPARE).node_disk("")).write_text("A file is in the way.")
+    fires("StandbyUnfit", f"{unfit} 1")
+    assert command(site.first, "app", "add", "carol", "b") == 0
+    site.export(SPARE)
+    disk.unlink()
+    fires("HostNeedsSecrets", f'host_needs_secrets{{host="{B}"}} 1', *SPARE_IS_READY)
+    site.export(B)
+    scrape_with(dashboard, f'host_needs_secrets{{host="{B}"}} 0')
+    site.etcd.kill()
+    fires("NoTakeOver", "etcd_up 0")
+
+
+def test_a_link_whose_ends_are_lost_together_fires_as_waiting(site, dashboard, tmp_path):
+    await_link(site.first, "a", "b")
+    await_link(site.first, "b", "c")
+    site.kill(A, B)
+    eventually(lambda: site.lapse(A, B) or site.latest.nodes["b"].host != B)
+    assert command(site.first, "move", *site.latest.parts_on(A), "--to", SPARE, "--force") == 0
+    samples = 'link_awaits_operator{link="a:b"} 1', 'link_up{link="b:c"} 1', 'node_up{node="a"} 1'
+    lost = f'host_state{{host="{A}",state="lost"}}'
+    text = scrape_with(dashboard, *samples, lost, *SPARE_IS_READY)
+    assert_fired(tmp_path, [text] * 60, ["HostLost", "LinkWaits"])

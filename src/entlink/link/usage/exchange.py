@@ -169,7 +169,7 @@ class UsageExchange:
                 self._save(OrderOpened(replace(record, hour=None)))
 
     def _new_gaps(self, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:
-        """The records begin by the later wall clock, so that one wrong clock claims no lost time."""
+        """The records begin by the later wall clock, so one wrong clock claims no lost time."""
         meter, theirs = self._meter, self._theirs
         now_s = max(self.summary.wall_s, theirs.wall_s)
         gaps, restarts = joined(meter.gaps, theirs.gaps), joined(meter.restarts, theirs.restarts)
