@@ -196,7 +196,7 @@ def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm)
     def fail(*_):
         raise TypeError
 
-    def pairs():
+    def actions():
         yield signal.raise_signal(signal.SIGUSR1) if is_alarm else fail()
 
     former = signal.signal(signal.SIGUSR1, fail)
@@ -205,7 +205,7 @@ def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm)
             breaks = []
             monkeypatch.setattr(client._connection, "start_afresh", lambda: breaks.append(1))
             with pytest.raises(TypeError):
-                client.measure(pairs())
+                client.operate(actions())
             assert bool(breaks) == is_alarm
     finally:
         signal.signal(signal.SIGUSR1, former)
