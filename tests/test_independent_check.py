@@ -26,6 +26,8 @@ def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
     assert not broken, str(findings)
     assert findings.passed["1.3 ends agree"] and findings.passed["2.1 above the minimum"]
 
+    assert findings.passed["11.1 usage counts orders once"]
+
     forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check < "2.4"]
     results = doctor.trial(records, forgeries)
     assert "caught" in results.values()

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from . import forgeries, forgeries_of_heirs  # noqa: F401 (they register themselves)
+from . import forgeries, forgeries_of_heirs, forgeries_of_usage  # noqa: F401 (they register)
 from .files import Records
 from .findings import Findings
 from .forger import FORGERIES, Forger

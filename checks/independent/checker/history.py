@@ -190,6 +190,7 @@ class History:
         self.clients: list[Client] = []
         self.faults: list[dict] = []
         self.observations: list[dict] = []  # of the probes and of the conductor
+        self.usage: list[dict] = []  # what `entlink usage` printed for each node at the end
         self.faults_known = calm  # whether a time with no fault on record really had none
         self.ends: dict[tuple[str, str, str], End] = defaultdict(End)  # by order, node and app
         self._sessions: dict[str, Client] = {}
@@ -283,6 +284,8 @@ class History:
                 self.faults.append(entry | {"clock": header["clock"], "end": end})
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
+            elif entry["kind"] == "usage":
+                self.usage.append(entry)
             elif entry["kind"] == "forgetting":
                 self._forgettings.append(entry)
             elif client := self._sessions.get(entry.get("session")):

@@ -1,6 +1,17 @@
 """Runs every check."""
 
-from . import doubts, fidelity, lines, outcomes, reports, same_pair, service, succession, voids
+from . import (
+    doubts,
+    fidelity,
+    lines,
+    outcomes,
+    reports,
+    same_pair,
+    service,
+    succession,
+    usage,
+    voids,
+)
 from .files import Records
 from .findings import Findings
 from .history import History
@@ -43,6 +54,7 @@ def judge(records: Records, calm: bool = False) -> Findings:
         if orders := [o for o in history.forgotten if succession.is_reused(o) == is_reused]:
             _check(history.of(orders), truth, limited := Findings())
             findings.adopt(limited, kept)
+    usage.check(history, findings)
     for seen in history.observations:
         findings.expect(seen["check"], seen["holds"], seen["detail"])
     fulfilled = any(o.outcome and o.outcome["state"] == "fulfilled" for o in history.orders)

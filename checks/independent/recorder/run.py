@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import sys
 import time
 from functools import partial
@@ -75,6 +76,7 @@ def whole_network(
             more_kinds += WORKER_FAULTS * split
             asyncio.run(faults.run(faults_until, fault_gap_s, more_kinds))
         _wait_for(apps, until, record)
+        _read_usage(layout, record)
         for name, process in service.items():
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
     finally:
@@ -83,6 +85,15 @@ def whole_network(
     for log in sorted((out / "logs").iterdir()):
         record.observe("0.2 nothing crashes", "Traceback" not in log.read_text(), log)
     _check_secrecy(layout, out / "logs", record)
+
+
+def _read_usage(layout: Layout, record: Record) -> None:
+    """As each node has it, so that both ends of every link are judged."""
+    for node in layout.nodes:
+        done = network.command(layout.folder, "usage", f"--at={node}", "--per=total", "--json")
+        report = json.loads(done.stdout) if done.stdout else {"links": [], "rows": []}
+        expected = layout.links_of(node)
+        record.write("usage", at=node, expected=expected, status=done.returncode, **report)
 
 
 def _check_secrecy(layout: Layout, logs: Path, record: Record) -> None:
