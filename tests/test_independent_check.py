@@ -32,6 +32,8 @@ def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
     results = doctor.trial(records, forgeries)
     assert "caught" in results.values()
     assert "MISSED" not in results.values(), results
+    misbilled = doctor.trial(records, ["usage billed to another receiver"])
+    assert "MISSED" not in misbilled.values()
 
 
 def test_promises_hold_while_orders_pass_between_clients(tmp_path):

@@ -173,3 +173,17 @@ def test_a_drain_outlasts_an_order_whose_deadline_the_node_cannot_read(node, pee
     assert waiting in leaving.obstacles(cluster.inspect(node), is_move=False)
     cluster.run(3.1)
     assert waiting not in leaving.obstacles(cluster.inspect(node), is_move=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits only for the order's end")
+def test_a_planned_stop_waits_until_the_holder_hears_that_its_order_is_complete():
+    cluster = Cluster([link()])
+    order = cluster.app("a").order("b", key(100, 3000))
+    cluster.run_until(lambda: order.chance)
+    cluster.operator("a").ask(wire.Drain)
+    cluster.inject("disk_slow", "b", for_s=2, value=30)
+    while leaving.obstacles(cluster.inspect("a"), is_move=False):
+        cluster.run(0.001)
+    cluster.inject("restart", "a", for_s=4)
+    cluster.run(6)
+    assert order.outcome.fulfilled

@@ -42,6 +42,8 @@ class _Order:
             is_unsure = is_holder_lost or self.is_cut_short or not self.is_refusal_recorded
             return {"", "failed_or_refused", "unconfirmed"} if is_unsure else {""}
         known = self._outcomes_if_not_refused(is_holder_lost)
+        if "failed" in known and self.holder_says and not (self.is_admitted or is_holder_lost):
+            return known - {"failed"} | {"failed_or_refused"}  # It has said that it got no answer.
         is_unsure = has_node_restarted or self.is_given_up or not self.is_admitted
         return {*known, "failed_or_refused"} if is_unsure and "failed" in known else known
 

@@ -20,6 +20,7 @@ from entlink.lab.virtual.station import StationProcess
 from entlink.model.config import is_drained
 from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.runtime import leaving
 from entlink.runtime.faults import EVERYTHING, NETWORK_ACTIONS, Fault
 from entlink.simulator.midpoint import HardwareConditions
 from entlink.storage.interface import DiskError
@@ -33,7 +34,9 @@ NODE_ACTIONS = NODE_KILLS | {
     "drain", "rot", "read_error",
 }  # fmt: skip
 STATION_KILLS = frozenset({"kill_station", "wipe_station", "power_cut_station", "move_station"})
-STATION_ACTIONS = STATION_KILLS | {"pause_station", "dark", "dim", "noisy", "drain_link"}
+STATION_ACTIONS = STATION_KILLS | {
+    "pause_station", "dark", "dim", "noisy", "drain_link", "recalibrate_station",
+}  # fmt: skip
 PROCESSOR_ACTIONS = frozenset({"kill_processor", "pause_processor"})
 """The audit is not told of these, so they excuse nothing that befalls an order."""
 APPLICATION_ACTIONS = frozenset({"kill_app", "pause_app", "disconnect", "stop_accepting"})
@@ -44,6 +47,14 @@ REBOOTS, IS_PAUSED, RUNS_ON = range(3)
 
 LEAD_ONLY, FOLLOWER_ONLY = 1, 2
 """As the value of `drain_link`: the only end that gets the new files."""
+BY_CLIENT = 3
+"""As the value of `drain_link`: no file has the drain, and only the link's removal ends it."""
+PAUSES, STOPS = 1, 2
+"""As the value of `drain`: it is a move's, or the node stops as soon as that would cost nothing."""
+_ASKS_EVERY_NS = 50 * MS
+_STOPS_AFTER_NS = 50 * MS
+"""A drain does not wait for an order's last sync: see docs/known-issues.md."""
+_RECORDED_AS = {"restart": "kill", "recalibrate_station": "recalibrate"}
 
 Heal = Callable[[], object]
 
@@ -265,6 +276,13 @@ class VirtualInjector:
                 return victim.impair(HardwareConditions(brightness=fault.value))
             case "noisy", StationProcess():
                 return victim.impair(HardwareConditions(fidelity_loss=fault.value))
+            case "recalibrate_station", StationProcess():
+                usual = victim.config.calibration
+                for calibration in replace(usual, km=usual.km + 0.001), usual:
+                    victim.recalibrate(calibration)
+            case "drain_link", StationProcess() if fault.value == BY_CLIENT:
+                asked, other = victim.rng.sample(victim.name.split(":"), 2)
+                self._drain(asked, peer=other)
             case "drain_link", StationProcess():
                 ends = victim.name.split(":")
                 self._drain_link(
@@ -302,8 +320,10 @@ class VirtualInjector:
             case "recalibrate", NodeProcess():
                 victim.recalibrate()
             case "drain", NodeProcess():
-                self._drain(victim.name, True)
-                return partial(self._drain, victim.name, False)
+                self._drain(victim.name, pause=fault.value == PAUSES)
+                if fault.value == STOPS:
+                    self._stop_when_free(victim.name, self._loop.now + _length_ns(fault))
+                return partial(self._drain, victim.name, draining=False)
             case "stop_accepting", ApplicationProcess():
                 victim.accept_orders(accepting=False)
                 return partial(victim.accept_orders, accepting=True)
@@ -311,9 +331,22 @@ class VirtualInjector:
                 victim.disconnect(node_notices_after_ns=_length_ns(fault))
         return None
 
-    def _drain(self, node: str, draining: bool) -> None:
+    def _drain(self, node: str, **fields: object) -> None:
         operator = self._operator(node)
-        operator.post(lambda: operator.player.ask(wire.Drain, None, draining=draining))
+        operator.post(lambda: operator.player.ask(wire.Drain, None, **fields))
+
+    def _stop_when_free(self, node: str, until: int) -> None:
+        def decide(report: object) -> None:
+            if (stop := self._loop.now + _STOPS_AFTER_NS) >= until:
+                return
+            if isinstance(report, wire.Report) and not leaving.obstacles(report, is_move=False):
+                at_s, for_s = (stop - self.start_ns) / SECOND, (until - stop) / SECOND
+                self.schedule(Fault(at_s, "restart", node, for_s))
+            else:
+                self._loop.call_in(_ASKS_EVERY_NS, self._stop_when_free, node, until)
+
+        operator = self._operator(node)
+        operator.post(lambda: operator.player.ask(wire.Inspect, decide))
 
     def _drain_link(self, link: str, change: int, told: list[str]) -> None:
         self._link_drains[link] += change
@@ -338,7 +371,7 @@ class VirtualInjector:
         self.pending -= 1
         self.healed_at = max(self.healed_at, now + length_ns)
         if fault.action not in PROCESSOR_ACTIONS:
-            action = "kill" if fault.action == "restart" else fault.action
+            action = _RECORDED_AS.get(fault.action, fault.action)
             self._record(records.Fault(now, now + length_ns, action, target, float(fault.value)))
         if self._loop.trace:
             value = f" ({fault.value:g})" if fault.value else ""

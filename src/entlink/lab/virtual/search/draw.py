@@ -20,6 +20,7 @@ from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
 from entlink.lab.virtual.search.drains import with_drains
+from entlink.lab.virtual.search.histories import with_histories
 from entlink.lab.virtual.search.hosts import with_host_outages
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
@@ -37,6 +38,7 @@ from entlink.lab.virtual.search.strikes import (
 )
 from entlink.lab.virtual.search.turmoil import draw_turmoil
 from entlink.lab.virtual.search.twists import TWISTS
+from entlink.lab.virtual.search.upkeep import with_upkeep
 from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import MIN_DEADLINE_MS, Terms
 from entlink.model.physics import werner_fidelity
@@ -202,6 +204,14 @@ def draw_groups_case(seed: int) -> Case:
     return _with_enough_retention(with_groups(Random(f"groups/{seed}"), draw_starts_case(seed)))
 
 
+def draw_histories_case(seed: int) -> Case:
+    return with_histories(Random(f"histories/{seed}"), _draw_plain_case(seed))
+
+
+def draw_upkeep_case(seed: int) -> Case:
+    return with_upkeep(Random(f"upkeep/{seed}"), _draw_plain_case(seed))
+
+
 def _perhaps_naming_clocks(draw: Callable[[int], Case], seed: int) -> Case:
     case = draw(seed)
     names_clocks = Random(f"clocks/{seed}").random() < 0.5
@@ -229,6 +239,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
     for name, draw in (
         _DRAWS
         | {"drains": draw_drains_case, "starts": draw_starts_case, "groups": draw_groups_case}
+        | {"histories": draw_histories_case, "upkeep": draw_upkeep_case}
     ).items()
 }
 

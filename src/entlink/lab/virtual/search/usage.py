@@ -1,5 +1,6 @@
 """Holds each link's usage to its applications' records, under wall clocks that jump."""
 
+from collections import Counter
 from collections.abc import Iterator
 from random import Random
 
@@ -9,12 +10,14 @@ from entlink.lab.usage_check import Account, disagreements
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
-from entlink.lab.virtual.search.strikes import both_disks_lost
-from entlink.model.names import ends_of
+from entlink.lab.virtual.search.strikes import LOSES_DISK, both_disks_lost
+from entlink.model.names import ends_of, flow_of, link_name
+from entlink.model.time import SECOND
 from entlink.monitor.usage import ALL_HOURS, LinkState, LinkUsage, Use
 from entlink.node.api.usage import page_of
 from entlink.wire.usage import HOUR_NS, Amount, Figures, decode_page, encode_page
 
+_ORDER_COLUMNS = Figures._fields.index("pairs")
 _OF_ORDERS = slice(Figures._fields.index("held_us"))
 """The figures that records decide. An end's last hold times may still be on their way."""
 
@@ -71,6 +74,27 @@ def usage_is_exact(case: Case, cluster: Cluster) -> Iterator[Failure]:
         accounts |= accounts_of(ends[0])
     for detail in disagreements(cluster.history, accounts, lossy):
         yield Failure("wrong_usage", detail)
+    for link in lossy:
+        for account, least in _on_every_disk(case, cluster, link).items():
+            if (counted := sum(accounts.get(account, Figures())[:_ORDER_COLUMNS])) < least:
+                detail = f"{account} has {counted} orders, though every disk had {least}"
+                yield Failure("wrong_usage", detail)
+
+
+def _on_every_disk(case: Case, cluster: Cluster, link: str) -> Counter[Account]:
+    """The orders that were acknowledged before any of the link's old disks was copied."""
+    faults = [strike.fault for strike in case.strikes]
+    losses = [f for f in faults if f.action in LOSES_DISK and f.target in ends_of(link)]
+    if {f.action for f in losses} != {"rollback"} or any(f.action == "unlink" for f in faults):
+        return Counter()
+    copied_at = cluster.start_ns + min(f.at_s - f.value for f in losses) * SECOND
+    answers = (r for r in cluster.history if isinstance(r, records.Acknowledged))
+    names = {answer.order for answer in answers if answer.t < copied_at}
+    placed = {r.order: r for r in cluster.history if isinstance(r, records.Submitted)}
+    orders = (r for name, r in placed.items() if name in names)
+    return Counter(
+        (link, flow_of(r.order), r.receiver) for r in orders if link_name(r.node, r.peer) == link
+    )
 
 
 def _sound_states(cluster: Cluster, link: str) -> set[LinkState]:

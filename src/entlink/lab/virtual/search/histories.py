@@ -1,0 +1,84 @@
+"""Draws a link that both ends take back to an earlier time, so that its orders end twice."""
+
+import math
+from random import Random
+
+from msgspec.structs import replace
+
+from entlink.lab.scenario import Link
+from entlink.lab.virtual.injector import ON_TIME
+from entlink.lab.virtual.search.case import Case, CaseOrder, Meddling, Strike
+from entlink.lab.virtual.search.strikes import log_uniform, some_of
+from entlink.model.orders import Terms
+from entlink.runtime.faults import Fault
+from entlink.runtime.setup import DEFAULT_RETENTION_S
+
+_DEADLINE_MS = 30_000
+_NEWS_S = 0.5
+"""By then the station has heard of a failure, or a restarted link serves."""
+
+
+def with_histories(rng: Random, case: Case) -> Case:
+    case = rng.choice((_many_failures, _meeting_histories))(rng, case, rng.choice(case.links))
+    habits = {who: replace(each, retries=False) for who, each in case.habits.items()}
+    return replace(case, habits=habits, retention_s=DEFAULT_RETENTION_S)
+
+
+def _many_failures(rng: Random, case: Case, link: Link) -> Case:
+    """Only the station, which has little room, still knows how the revived orders ended."""
+    app, at_s = case.requests[0].app, case.requests[0].at_s
+    requests, copy_times = [], []
+    for number in range(rng.randint(3, 7)):
+        runs_s = log_uniform(rng, 0.05, 0.5)
+        cancel = (Meddling(runs_s, "cancel", "requester"),) * (rng.random() < 0.8)
+        requests.append(replace(_order(rng, link, app, at_s, number), meddling=cancel))
+        copy_times.append(at_s + runs_s * rng.uniform(0.5, 1))
+        at_s += rng.choice((0, runs_s)) + log_uniform(rng, 0.01, 1)
+    at_s += 2 * _NEWS_S
+    age_s, ends = at_s - rng.choice(copy_times), (link.a, link.b)
+    faults = [Fault(at_s, "rollback", node, _length_s(rng), age_s) for node in ends]
+    faults += [Fault(at_s, "kill_app", f"{node}/{app}", _length_s(rng)) for node in ends]
+    habits = {
+        who: replace(each, resumes=True, saves_outcomes=False) for who, each in case.habits.items()
+    }
+    case = replace(case, habits=habits, kept_failures=rng.choice((1, 1, 2)))
+    return _with_only(case, requests, faults)
+
+
+def _meeting_histories(rng: Random, case: Case, link: Link) -> Case:
+    """A disk of the first history returns to the second, and its catch-up may break off."""
+    app, at_s, ends = case.requests[0].app, case.requests[0].at_s, (link.a, link.b)
+    requests = [_order(rng, link, app, at_s, number) for number in range(rng.randint(2, 6))]
+    faults = []
+
+    def serve(at_s: float) -> float:
+        """Each restart opens an epoch, and the history with the most has the last word."""
+        for _ in range(rng.randrange(4)):
+            at_s += log_uniform(rng, 0.1, 2)
+            faults.append(Fault(at_s, "kill", rng.choice(ends), 0.01))
+        return at_s + rng.uniform(_NEWS_S, 3)
+
+    parted_s = at_s + rng.uniform(0.3, 1)
+    back_s = serve(parted_s)
+    faults += [Fault(back_s, "rollback", node, 0.01, back_s - parted_s) for node in ends]
+    meet_s = serve(back_s)
+    faults += [Fault(meet_s, "rollback", rng.choice(ends), 0.01, meet_s - back_s + 0.001)]
+    for node in some_of(rng, ends) if rng.random() < 0.5 else ():
+        faults.append(Fault(meet_s + log_uniform(rng, 0.011, 0.1), "kill", node, _length_s(rng)))
+    return _with_only(case, requests, faults)
+
+
+def _order(rng: Random, link: Link, app: str, at_s: float, number: int) -> CaseOrder:
+    pairs = link.emitters * link.calibration.emitter_rate * log_uniform(rng, 0.2, 1.5)
+    node, peer = rng.sample((link.a, link.b), 2)
+    terms = Terms("measure", math.ceil(pairs), 0.9, _DEADLINE_MS)
+    return CaseOrder(at_s, str(number), app, node, peer, terms)
+
+
+def _with_only(case: Case, requests: list[CaseOrder], faults: list[Fault]) -> Case:
+    strikes = tuple(Strike(fault, ON_TIME) for fault in faults)
+    return replace(case, requests=tuple(requests), strikes=strikes)
+
+
+def _length_s(rng: Random) -> float:
+    return log_uniform(rng, 0.001, 0.6)

@@ -1,0 +1,62 @@
+"""The draws of two histories and of planned work pass, and find each bug that is put back."""
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.virtual.search.sweep import sweep
+from entlink.link import drain
+from entlink.link.lead import lead
+from entlink.link.usage.exchange import UsageExchange
+from entlink.model import failed_orders
+from entlink.node.service import statements
+from entlink.station.station import Station
+
+SEEDS = 40
+
+
+def kinds_found(draw, seeds=SEEDS):
+    return (f.kind for result in sweep(range(seeds), 1, draw) for f in result.failures)
+
+
+@pytest.mark.parametrize("draw", ["histories", "upkeep"])
+def test_no_seed_breaks_a_promise(draw):
+    assert [result for result in sweep(range(SEEDS), 1, draw) if result.failures] == []
+
+
+def test_it_finds_a_station_that_keeps_only_the_latest_failures(monkeypatch):
+    def add_and_forget(table, failures, now):
+        add(table, failures, now)
+        table._kept = dict([*table._kept.items()][-failed_orders.MAX_FAILED_ORDERS :])
+
+    add = failed_orders.FailedOrders.add
+    monkeypatch.setattr(failed_orders.FailedOrders, "add", add_and_forget)
+    assert "contradiction" in kinds_found("histories")
+
+
+def test_it_finds_usage_that_ignores_the_other_history(monkeypatch):
+    monkeypatch.setattr(UsageExchange, "corrections", lambda _: [])
+    assert "wrong_usage" in kinds_found("histories", 200)
+
+
+def test_it_finds_an_unanswered_order_that_is_billed_as_failed(monkeypatch):
+    verdict = statements.verdict
+    monkeypatch.setattr(
+        statements, "verdict", lambda *said: replace(verdict(*said), may_be_refused=False)
+    )
+    assert "wrong_usage" in kinds_found("mixed", 300)
+
+
+def test_it_finds_a_recalibration_that_forgets_the_stations_counts(monkeypatch):
+    monkeypatch.setattr(Station, "inherit", lambda *_: None)
+    assert "measured_order_stopped" in kinds_found("upkeep")
+
+
+@pytest.mark.parametrize("module", [lead, drain], ids=["holds it back", "does not wait"])
+def test_it_finds_a_drain_that_fails_a_short_measured_order(monkeypatch, module):
+    monkeypatch.setattr(module, "waits_in_drain", lambda terms: terms.is_resumable)
+    assert "measured_order_stopped" in kinds_found("upkeep")
+
+
+def test_it_finds_a_drain_that_outlasts_its_links_removal(monkeypatch):
+    monkeypatch.setattr(drain.LinkDrain, "follow_removals", lambda *_, **__: None)
+    assert "slow_recovery" in kinds_found("upkeep")
