@@ -36,3 +36,19 @@ A sensor's `measure` takes longer by the verdict's trip and sync. The hub sends 
 Turns take time from the round, and the nodes count that as the sensor's lag. Two virtual hubs ordered 5 × 8 pairs within 200 ms from the same sensors at the same instant.
 Of 1,200 groups, 586 succeeded before (474 stated), and 353 do now (285 stated). Those sensors never waited for an outcome, so they gain nothing in return.
 One hub's flood of 2 × 8 got 21.8 groups a run before and 21.7 after, in 24 seeds.
+
+## Shorter turns
+
+It was a wrong guess that this cost only lowered the stated chance. With far sensors, the turns [outlasted the hand-over](bugs/turns-outlast-the-hand-over.md).
+The same kind of virtual load compared these options, in 12 seeds. Differences of about 25 groups are noise.
+
+| Option | Groups of 1,200 (stated) | Result |
+|---|---|---|
+| No turns | 599 (473) | Sensors that wait in `measure` would block each other again. Bounding that wait cannot help, as both rounds have failed by then. |
+| Single turns to the end | 312 (258) | The trips add up. |
+| The first sensor's turn, and then all | 532 (418) | It protects only groups that have the same first sensor. |
+| Single turns for a tenth of the time, and the next for all | 451 (353) | Chosen. |
+| `provisional` sensors, which now wait for no turn | 577 (472) | Chosen too. |
+
+A hub gives the remaining turns only when a turn has ended, so groups with the same first sensor still go one after the other.
+Groups that share only later sensors can block each other if the earlier ones take over a tenth of the time. So can `provisional` sensors that await an outcome between their calls.

@@ -6,13 +6,13 @@ import runpy
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, ExitStack
+from contextlib import AsyncExitStack, ExitStack, closing, suppress
 from functools import partial
 
 import pytest
 
 import entlink
-from entlink.client.calls import groups
+from entlink.client.calls import groups, rounds
 from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
 from entlink.model.orders import group_of
@@ -119,10 +119,77 @@ def test_a_sensor_that_trusts_its_last_set_gets_no_result_of_a_void_one(clients,
     assert bits == [None] * 4
 
 
+def test_asking_for_an_outcome_lets_no_void_bit_out(clients):
+    hub, (sensor, _) = clients
+    with ThreadPoolExecutor() as pool:
+        ordering = pool.submit(failed_group, hub)
+        group = sensor.receive_group(timeout_s=PATIENCE_S)
+        next(groups.group_outcome(sensor, group), None)  # Another task has begun to wait.
+        assert sensor.measure(group.blocks[0]) == [None] * 4
+        ordering.result()
+
+
+@pytest.fixture
+def undecided(clients, monkeypatch):
+    """A round has counted, but its sensor does not hear of that."""
+    hub, (sensor, _) = clients
+
+    def receive(original, leg, *args):
+        if leg.is_requester or not leg.block:
+            original(leg, *args)
+
+    wrap(monkeypatch, Leg, "receive", receive)
+    with ThreadPoolExecutor() as pool:
+        receiving = pool.submit(sensor.receive_group, timeout_s=PATIENCE_S)
+        group = once_admitted(lambda: hub.create_group(RECEIVERS[:1], **TERMS))
+    return hub, sensor, receiving.result().blocks[0], hub.measure(group.blocks[0], phi_plus=True)
+
+
+@pytest.mark.parametrize("way", ["measures", "computes"])
+def test_a_sensor_gets_its_bits_with_an_error_if_no_outcome_comes(undecided, way, monkeypatch):
+    _, sensor, block, hubs_bits = undecided
+    monkeypatch.setattr(rounds, "after", lambda timeout_s: 0)
+    with pytest.raises(entlink.RoundInDoubt) as doubt:
+        if way == "measures":
+            sensor.measure(block)
+        else:
+            with sensor.program() as program:
+                bits = program.measure(*map(program.move, block))
+    if way == "measures":
+        assert doubt.value.results == hubs_bits
+    else:
+        assert len(bits) == 4 and None not in bits
+
+
+def test_an_overdue_outcome_keeps_no_sensor_from_another_group(undecided):
+    hub, sensor, block, _ = undecided
+    sensor.timeout_s = 10 * PATIENCE_S
+    with ThreadPoolExecutor() as pool, closing(sensor):
+        measuring = pool.submit(sensor.measure, block)
+
+        def is_freed():
+            with suppress(entlink.GroupFailed, entlink.Refused):
+                hub.create_group(RECEIVERS[:1], **TERMS)
+            return measuring.done()
+
+        eventually(is_freed)
+    assert isinstance(measuring.exception(), entlink.RoundInDoubt)
+
+
+def test_a_provisional_sensor_waits_for_no_turn(clients, monkeypatch):
+    (hub, (_, sensor)), asked = clients, set()
+    wrap(monkeypatch, groups, "next_chosen", lambda call, *args: asked.add(args[1]) or call(*args))
+    with ThreadPoolExecutor() as pool:
+        ordering = pool.submit(failed_group, hub)
+        sensor.receive_group(timeout_s=PATIENCE_S, provisional=True)
+        ordering.result()
+    assert asked == {False}
+
+
 def test_sensors_that_await_each_outcome_serve_two_groups_at_once(clients, monkeypatch):
     (hub, sensors), first = clients, set()
 
-    def next_chosen(original, inbox):
+    def next_chosen(original, inbox, takes_turns):
         """The two choices reach the sensors together, and in opposite orders."""
         if inbox not in first:
             if len(chosen := [leg for leg in inbox if leg.has_chosen_set]) < 2:
@@ -131,7 +198,7 @@ def test_sensors_that_await_each_outcome_serve_two_groups_at_once(clients, monke
                 inbox.remove(leg)
                 inbox.add(leg, None)
             first.add(inbox)
-        return original(inbox)
+        return original(inbox, takes_turns)
 
     def sense(sensor):
         sensor.group_outcome(sensor.receive_group(timeout_s=PATIENCE_S))

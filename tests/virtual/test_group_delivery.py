@@ -146,6 +146,26 @@ def test_a_receiver_that_two_groups_need_gets_no_set_before_its_turn():
     audited(cluster)
 
 
+def test_a_receiver_that_takes_no_turns_gets_its_sets_at_once(monkeypatch):
+    wrap(monkeypatch, handing, "next_chosen", lambda call, inbox: call(inbox, takes_turns=False))
+    cluster, peers = star(2, seed=1)
+    cluster.inject("pause_app", f"{peers[0]}/app", for_s=0.5)
+    for _ in "12":
+        cluster.app("h").group(peers, replace(group_terms(1, 400), min_fidelity=0.3))
+    cluster.run(1)
+    assert len(cluster.app(peers[1]).notebook.received) == 2
+    audited(cluster)
+
+
+def test_the_turns_of_many_far_receivers_fit_in_the_hand_over():
+    cluster, peers = star(8, seed=1, timing=Timing(stream=Span(7 * MS, 8 * MS)))
+    terms = replace(group_terms(1, 800), min_fidelity=0.3)
+    groups = [cluster.app("h").group(peers, terms) for _ in "12"]
+    cluster.run(1.5)
+    assert successes(group.result for group in groups) == 2
+    audited(cluster)
+
+
 def test_the_audit_finds_a_groups_hold_cut_short_although_its_legs_had_theirs(monkeypatch):
     wrap(monkeypatch, rounds, "_leg", lambda original, *args: replace(original(*args), hold_ms=90))
     cluster, peers = star(2, seed=1)

@@ -26,6 +26,8 @@ class Leg(LiveOrder, eq=False):
     """Whether the holder has chosen the round, and has not yet given this receiver its turn."""
     is_complete: bool = False
     """Whether the holder knows that the receiving application has the set."""
+    is_asked_about: bool = False
+    """Whether the receiving application has asked for the round's outcome."""
     _has_had_set: bool = False
     _has_had_chosen_set: bool = False
     _is_dismissed: bool = False

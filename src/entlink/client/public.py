@@ -24,7 +24,7 @@ from entlink.client.errors import (
     Unanswered,
 )
 from entlink.client.events import Outcome
-from entlink.client.groups.handing import Group
+from entlink.client.groups.handing import Group, RoundInDoubt
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Unrecorded
 from entlink.model.orders import Cause, CounterOffer, Lost, Quote, Reason, Terms
@@ -39,6 +39,7 @@ __all__ = [
     "HeldElsewhere", "InvalidRequest",
     "Lost", "MeasuredBlock", "MeasuredPair", "Measurement", "Neighbour", "NoOrder", "NodeBusy",
     "NodeUnreachable", "NotFound", "Outcome", "OverLimit", "Program", "ProtocolError", "Qubit",
-    "QubitGone", "Quote", "Reason", "Refused", "Rotation", "Status", "StoredBlock", "StoredPair",
+    "QubitGone", "Quote", "Reason", "Refused", "Rotation", "RoundInDoubt", "Status",
+    "StoredBlock", "StoredPair",
     "Terms", "Unanswered", "Unrecorded", "X", "Y", "Z", "now_ns",
 ]  # fmt: skip

@@ -7,7 +7,7 @@ from functools import partial
 
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.questions import look_up
-from entlink.client.calls.waiting import ASK_AGAIN_S, after, pause
+from entlink.client.calls.waiting import ASK_AGAIN_S, after, news_of_any, pause
 from entlink.client.errors import EntlinkError, InvalidRequest, NoOrder
 from entlink.client.groups.gathering import Gathering
 from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
@@ -54,7 +54,7 @@ def create_group(
             except StopIteration as stop:
                 group: Group = stop.value
                 return group
-            yield from _news_of_any(client, subjects, until)
+            yield from news_of_any(client, subjects, until)
 
 
 def receive_group(
@@ -70,7 +70,7 @@ def receive_group(
     client._receives_groups = True
     while True:
         _report_a_void_set(client._trusted_legs)
-        while leg := next_chosen(client._incoming):
+        while leg := next_chosen(client._incoming, not provisional):
             client._unless_returned(partial(_release, client, leg))
             if group := hand_over(session, [leg], None, now_ns()):
                 if not provisional:
@@ -82,7 +82,7 @@ def receive_group(
             raise InvalidRequest("no order can come in: call `accept` first")
         if now_ns() >= give_up_at:
             raise NoOrder(f"no group came in {timeout_s} s")
-        yield from _news_of_any(client, [client, *legs, *client._trusted_legs.values()], give_up_at)
+        yield from news_of_any(client, [client, *legs, *client._trusted_legs.values()], give_up_at)
 
 
 def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
@@ -90,7 +90,8 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
     if not isinstance(group, Group):
         raise InvalidRequest(f"expected a group, not a {type(group).__name__}")
     name = group.blocks[0].order
-    client._trusted_legs.pop(frozenset(group.blocks[0].ids), None)
+    if trusted := client._trusted_legs.get(frozenset(group.blocks[0].ids)):
+        trusted.is_asked_about = True
     if leg := client.session.known_order(name):
         while leg.outcome is None:
             client.session.ensure_open()
@@ -108,7 +109,9 @@ def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
 
 def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:
     for pairs, leg in list(trusted.items()):
-        if leg.outcome and trusted.pop(pairs, None) and not leg.outcome.fulfilled:
+        if leg.outcome and trusted.pop(pairs, None):
+            if leg.outcome.fulfilled or leg.is_asked_about:
+                continue
             if leg.outcome.state != "failed":
                 raise EntlinkError(
                     f"an earlier set of {group_of(leg.name)} may be void, as its hub was lost "
@@ -121,14 +124,3 @@ def _release(client: BaseClient, leg: Leg) -> None:
     if leg.block:
         client._trusted_legs.pop(frozenset(leg.block.ids), None)
     leg.release(now_ns())
-
-
-def _news_of_any(client: BaseClient, subjects: Sequence[object], until: int) -> Steps[None]:
-    wake = partial(client._wake, waiter := object())
-    for subject in subjects:
-        client._waiters.setdefault(subject, []).append(wake)
-    try:
-        yield waiter, until
-    finally:
-        for subject in subjects:
-            client._stop_waiting(subject, wake)

@@ -163,7 +163,8 @@ class BaseProgram(Generic[T]):
             answer = yield from answer_to(client, ref, wire.ProgramResults)
             while any(client._answers.get(r, True) for r in client._given_up.spoilt_before(ref)):
                 yield None, now_ns() + MS  # Its thread has yet to say what else is gone.
-            in_doubt.update((yield from void_among(client, trusted, names)))
+            void, doubt = yield from void_among(client, trusted, names)
+            in_doubt.update(void)
         except BaseException as error:
             is_rejection = error is client.session.rejection
             if is_rejection or not isinstance(error, InvalidRequest | NodeBusy | Denied):
@@ -184,6 +185,9 @@ class BaseProgram(Generic[T]):
                 self._outputs[place].append(result)
             if result is None and not isinstance(operation, operations.ReleaseQubit):
                 gone |= dict.fromkeys(qubits_of(operation))
+        if doubt:
+            self._give_up(names, ref)  # A later program would measure them with no such error.
+            raise doubt
         if spoilt := in_doubt.intersection(gone):
             self._give_up(spoilt, ref)
         if gone:

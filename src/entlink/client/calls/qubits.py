@@ -41,8 +41,12 @@ def operate(
     measured = [each.pair if isinstance(each, wire.Measurement) else "" for each in listed]
 
     def without_void(results: Sequence[int | None]) -> Steps[list[int | None]]:
-        void = yield from void_among(client, trusted, measured[: len(results)])
-        return [None if pair in void else bit for pair, bit in zip(measured, results, strict=False)]
+        void, doubt = yield from void_among(client, trusted, measured[: len(results)])
+        bits = [None if pair in void else bit for pair, bit in zip(measured, results, strict=False)]
+        if doubt:
+            doubt.results = bits
+            raise doubt
+        return bits
 
     try:
         results = yield from _operate(client, listed, after_ms)

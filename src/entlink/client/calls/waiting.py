@@ -1,7 +1,8 @@
 """How a call waits: for its node's answer, or for a while."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from entlink.client.calls.base import BaseClient
@@ -56,6 +57,17 @@ def pause(client: BaseClient, seconds: float) -> Steps[None]:
     while now_ns() < until:
         client.session.ensure_open()
         yield None, until
+
+
+def news_of_any(client: BaseClient, subjects: Sequence[object], until: int) -> Steps[None]:
+    wake = partial(client._wake, waiter := object())
+    for subject in subjects:
+        client._waiters.setdefault(subject, []).append(wake)
+    try:
+        yield waiter, until
+    finally:
+        for subject in subjects:
+            client._stop_waiting(subject, wake)
 
 
 def after(seconds: float) -> int:

@@ -22,10 +22,13 @@ from entlink.client.order import ClientOrder
 from entlink.client.session import Session
 from entlink.model.orders import MAX_START_MS, Cause, Quote, Reason, Terms, group_of
 from entlink.model.physics import Calibration
+from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 
 MAX_LINKS = 64
+_SHARE_FOR_SINGLE_TURNS = 0.1
+"""Of a hand-over's time. The next turn after that goes to all, lest the receivers' trips add up."""
 _DISMISS_AFTER_NS = 10 * MS
 """Rounds that are left over are cancelled this much later, after the first work on the sets."""
 _HEAD_START_NS = 20 * MS
@@ -68,6 +71,7 @@ class Gathering:
         self._receivers = Receivers(self._asker, by_peer, self._answer_by)
         self._links: dict[str, Calibration] = {}
         self._rounds: list[list[Leg]] = []
+        self._hurry_at = 0
         self._winner: list[Leg] = []
         self._probes: list[int] = []  # the refs of the quotes for a leg on each link, when free
 
@@ -175,7 +179,7 @@ class Gathering:
             self._choose(legs)
         if due := _in_turn(legs):
             if due.is_early:
-                due.give_turn(self._clock())
+                self._give_turns(legs if self._clock() >= self._hurry_at else [due])
             return None
         if group := hand_over(self._session, legs, self.chance, now := self._clock()):
             self._winner = legs
@@ -185,11 +189,18 @@ class Gathering:
 
     def _choose(self, legs: Sequence[Leg]) -> None:
         last = max(legs, key=lambda leg: leg.waiting_set.born[-1] if leg.waiting_set else 0)
-        due = _in_turn(legs)
+        due, now = _in_turn(legs), self._clock()
+        left_ns = min(HANDOVER_LIMIT_NS, *(leg.fail_at - now for leg in legs))
+        self._hurry_at = now + int(left_ns * _SHARE_FOR_SINGLE_TURNS)
         for leg in legs:
             is_early = not (leg is due or leg.is_complete)
             leg.choose(self._clock(), came_last=leg is last, is_early=is_early)
             self._session.review(leg)
+
+    def _give_turns(self, legs: Sequence[Leg]) -> None:
+        for leg in legs:
+            if leg.is_early and not leg.is_complete:
+                leg.give_turn(self._clock())
 
     def _count_the_winner(self, now: int) -> None:
         for leg in self._winner:

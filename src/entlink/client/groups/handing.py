@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from entlink.client.blocks import DECAY_PER_NS, StoredBlock
-from entlink.client.errors import GroupFailed
+from entlink.client.errors import EntlinkError, GroupFailed
 from entlink.client.inbox import Inbox
 from entlink.client.leg import Leg
 from entlink.client.session import Session
@@ -37,6 +37,13 @@ class RoundFailed(GroupFailed):
         )
 
 
+class RoundInDoubt(EntlinkError):
+    """A receiver's call on its set was done, but the round's outcome is overdue.
+
+    The `results`, or a program's outputs, are void unless `group_outcome` is `fulfilled`.
+    """
+
+
 def hand_over(
     session: Session, legs: Sequence[Leg], chance: float | None, now: int
 ) -> Group | None:
@@ -51,15 +58,15 @@ def hand_over(
     return Group(group_of(legs[0].name), terms.round, blocks, good_until, chance)
 
 
-def next_chosen(inbox: Inbox) -> Leg | None:
+def next_chosen(inbox: Inbox, takes_turns: bool = True) -> Leg | None:
     """Take the oldest leg with a chosen set out of the inbox, and the ended ones before it.
 
-    The application may wait for this round's outcome before it calls again. So it gets a set
-    before its turn only if no other group needs it.
+    An application that `takes_turns` may wait for this round's outcome before it calls again.
+    So it gets a set before its turn only if no other group needs it.
     """
     legs = [order for order in inbox if isinstance(order, Leg)]
     for leg in legs:
-        is_early = leg.waiting_set and leg.waiting_set.early and not leg.is_over
+        is_early = takes_turns and leg.waiting_set and leg.waiting_set.early and not leg.is_over
         if is_early and len({group_of(each.name) for each in legs if not each.is_over}) > 1:
             continue
         if leg.is_over or leg.is_chosen:
