@@ -15,7 +15,6 @@ from entlink.link.hardware.grants import Withdrawn
 from entlink.link.history import deferral
 from entlink.link.lead.epochs import Epochs
 from entlink.link.usage import meter
-from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import NEVER, SECOND
 from entlink.monitor.usage_report import UsageReport
 from entlink.storage import shelf
@@ -38,10 +37,8 @@ def small_files(monkeypatch):
 
 
 def step_clocks(cluster, step_ns, nodes="ab"):
-    """Returns once the lead has heard the follower's new time."""
     for node in nodes:
         cluster.nodes[node].skews_ns.append(step_ns)
-    cluster.run(HOUSEKEEPING_NS / SECOND + 0.1)
 
 
 def fulfil(cluster, count=1):
@@ -328,8 +325,7 @@ def test_rows_that_two_old_disks_may_lack_orders_of_are_not_called_complete(is_b
 def test_a_restart_of_both_ends_shows_although_the_clock_has_gone_back_decades(nodes):
     cluster = Cluster([link()])
     use_for_days(cluster, 1)
-    for node in nodes:
-        cluster.nodes[node].skews_ns.append(-20_000 * DAY_NS)
+    step_clocks(cluster, -20_000 * DAY_NS, nodes)
     restart(cluster, **{node: checkpointed(cluster, node) for node in "ab"})
     agreed(cluster, "presumed")
 

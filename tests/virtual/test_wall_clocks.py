@@ -3,17 +3,16 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.usage import usage_at
+from entlink.lab.virtual.search.usage import accounts_of, usage_at
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.timing import Timing
 from entlink.link.usage import meter
-from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.time import SECOND
 from entlink.storage import shelf
 from entlink.wire.usage import HOUR_NS
-from tests.support.virtual import link
+from tests.support.virtual import audited, key, link
 from tests.virtual.test_archive_copy import filed
-from tests.virtual.test_usage import DAY_NS, checkpointed, fulfil, restart, total
+from tests.virtual.test_usage import DAY_NS, checkpointed, fulfil, restart, step_clocks, total
 
 
 def hours(cluster):
@@ -42,7 +41,6 @@ def test_both_ends_together_overrule_a_station_that_started_at_a_wrong_time():
     cluster.run(1)
     for node in cluster.nodes.values():
         node.skews_ns.append(5 * HOUR_NS)
-    cluster.run(HOUSEKEEPING_NS / 1e9 + 0.1)
     fulfil(cluster)
     assert hours(cluster) == {5}
 
@@ -97,3 +95,21 @@ def test_new_records_claim_no_earlier_time_although_a_clock_is_behind(node, is_r
     usage = usage_at(cluster, "a", "a:b")
     usage.hours = range(hour := WALL_CLOCK_NS // HOUR_NS, hour + 1)
     assert usage.since_s == WALL_CLOCK_NS // SECOND + 10 and bool(usage.gaps) == is_restored
+
+
+@pytest.mark.parametrize("for_s", [0.1, 0.9, 1.5, 5])
+@pytest.mark.parametrize("fault", [("pause", "b"), ("kill", "b"), ("cut", "a:b")])
+def test_orders_that_wait_for_the_followers_time_are_answered_through_a_fault(fault, for_s):
+    cluster = Cluster([link()], seed=1)
+    fulfil(cluster)
+    step_clocks(cluster, DAY_NS)
+    orders = [cluster.app(node).order(peer, key(5)) for node, peer in ("ab", "ba")]
+    cluster.inject(*fault, for_s=for_s)
+    cluster.run(20)
+    assert all(order.declined or str(order.outcome) == "fulfilled" for order in orders)
+    fulfil(cluster)
+    filed(cluster)
+    counted = sum(each.fulfilled for each in accounts_of(usage_at(cluster, "a", "a:b")).values())
+    assert counted == 2 + sum(not order.declined for order in orders)
+    assert hours(cluster) == {0, 24}
+    audited(cluster)

@@ -86,7 +86,7 @@ class End(metaclass=Slotted):
             self.link, node, host.log.ledger, host.link_of_order, lambda: host.wall_ns()
         )
         self.hold_times = HoldTimes(self.book, host.log, self.peer, leads=self.leads)
-        self.calendar = Calendar(lambda: host.wall_ns(), self.peer)
+        self.calendar = Calendar(lambda: host.wall_ns(), self.peer, leads=self.leads)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
         self.peer_word = PeerWord(self.replica, self.peer)

@@ -168,8 +168,7 @@ class ServedLink(metaclass=Slotted):
         end.grants.keep_house()
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
-        if not end.leads:
-            end.calendar.keep_house(now)
+        end.calendar.keep_house(now)
         if end.hold_times.unsaved:
             end.hold_times.keep_house(now)
         if end.book.meter.is_untidy:

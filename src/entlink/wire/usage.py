@@ -124,7 +124,7 @@ class SetAside(Struct, frozen=True, array_like=True, tag=73):
 
 
 class WallTime(Struct, frozen=True, array_like=True, tag=74):
-    """What the follower's wall clock shows, so that the lead can check its own."""
+    """What an end's wall clock shows. The follower answers the lead's with its own."""
 
     wall_s: int
 

@@ -67,7 +67,9 @@ class Admissions:
         line, flow = self._end.host.line, flow_of(ticket.name)
         must_wait = line.must_wait(flow, ticket.weight, now)
         self._end.ration.order_came(now)
-        if self._epochs.active and (must_wait or ticket.terms.periods):
+        if self._epochs.active and (
+            self._end.calendar.ask_after_jump(now) or must_wait or ticket.terms.periods
+        ):
             self._put_off(request, None, now, self._last_call(request, now))
         else:
             began_ns = line.cpu_ns()
@@ -88,7 +90,8 @@ class Admissions:
         end, turn = self._end, partial(self._take_turn, work, self._epochs.current)
         self._in_line[request.ticket.name] = request
         until = until or last_call(request, now)
-        end.host.line.join(end.link, request, turn, until, now, is_new=work is None)
+        join = partial(end.host.line.join, end.link, request, turn, until, is_new=work is None)
+        end.calendar.once_answered(join, now)
 
     def _take_turn(
         self,

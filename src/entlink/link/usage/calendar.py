@@ -2,10 +2,12 @@
 
 That is the lead's wall clock's, unless two witnesses agree that it is wrong. They are the
 follower's wall clock, and the link's clock, which was set from a wall clock and follows no jump.
+Both ends may jump together, so after a jump of its own the lead asks the follower again.
 """
 
 from collections.abc import Callable
 
+from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.usage import HOUR_NS, WallTime
@@ -17,19 +19,70 @@ _UNSET_BEFORE_NS = 1_700_000_000 * SECOND
 
 
 class Calendar:
-    __slots__ = ("_channel", "_offset_ns", "_told_at", "_wall_ns")
+    __slots__ = (
+        "_channel",
+        "_leads",
+        "_offset_ns",
+        "_own_offset_ns",
+        "_told_at",
+        "_waiting",
+        "_wall_ns",
+    )
 
-    def __init__(self, wall_ns: Callable[[], int], channel: Channel) -> None:
+    def __init__(self, wall_ns: Callable[[], int], channel: Channel, *, leads: bool) -> None:
+        self._leads = leads
         self._wall_ns = wall_ns
         self._channel = channel
         self._offset_ns: int | None = None
         """How far the follower's wall clock was ahead of this node's steady one, as last told."""
+        self._own_offset_ns = 0
+        """How far this end's own wall clock was ahead at that time."""
         self._told_at = 0
+        self._waiting: list[Callable[[int], None]] | None = None
+        """What the lead has put off. It is None unless the follower owes an answer."""
+
+    def peer_says(self, theirs: WallTime, now: int) -> None:
+        if not self._leads:
+            self.tell(now, Pace.URGENT)
+            return
+        self._offset_ns, self._own_offset_ns = theirs.wall_s * SECOND - now, self._wall_ns() - now
+        self._stop_waiting(now)
+
+    def tell(self, now: int, pace: Pace = Pace.LATER) -> None:
+        wall_ns = self._wall_ns()
+        self._own_offset_ns, self._told_at = wall_ns - now, now
+        self._channel.send(WallTime(wall_ns // SECOND), pace)
+
+    def keep_house(self, now: int) -> None:
+        """The follower tells its time after a jump, and hourly, as steady clocks drift apart."""
+        if self._leads:
+            if now - self._told_at > ANSWER_PATIENCE_NS:
+                self._stop_waiting(now)
+        elif self._has_jumped(now) or now - self._told_at > HOUR_NS:
+            self.tell(now, Pace.URGENT)
+
+    def _has_jumped(self, now: int) -> bool:
+        return 2 * abs(self._wall_ns() - now - self._own_offset_ns) > TOLERANCE_NS
 
     # At the lead
 
-    def peer_says(self, theirs: WallTime, now: int) -> None:
-        self._offset_ns = theirs.wall_s * SECOND - now
+    def ask_after_jump(self, now: int) -> bool:
+        """Returns whether new orders must wait for the follower's answer."""
+        if self._has_jumped(now):
+            self.tell(now, Pace.URGENT)
+            self._waiting = self._waiting or []
+        return self._waiting is not None
+
+    def once_answered(self, step: Callable[[int], None], now: int) -> None:
+        if self._waiting is None:
+            step(now)
+        else:
+            self._waiting.append(step)
+
+    def _stop_waiting(self, now: int) -> None:
+        steps, self._waiting = self._waiting or (), None
+        for step in steps:
+            step(now)
 
     def hour(self, link_now: int, now: int) -> int:
         own = self._wall_ns()
@@ -38,16 +91,3 @@ class Calendar:
             if theirs > _UNSET_BEFORE_NS and 2 * abs(theirs - link_now) < abs(theirs - own):
                 return theirs // HOUR_NS
         return own // HOUR_NS
-
-    # At the follower
-
-    def tell(self, now: int, pace: Pace = Pace.LATER) -> None:
-        wall_ns = self._wall_ns()
-        self._offset_ns, self._told_at = wall_ns - now, now
-        self._channel.send(WallTime(wall_ns // SECOND), pace)
-
-    def keep_house(self, now: int) -> None:
-        """Tell the time after a jump, and hourly, as the ends' steady clocks drift apart."""
-        has_jumped = abs(self._wall_ns() - now - (self._offset_ns or 0)) > TOLERANCE_NS // 2
-        if has_jumped or now - self._told_at > HOUR_NS:
-            self.tell(now, Pace.URGENT)
