@@ -12,7 +12,7 @@ standby, which knew of nothing later, and so it started. Its node could then ser
 links. After an edit has changed a link's hosts, neither node moves until two of the earlier ones have the edit. Whichever is restored then
 asks one that knows. The edit leaves a notice in etcd in the same transaction, and `rules.unfitness` reads that for take-overs, returns and `move`.
 
-[standbys_model.py](../standbys_model.py) finds no hole in 612,197 states with three edits, and one without each of its three rules.
+[standbys_model.py](../standbys_model.py) finds no hole in 9,684,290 states with four edits, and one without each of its three rules.
 moves_model.py now lets a host boot past any move that has yet to serve, and finds no hole in 953,164 states.
 
 **What failed.**
