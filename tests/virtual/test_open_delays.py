@@ -1,0 +1,50 @@
+"""What late timers, slow disks and slow CPUs still cost. Each is a known issue."""
+
+from msgspec.structs import replace
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.model.time import MS, US
+from tests.support.groups import group_terms, run_groups, star
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
+from tests.virtual.test_full_machine import modest_and_flood, share_fulfilled
+from tests.virtual.test_groups import assert_true_chances
+
+
+@fails_if("timers_are_late", "a late node greets an absent peer only every 4 s")
+def test_a_link_serves_within_a_second_of_a_cut_in_which_an_end_restarted(timers_are_late):
+    timing = Timing(timer_lateness=Span(3 * MS, 3 * MS)) if timers_are_late else Timing()
+    for cut_s in range(20, 24):
+        cluster = Cluster([link()], timing=timing)
+        cluster.inject("cut", "a:b", for_s=cut_s)
+        cluster.inject("kill", "a", for_s=0.1)
+        cluster.run(cut_s + 1)
+        assert run_to_end(cluster, cluster.app("a").order("b", key(1))) == ["fulfilled"]
+
+
+@fails_if("is_starved", "a starved machine serves nobody")
+def test_a_modest_application_gets_half_of_its_orders_beside_a_flood(is_starved):
+    modest, _ = modest_and_flood(link(), 50, "ab", (4000 if is_starved else 300) * US, for_s=10)
+    assert share_fulfilled(modest) > 0.5
+
+
+@fails_if("syncs_are_slow", "a stated 0.5 is nearly a true 0.8")
+def test_a_groups_chance_is_not_too_low(syncs_are_slow):
+    timing = Timing(sync=Span(6 * MS, 6 * MS)) if syncs_are_slow else Timing()
+    cluster, peers = star(3, seed=1, timing=timing)
+    results = run_groups(cluster, peers, group_terms(8, 200), 50, pause_s=0.08)
+    assert_true_chances(results, most_too_low=0.06)
+
+
+@fails_if("are_brief", "their chance is stated too low")
+def test_orders_are_admitted_if_their_pairs_last_long_enough_to_arrive(are_brief):
+    def served(terms):
+        cluster, orders = Cluster([link(decay_ms=35 if are_brief else 100)], timing=USUAL), []
+        for _ in range(100):
+            orders.append(cluster.app("a").order("b", terms))
+            cluster.run(0.2)
+        cluster.run(1)
+        return share_fulfilled(orders)
+
+    assert served(ONE_PAIR) > 0.9 * served(replace(ONE_PAIR, confidence=0.0))

@@ -1,0 +1,88 @@
+"""Orders, outcomes and usage that a link still forgets. Each is a known issue."""
+
+from entlink.lab.audit import records
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.link.history import untold
+from entlink.wire import client_messages as wire
+from tests.support.disks import acknowledged
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import key, link, recorded, run_to_end
+from tests.virtual.test_archive_copy import end_of, filed, finish_orders
+from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
+from tests.virtual.test_leaving import remove
+from tests.virtual.test_usage import checkpointed, restart
+
+ON_FORMER_DISKS = "only the former disks have a removed link's records"
+
+
+def removed_and_taken_over(nodes):
+    cluster = Cluster([link()])
+    orders = finish_orders(cluster, "a", "b")
+    remove(cluster)
+    for node in nodes:
+        cluster.inject("move", node, for_s=0.01)
+    cluster.run(10)
+    return cluster.operator("a"), orders
+
+
+@fails_if("both_ends", ON_FORMER_DISKS)
+def test_a_removed_links_orders_outlast_a_take_over(both_ends):
+    operator, orders = removed_and_taken_over("ab" if both_ends else "a")
+    assert {operator.ask(wire.LookUp, order=order.name).state for order in orders} == {"fulfilled"}
+
+
+@fails_if("both_ends", ON_FORMER_DISKS)
+def test_a_removed_links_usage_outlasts_a_take_over(both_ends):
+    operator, _ = removed_and_taken_over("ab" if both_ends else "a")
+    assert operator.ask(wire.GetUsage, peer="b", first_day=0, last_day=10**6, hourly=False).page
+
+
+@fails_if("has_expired", "the history that counted the order no longer has it")
+def test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back(has_expired):
+    cluster = Cluster([link()], retention_s=5)
+    order = acknowledged(cluster, "a", "b", key(4000))
+    cluster.run(0.5)
+    old = {node: checkpointed(cluster, node) for node in "ab"}
+    for _ in range(4):
+        restart(cluster, b=checkpointed(cluster, "b"))
+    newer = checkpointed(cluster, "a")
+    restart(cluster, **old)
+    run_to_end(cluster, order)
+    filed(cluster)
+    if has_expired:
+        cluster.run_until(lambda: not end_of(cluster, "b").book.has(order.name), within_s=300)
+    restart(cluster, a=newer)
+    filed(cluster)
+    for node in "ab":
+        rows = accounts_of(usage_at(cluster, node, "a:b")).values()
+        assert sum(sum(row[:5]) for row in rows) == 1
+
+
+@fails_if("misses_too_many", "what a link keeps for an absent client is bounded")
+def test_a_receiver_that_was_cut_off_hears_every_outcome(monkeypatch, misses_too_many):
+    for bound in "MAX_FOR_ONE_CLIENT", "MAX_UNTOLD":
+        monkeypatch.setattr(untold, bound, 3)
+    cluster = forgetful()
+    for _ in range(8 if misses_too_many else 3):
+        acknowledged(cluster, "a", "b", key(1000))
+    cluster.inject("disconnect", "b", for_s=0.001)
+    cluster.inject("pause_app", "b", for_s=2 * FORGOTTEN_S)
+    cluster.run(2 * FORGOTTEN_S + 10)
+    assert {told.state for told in recorded(cluster, records.Outcome, "b")} == {"failed"}
+
+
+@fails_if("is_put_back", "its file and its disk are as if the link had never been removed")
+def test_an_end_that_was_down_for_a_removal_cancels_its_orders_by_itself(is_put_back):
+    cluster = Cluster([link()], seed=1)
+    order = acknowledged(cluster, "a", "b", key(100_000, 3_600_000))
+    cluster.run(0.5)
+    cluster.inject("kill", "a", for_s=2)
+    for node in "ab":
+        cluster.reload(node, without=["a:b"])
+    cluster.run(1)
+    cluster.inject("kill", "b", for_s=1000)
+    if is_put_back:
+        cluster.nodes["a"].reload(cluster._configs["a"])
+    cluster.run(120)
+    assert order.is_over
