@@ -48,7 +48,7 @@ The same kind of virtual load compared these options, in 12 seeds. Differences o
 | Single turns to the end | 312 (258) | The trips add up. |
 | The first sensor's turn, and then all | 532 (418) | It protects only groups that have the same first sensor. |
 | Single turns for a tenth of the time, and the next for all | 451 (353) | Chosen. |
-| `provisional` sensors, which now wait for no turn | 577 (472) | Chosen too. |
+| `provisional` sensors, which now wait for no turn | 577 (472) | Chosen too. In 36 more seeds they got 1,703 groups, against 1,721 with no turns. |
 
 A hub gives the remaining turns only when a turn has ended, so groups with the same first sensor still go one after the other.
 Groups that share only later sensors can block each other if the earlier ones take over a tenth of the time. So can `provisional` sensors that await an outcome between their calls.

@@ -129,6 +129,29 @@ def test_asking_for_an_outcome_lets_no_void_bit_out(clients):
         ordering.result()
 
 
+@pytest.mark.xfail(reason="only one client knows the round", raises=AssertionError, strict=True)
+def test_another_client_of_a_sensor_gets_no_void_bit(clients, cluster, monkeypatch):
+    hub, (sensor, _) = clients
+    monkeypatch.setattr(Leg, "release", lambda *_: None)  # The measurement comes first.
+    with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
+        ordering = pool.submit(failed_group, hub)
+        bits = other.measure(sensor.receive_group(timeout_s=PATIENCE_S).blocks[0])
+        ordering.result()
+    assert bits == [None] * 4
+
+
+@pytest.mark.xfail(reason="a void set uses up the call", raises=AssertionError, strict=True)
+def test_one_call_of_a_sensor_lasts_until_a_round_counts(clients):
+    hub, (sensor, other) = clients
+    with ThreadPoolExecutor() as pool:
+        receiving = pool.submit(sensor.receive_group, timeout_s=PATIENCE_S)
+        failed_group(hub)
+        pool.submit(other.receive_group, timeout_s=2)
+        with suppress(entlink.GroupFailed):
+            once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS))
+    assert sensor.group_outcome(receiving.result()).fulfilled
+
+
 @pytest.fixture
 def undecided(clients, monkeypatch):
     """A round has counted, but its sensor does not hear of that."""
