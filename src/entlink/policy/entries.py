@@ -43,7 +43,7 @@ class Entry:
     kept_ns: float = 0.0
     """The job's chance leaves the part `keep` of its time to newcomers. So much is still unused."""
     in_a_gap: bool = False
-    """Whether the job's chance rests on ending before a set in front of it starts."""
+    """Whether the job's chance rests on being served while a timed set in front of it sleeps."""
     attended: bool = False
     most: int = 0
     """A measured job has its place until it has had so many pairs."""

@@ -55,7 +55,7 @@ def alone(
         return 0.0
     late = plan.alone.risk(limit - late_ns)
     if not plan.recipe:
-        late = max(late, plan.risk_without_luck(plan.alone.time, limit - late_ns))
+        late = max(late, plan.risk(*plan.alone.time, limit - late_ns))
     elif is_warm:
         late = min(late, plan.warm_risk(limit - late_ns, warm_ns))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)

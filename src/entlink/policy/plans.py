@@ -149,13 +149,16 @@ class Plan:
         first = self.work(min(pairs, self.source.qubits, self.grant or 1), []).leaves
         return max(work.leaves, first, key=lambda holds: sum([n for _, n in holds]))
 
-    def risk_without_luck(self, time: Cumulants, limit: float) -> float:
-        """A measured order's risk if its syncs and messages take just their usual time.
+    def risk(self, mean: float, variance: float, third: float, limit: float) -> float:
+        """As `duration.risk`, for a time that includes the order's own.
 
-        They are often far slower than usual, but hardly ever quicker, so the true risk is no lower.
+        A measured order's syncs and messages are often far slower than usual, but hardly ever
+        quicker. So its risk is no lower than if they took just their usual time.
         """
-        doubt = self.unevenness
-        return risk(time[0], time[1] - doubt, time[2] - 2 * doubt**1.5, limit)
+        late, doubt = risk(mean, variance, third, limit), self.unevenness
+        if self.recipe:
+            return late if limit > 0 else 1.0
+        return max(late, risk(mean, variance - doubt, third - 2 * doubt**1.5, limit))
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """The risk on an idle link. Lone pairs have all come by the time that a set would."""

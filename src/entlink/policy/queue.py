@@ -135,6 +135,7 @@ class Queue:
         if chance > 0.5:
             chance, holds = 0.0, sorted(holds + taken)
         taken_ns = kept_ns = keep * max(expires - now - NEWCOMER_WAITS_NS, 0)
+        claim = NOTHING
         if bookings.lines:
             claim = bookings.claim(rank, self.waste_ns(plan), now)
             taken_ns, variance, third = plus(claim, (kept_ns, variance, third))
@@ -154,21 +155,19 @@ class Queue:
             elif warm_ns and (stale_ns := plan.stale_ns(warm_ns)):
                 late = max(late, work.gathering.risk(limit - stale_ns))
         else:
-            late = risk(own[0], variance + own[1], third + own[2], limit)
-            if not plan.recipe:
-                late = max(late, plan.risk_without_luck(plus(own, (0, variance, third)), limit))
-            elif limit <= 0:
-                late = 1.0
+            late = plan.risk(own[0], variance + own[1], third + own[2], limit)
             if late > (1 - job.terms.confidence) / 2 and is_first and is_warm and not holds:
                 late = min(late, plan.warm_risk(limit, warm_ns))
         if plan.pairs > 1 and (brief_ns := self.shorter_cutoff_ns(plan, now + waits)):
             ahead = waits + taken_ns, variance, third
             late = max(late, risk_among_leftovers(plan, brief_ns, ahead, expires - now))
         in_a_gap = False
-        if self.timed and plan.recipe and not (is_held_back or self.standing.bookings):
-            time = plus(own, (plan.arming_ns + taken_ns, 0, 0))
-            sooner = starts.risk_in_a_gap(self, position, time, expires - now, now)
-            in_a_gap, late = sooner < late, min(sooner, late)
+        has_gaps = self.timed and not self.timed.isdisjoint(self.entries[:position])
+        if has_gaps and not (is_held_back or self.standing.bookings):
+            time = plus(plus(own, claim), (max(plan.arming_ns, plan.opening_ns) + kept_ns, 0, 0))
+            gap = starts.best_gap(self, plan, position, time, expires - now, now, plan.risk)
+            if in_a_gap := gap.risk < late:
+                late, waits = gap
         if chance:
             slow = plan.work(job.remaining, sorted(holds + taken)).time
             limit = expires - now - waits - taken_ns
@@ -292,7 +291,9 @@ class Queue:
             if entry.job.starts is not None:
                 if (added := starts.cost_of_passing(self, new, behind, now)) is None:
                     return None
-            elif not (is_long and after[0] + claim[0] > most_ns) and not entry.in_a_gap:
+            elif entry.in_a_gap:
+                added = starts.cost_in_a_gap(self, new, behind, claim, risks, now)
+            elif not (is_long and after[0] + claim[0] > most_ns):
                 ends = (plus(before, claim), plus(after, claim)) if claim[0] else (before, after)
                 added = added_risk(entry, ends, risks, now)
             kept_ns = entry.kept_ns

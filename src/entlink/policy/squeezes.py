@@ -61,8 +61,7 @@ def _added_beside_starts(
     def late(claim: Cumulants, rule: Risk, *new: Booking) -> float:
         if entry in queue.timed:
             return starts.risk_after(queue, entry, in_front, position + 1, claim, now, *new)
-        own = plus(plus(entry.time, claim), (entry.plan.arming_ns + entry.reserve_ns(now), 0, 0))
-        return starts.risk_in_a_gap(queue, position, own, entry.expires - now, now, rule)
+        return starts.risk_in_its_gap(queue, position, claim, now, rule)
 
     meets_a_turn = any(each.cadence.turn(0, now).wakes < entry.expires for each in new)
     if claims[1] <= claims[0] and not meets_a_turn:

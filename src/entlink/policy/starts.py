@@ -7,7 +7,7 @@ includes that sleep, which lets the queue add up times as it does for other entr
 
 import math
 from collections.abc import Iterator, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from entlink.model.cadence import Cadence
 from entlink.model.orders import MAX_START_MS, Terms
@@ -16,6 +16,7 @@ from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS
 from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
 from entlink.policy.entries import Entry, Risk
+from entlink.policy.interruptions import waste_to_measuring
 from entlink.policy.job import Job
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS, HandOver, Plan
 from entlink.policy.service import Holds, Work
@@ -31,6 +32,12 @@ _LEAST_ALLOWANCE, _ALLOWANCE = 0.001, 0.02
 _GAPS_TRIED = 3
 _FORGIVENESS = 3
 """A cancelled leg's charge grows with the part of its sleep that was over, raised to this power."""
+
+
+class Gap(NamedTuple):
+    risk: float
+    waits_ns: float
+    """The mean time that the link gives to other jobs first."""
 
 
 def start_ns(link: Calibration, terms: Terms) -> int:
@@ -119,11 +126,14 @@ def cost_of_passing(queue: "Queue", new: Entry, behind: int, now: int) -> float 
     return max(after - before, 0) if after - before <= max(entry.allowance, 0) else None
 
 
-def risk_in_a_gap(
-    queue: "Queue", position: int, own: Cumulants, limit: int, now: int, rule: Risk = risk
-) -> float:
-    """The least risk that a job is not done before some timed set in front of it wakes."""
-    in_front, late = queue.entries[:position], 1.0
+def best_gap(
+    queue: "Queue", plan: Plan, position: int, own: Cumulants, limit: int, now: int, rule: Risk
+) -> Gap:
+    """A job's best chance while the timed sets in front of it sleep.
+
+    It ends before one of them wakes. Or it is divisible, and takes all the time that they leave.
+    """
+    in_front, best = queue.entries[:position], Gap(1.0, 0.0)
     wakings = {each: _wakes(each) - now for each in in_front if each.job.starts is not None}
     for gap_ns in sorted({min(ns, limit) for ns in wakings.values() if ns > 0})[:_GAPS_TRIED]:
         awake = [each for each in in_front if wakings.get(each, 0) < gap_ns]
@@ -133,8 +143,49 @@ def risk_in_a_gap(
                 ahead = plus(_at_least(ahead, _start(each.job) - now), each.work.time)
             else:
                 ahead = plus(ahead, each.time)
-        late = min(late, rule(*plus(ahead, own), gap_ns))
-    return late
+        best = min(best, Gap(rule(*plus(ahead, own), gap_ns), ahead[0]))
+    if is_divisible(plan) and now >= queue.held.late_until:
+        ahead = _slowed_ns(plan, queue.holds(now)), 0, 0
+        for each in in_front:
+            ahead = plus(ahead, _taken_by(each, plan))
+        best = min(best, Gap(rule(*plus(ahead, own), limit), ahead[0]))
+    return best
+
+
+def is_divisible(plan: Plan) -> bool:
+    """Whether the order goes on after a timed set from where it was, with no new grant."""
+    return not plan.recipe or (not plan.is_set and plan.pairs <= plan.grant)
+
+
+def cost_in_a_gap(
+    queue: "Queue", new: Entry, behind: int, claim: Cumulants, risks: tuple[Risk, Risk], now: int
+) -> float | None:
+    """As `cost_of_passing`, for a job in a gap. Only a divisible one can afford anything."""
+    entry = queue.entries[behind]
+    if not is_divisible(entry.plan):
+        return None
+    before = min(risk_in_its_gap(queue, behind, claim, now, risks[0]), entry.risk)
+    after = risk_in_its_gap(queue, behind, plus(claim, _taken_by(new, entry.plan)), now, risks[1])
+    return max(after - before, 0) if after - before <= entry.allowance else None
+
+
+def risk_in_its_gap(queue: "Queue", position: int, claim: Cumulants, now: int, rule: Risk) -> float:
+    """The risk of a queued job that is in a gap, if others `claim` so much of that."""
+    entry = queue.entries[position]
+    own = plus(plus(entry.time, claim), (entry.plan.arming_ns + entry.reserve_ns(now), 0, 0))
+    return best_gap(queue, entry.plan, position, own, entry.expires - now, now, rule).risk
+
+
+def _taken_by(entry: Entry, plan: Plan) -> Cumulants:
+    """The time that the entry, its holds and its interruption take from a divisible order."""
+    lost_ns = _slowed_ns(plan, entry.work.leaves) + waste_to_measuring(plan)
+    time = entry.time if entry.job.starts is None else entry.work.time
+    return plus(time, (lost_ns + 2 * _lead_ns(entry.plan), 0, 0))
+
+
+def _slowed_ns(plan: Plan, holds: Holds) -> float:
+    """Held qubits take at most their part of the memory from the link's rate."""
+    return sum([for_ns * count for for_ns, count in holds]) / plan.source.qubits
 
 
 def is_spoilt_by(queue: "Queue", entry: Entry, plan: Plan, starts: int | None) -> bool:
