@@ -228,7 +228,8 @@ class Admission(Schedule):
             may_help = other < worth or (other > worth and is_in_time)
             if may_help and judgement.cause in (Cause.QUEUE, Cause.RESERVE):
                 judgement = self._judge_queued(job, self.plan(job, other), flow, now)
-        if judgement.cause is Cause.QUEUE and self.standing.bookings and is_light:
+        may_go_first = judgement.cause is Cause.QUEUE and self.standing.bookings and is_light
+        if may_go_first and not self._shares.timed_rest_ns(job, flow, now):
             return standing_admission.before_the_turns(self, job, now) or judgement
         return judgement
 

@@ -107,10 +107,11 @@ class Queue:
             return NOTHING
         return self._bookings.claim(entry.rank, self.waste_ns(entry.plan), now)
 
-    def turns_at(self, plan: Plan, at: int, *new: Booking) -> Interruptions | None:
-        """The standing orders' turns that would interrupt this plan from that time on, if any."""
+    def turns_at(self, entry: Entry, at: int, *new: Booking) -> Interruptions | None:
+        """The standing orders' turns that would interrupt the entry from that time on, if any."""
         standing = self.standing
-        return standing.interruptions([plan], at, *new) if standing.bookings or new else None
+        meets_turns = new or (standing.bookings and entry.rank > BEFORE_THE_TURNS)
+        return standing.interruptions([entry.plan], at, *new) if meets_turns else None
 
     def first_awake(self, now: int) -> Entry | None:
         return next((e for e in self.entries if e.job.starts is None or e.job.starts < now), None)
@@ -143,7 +144,7 @@ class Queue:
         own, limit = work.time, expires - now - waits - taken_ns
         is_first, is_warm = not (position or variance), not (self.entries or bookings.active)
         warm_ns = self._warmth_for(plan, now + waits) if is_first and is_warm else 0.0
-        if self.standing.bookings and rank > BEFORE_THE_TURNS:
+        if meets_turns := self.standing.bookings and rank > BEFORE_THE_TURNS:
             plans = [plan, *map(_PLAN, self.entries[:position])]
             ahead = waits + taken_ns, variance, third
             late = self._risk_in_gaps(plans, work, ahead, warm_ns, expires - now, now)
@@ -163,9 +164,13 @@ class Queue:
             late = max(late, risk_among_leftovers(plan, brief_ns, ahead, expires - now))
         in_a_gap = False
         has_gaps = self.timed and not self.timed.isdisjoint(self.entries[:position])
-        if has_gaps and not (is_held_back or self.standing.bookings):
+        if has_gaps and not is_held_back:
             time = plus(plus(own, claim), (max(plan.arming_ns, plan.opening_ns) + kept_ns, 0, 0))
-            gap = starts.best_gap(self, plan, position, time, expires - now, now, plan.risk)
+            rule: Risk = plan.risk
+            if meets_turns:
+                time = plus(time, (self._turns_held_up_ns(expires - now, now), 0, 0))
+                rule = self.risk_rule(now, plan)
+            gap = starts.best_gap(self, plan, position, time, expires - now, now, rule)
             if in_a_gap := gap.risk < late:
                 late, waits = gap
         if chance:

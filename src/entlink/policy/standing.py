@@ -13,7 +13,7 @@ from itertools import islice
 from entlink.model.cadence import Cadence
 from entlink.model.slot import Slot
 from entlink.model.time import NEVER
-from entlink.policy.duration import NOTHING, Cumulants, risk
+from entlink.policy.duration import NOTHING, Cumulants, plus, risk
 from entlink.policy.interruptions import (
     Gaps,
     Interruptions,
@@ -101,13 +101,15 @@ class Booking:
         periods = min(max(for_ns / period_ns, 1), self.cadence.periods - turn.period)
         return max(self.late([*holds, *more]) - self.late(holds), 0) * periods
 
-    def cost_of_waiting(self, holds: Holds, busy_ns: float, leaves: Holds, now: int) -> float:
-        """The periods that it loses if the link serves another order from now for `busy_ns`.
+    def cost_of_waiting(
+        self, holds: Holds, busy_ns: float, leaves: Holds, sleep_ns: int, now: int
+    ) -> float:
+        """The periods that it loses if the link serves another order from `sleep_ns` to `busy_ns`.
 
         That order then `leaves` some qubits held. Only the last few turns are worked out, and any
         earlier ones count as missed.
         """
-        turn, period_ns = self.cadence.turn(self.job.period, now), self.cadence.period_ns
+        turn, period_ns = self.cadence.turn(self.job.period, now + sleep_ns), self.cadence.period_ns
         taken = [(busy_ns, self.rhythm.plan.source.qubits)]
         taken += [(busy_ns + at, count) for at, count in leaves]
         starts = range(turn.wakes - now, int(max(taken)[0]), period_ns)
@@ -116,8 +118,16 @@ class Booking:
         for start in starts[-_TURNS_WORKED_OUT:]:
             old = [(at - start, count) for at, count in holds if at > start]
             new = [(at - start, count) for at, count in taken if at > start]
-            cost += max(self.late([*old, *new]) - self.late(old), 0)
+            meets = self._outlasts(old, sleep_ns - max(start, 0))
+            cost += max(self.late([*old, *new]) - self.late(old), 0) * meets
         return cost
+
+    def _outlasts(self, holds: Holds, time_ns: int) -> float:
+        """The chance that a turn which starts beside these holds is not over so long after that."""
+        if time_ns <= self.shared.lead_ns:
+            return 1.0
+        time = plus(self.shared.work(holds).time, self.before or NOTHING)
+        return risk(*time, time_ns - self.shared.lead_ns)
 
     def held_up_ns(self, holds: Holds) -> float:
         """How much longer a turn lasts if it starts beside these holds."""

@@ -29,7 +29,7 @@ from entlink.model.orders import (
 from entlink.model.physics import Calibration
 from entlink.model.refusals import too_busy
 from entlink.model.time import MS
-from entlink.policy import explanations
+from entlink.policy import explanations, starts
 from entlink.policy.duration import quantile
 from entlink.policy.entries import Change, Judgement
 from entlink.policy.interruptions import shares_halves
@@ -165,11 +165,12 @@ def before_the_turns(schedule: Schedule, job: Job, now: int) -> Judgement | None
     holds, costs = queue.holds(now), {}
     longest_ns = entry.expires - now
     times = [min(entry.start_ns + quantile(*entry.time, risk), longest_ns) for risk in _RISKS[1:]]
-    for_ns = entry.start_ns + entry.time[0] + plan.kept_ns
+    sleep_ns, leaves = starts.sleep_ns(entry, now), entry.work.leaves
+    for_ns = entry.start_ns + entry.time[0] + plan.kept_ns - sleep_ns
     for booking in schedule.standing.bookings.values():
         wasted_ns = booking.shared.busy[0] / 2 * (not shares_halves(plan, booking.rhythm.plan))
         costs[booking] = sum(
-            (more - less) * booking.cost_of_waiting(holds, ns + wasted_ns, entry.work.leaves, now)
+            (more - less) * booking.cost_of_waiting(holds, ns + wasted_ns, leaves, sleep_ns, now)
             for (more, less), ns in zip(pairwise(_RISKS), times, strict=True)
         )
         if costs[booking] > max(booking.credit(for_ns, 0, now), booking.earned - booking.lent):

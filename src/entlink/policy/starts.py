@@ -86,6 +86,11 @@ def cadence(entry: Entry) -> Cadence:
     return Cadence(opens, window_ns, 1, 0, _lead_ns(entry.plan), window_ns, HANDOVER_LIMIT_NS, True)
 
 
+def sleep_ns(entry: Entry, now: int) -> int:
+    """For how much longer the entry leaves the link to others. Only a timed set does."""
+    return 0 if entry.job.starts is None else max(_wakes(entry) - now, 0)
+
+
 def forecast(queue: "Queue", job: Job, plan: Plan, rank: int, keep: float, now: int) -> Entry:
     """As `Queue.forecast`, for a timed set.
 
@@ -344,7 +349,7 @@ def risk_after(
         begins = now + int(max(min(waits_ns, most_ns), least_ns))
         limit = entry.expires - begins - entry.kept_ns
         own = _late(plan, work, limit - claim[0])
-        if turns := queue.turns_at(plan, begins, *new):
+        if turns := queue.turns_at(entry, begins, *new):
             own = max(own, turns.risk(*plus(work.time, claim), limit))
         elif claim[1]:
             own = max(own, risk(*plus(work.time, claim), limit))
