@@ -245,12 +245,11 @@ class Admission(Schedule):
     def _charge_for_timed_set(self, entry: Entry, now: int) -> None:
         """A group seldom needs all its rounds, so a leg pays even for its own use only now."""
         job, shares = entry.job, self._shares
-        flow = shares.seated[job]
+        flow, used_ns = shares.seated[job], starts.used_ns(entry, now)
         if job.group:
-            used = starts.used_ns(entry, now), starts.held_ns(entry)
-            shares.charge(flow, *used, self._capacity, now)
+            shares.charge(flow, used_ns, starts.held_ns(entry), self._capacity, now)
         is_last = all(each is entry or each.job.flow != job.flow for each in self.queue.timed)
-        shares.timed_set_ended(job, flow, is_last, now)
+        shares.timed_set_ended(job, flow, used_ns, is_last, now)
 
     def _spare_qubits(self, job: Job, now: int) -> int:
         self._shares.refresh(self._capacity, now)

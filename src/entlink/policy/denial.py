@@ -21,8 +21,9 @@ _FLOOD_CUT, _LATEST_RUN = 4, 0.15
 
 @dataclass(slots=True)
 class Denial:
-    part: float = 0.0
-    """The part of the time that the flow had denied to others when its last timed set ended."""
+    used: float = 0.0
+    denied: float = 0.0
+    """The parts of the time that the flow's timed sets had used and denied when the last ended."""
     ended_at: int = 0
     blamed_since: int = 0
     limited_until: int = 0
@@ -50,23 +51,25 @@ class Denial:
             expected_ns = max(_GOES_ON * (now - self.blamed_since), MEMORY_NS)
             self.limited_until = min(now + expected_ns, self.forgiven_at)
 
-    def ended(self, job: Job, ends_a_run: bool, now: int) -> None:
+    def ended(self, job: Job, used_ns: float, ends_a_run: bool, now: int) -> None:
         """A run ends when the flow has no other timed set in the queue."""
         assert job.starts is not None
         denied_ns = max(now - max(job.submitted, job.starts - self.gap_ns, self.ended_at), 0)
-        self.part, self.ended_at = self._part_at(now) + min(denied_ns / MEMORY_NS, 1), now
+        fading, self.ended_at = self._fading(now), now
+        self.used = self.used * fading + min(used_ns / MEMORY_NS, 1)
+        self.denied = self.denied * fading + min(denied_ns / MEMORY_NS, 1)
         if ends_a_run:
             self.flooding += _LATEST_RUN * (self.is_held_back - self.flooding)
             self.is_held_back = False
 
-    def use(self, had: float, weight: float, now: int) -> float:
-        """How much of the limit the flow takes, given the part of the link that it has `had`."""
-        return max(had / _MOST_USED, self._part_at(now) / weight / _MOST_DENIED)
+    def use(self, weight: float, now: int) -> float:
+        """How much of the limit the flow takes."""
+        return max(self.used / _MOST_USED, self.denied / _MOST_DENIED) * self._fading(now) / weight
 
     def rest_ns(self, use: float) -> int:
         """The limit allows for bursts, and a flow that is always at it gets less."""
         excess = use * max(_FLOOD_CUT * self.flooding**2, 1)
         return int(MEMORY_NS * math.log(excess)) + 1 if excess > 1 else 0
 
-    def _part_at(self, now: int) -> float:
-        return self.part * math.exp(min(self.ended_at - now, 0) / MEMORY_NS)
+    def _fading(self, now: int) -> float:
+        return math.exp(min(self.ended_at - now, 0) / MEMORY_NS)

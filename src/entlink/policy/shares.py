@@ -124,9 +124,8 @@ class Flow:
         return max(self.pause_ns or MEMORY_NS, quiet_ns)
 
     def use_of_limit(self, now: int) -> float:
-        """What the flow has had, as a part of the most for timed sets that keep others out."""
-        self.fade(now)
-        return self.denial.use(self.had, self.job.weight, now)
+        """What its timed sets have had, as a part of the most for those that keep others out."""
+        return self.denial.use(self.job.weight, now)
 
     def fade(self, now: int) -> None:
         if now > self.at:
@@ -216,9 +215,11 @@ class Shares(metaclass=Slotted):
         flow.holding += held_ns / MEMORY_NS
         self._add(min(cost_ns, MEMORY_NS / 20) / MEMORY_NS, capacity, now)
 
-    def timed_set_ended(self, job: Job, flow: Flow, ends_a_run: bool, now: int) -> None:
+    def timed_set_ended(
+        self, job: Job, flow: Flow, used_ns: float, ends_a_run: bool, now: int
+    ) -> None:
         """A flow is remembered until it is forgiven, or a rest would clear its record."""
-        flow.denial.ended(job, ends_a_run, now)
+        flow.denial.ended(job, used_ns, ends_a_run, now)
         least = max(now + _LEAST_EXPECTED_NS, flow.denial.forgiven_at)
         flow.expected_until = max(flow.expected_until, least)
         flows = dict.fromkeys([*self._denying, flow])

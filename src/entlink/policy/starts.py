@@ -58,7 +58,7 @@ def allowance(entry: Entry) -> float:
 
 
 def used_ns(entry: Entry, now: int) -> float:
-    """The link time for which a leg is charged when it ends.
+    """The link time for which a timed set is charged when it ends.
 
     One that is cancelled before its start has kept orders out, the more so the later that is done.
     """
