@@ -38,3 +38,37 @@ machine. That is too few cores for these scenarios, so the figures are low and n
 | `fleeting`, stored orders | 0.446 (0.274 to 0.454), with overstated chances in two runs | 0.515 (0.473 to 0.535) |
 
 On the virtual cluster, 10 s of each of these three scenarios gave identical results before and after.
+
+## Limiting only as far as needed
+
+An independent test then found that the limit cost modest applications half of their named starts.
+
+- The first fix bounded the gap and the limit's length. That only moved the harm: orders of 60 pairs
+  beside three named sets a second fell from 0.675 to 0.189. The refusals themselves were needless.
+  The link serves a divisible order while timed sets sleep, so it now forecasts it so (`best_gap`).
+- A limit that grew only with each new refusal made its victim pay for every step, and failed a test of
+  floods of groups. Any order of the refused flow now renews the limit, until 30 s after the refusal.
+- A divisible order still claimed a gap that it did not need. On real processes, three of its
+  refusals cost 217 of 299 named sets. It now claims none.
+
+These are means of 12 virtual seeds. Each cell has the named sets, and then the other orders.
+
+| Named sets beside | Before | After |
+|---|---|---|
+| A flood of keys | 0.694; 0.129 | 0.949; 0.126 |
+| A flood of short measured orders | 0.505; 0.167 | 0.907; 0.176 |
+| One order of 150 pairs | 0.588; 0.333 | 0.982; 1.000 |
+| Such an order every 5 s | 0.454; 0.700 | 0.936; 1.000 |
+| Orders of 60 pairs, with three sets a second | 0.352; 0.675 | 0.985; 1.000 |
+| Orders of 20 pairs, with ten sets a second | 0.373; 0.668 | 1.000; 1.000 |
+| One sensing order, with ten sets a second | 0.565; 0.250 | 0.974; 0.250 |
+| A standing order for 40% of the link | 0.003 | 0.893 |
+| That, and a third application's tight sets | 0.003; 0.990 | 0.836; 0.903 |
+| That, and a third application's orders of 30 pairs | 0.003; 0.853 | 0.684; 0.614 |
+| Standing orders that name a start 300 ms ahead | 0.460; 0.781 | 0.963; 0.427 |
+| A flood of short standing orders | 0.088; 0.418 | 0.188; 0.391 |
+
+The last four rows show the cost. Such a standing order gets in only if no booked set meets its first
+turns, so one of the two must lose; it is now the one that comes later. The standing order for 40%
+was promised 0.966 of its periods. It got 0.997, and 0.973 beside a flood of fresh named sets.
+No share in the first table moved by more than 0.01.

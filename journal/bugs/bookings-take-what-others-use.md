@@ -17,6 +17,7 @@ A second is then a newcomer, and books eight key orders of 2.3% from its quarter
 
 **What failed.** We kept half of the reserve from all bookings of over a minute. The last flow then got 96% of its orders, but by that limit the second has room
 for only four key orders. Stopping the first flow at 56% would keep a whole quarter, and refuse a booking that the manual allows.
+Keeping the whole reserve from all bookings was tried later. The last flow's sensing orders rose from 68% to 98%. But one booking then got a newcomer's key order for 7% of the link refused, which breaks the same promise.
 An operator who expects many such flows can raise `reserve`.
 
 **Test.** tests/virtual/test_room_for_others.py. The last flow's is an expected failure in tests/virtual/test_excuses.py.

@@ -1,6 +1,7 @@
 """A modest application's named starts get in, whatever another application orders."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
@@ -44,6 +45,14 @@ def test_large_orders_cost_sparse_named_starts_little(cluster):
     paced(cluster, "rival", stored(150, 1200), 4, 1.1)
     cluster.run(16)
     assert share_fulfilled(sets) > 0.85
+
+
+def test_a_divisible_order_that_is_too_tight_claims_no_gap(cluster):
+    sets = paced(cluster, "app", named(4, 120), 0.15)
+    tight = paced(cluster, "rival", key(85, 550), 1, 1.1)
+    cluster.run(16)
+    assert any(order.declined for order in tight)
+    assert share_fulfilled(sets) > 0.9
 
 
 def test_the_limit_soon_ends_after_a_single_refusal(cluster):
@@ -103,3 +112,20 @@ def test_named_starts_get_in_beside_a_flood_of_short_standing_orders(cluster):
     paced(cluster, "rival", Terms.standing(2, 0.8, 200, 10), 0.13, 1.1, 8)
     cluster.run(9)
     assert share_fulfilled(sets) > 0.8
+
+
+@pytest.mark.xfail(strict=True, reason="a set is charged for what bookings get while it sleeps")
+def test_a_tight_pair_named_far_ahead_gets_in_beside_a_flood_of_keys(cluster):
+    sets = paced(cluster, "app", Terms("keep", 1, 0.85, 960, True, 10, start_ms=900), 0.5)
+    paced(cluster, "rival", key(200, 6000), 0.13, 1.1)
+    cluster.run(16)
+    assert share_fulfilled(sets) > 0.8
+
+
+@pytest.mark.xfail(strict=True, reason="a booked set cannot afford to meet the first turns")
+def test_standing_orders_that_start_soon_get_in_beside_sparse_named_starts(cluster):
+    paced(cluster, "app", named(4, 120), 0.5)
+    terms = replace(Terms.standing(4, 0.8, 200, 5, deadline_ms=5000), start_ms=300)
+    orders = paced(cluster, "rival", terms, 1.63, 1.1)
+    cluster.run(16)
+    assert sum(not order.declined for order in orders) > 0.8 * len(orders)

@@ -53,11 +53,10 @@ def alone(
         late_ns, is_warm = max(late_ns, terms.start_ns - plan.opening_ns), False
     if plan.recipe and limit - late_ns <= plan.arming_ns - plan.opening_ns:
         return 0.0
-    late = plan.alone.risk(limit - late_ns)
-    if not plan.recipe:
-        late = max(late, plan.risk(*plan.alone.time, limit - late_ns))
-    elif is_warm:
-        late = min(late, plan.warm_risk(limit - late_ns, warm_ns))
+    limit -= late_ns
+    late = plan.alone.risk(limit) if plan.recipe else plan.risk(*plan.alone.time, limit)
+    if plan.recipe and is_warm:
+        late = min(late, plan.warm_risk(limit, warm_ns))
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from entlink.model.orders import Terms
-from entlink.policy import explanations
+from entlink.policy import explanations, starts
 from entlink.policy.booking_admission import is_booking
 from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Entry
@@ -101,10 +101,18 @@ def blame_timed_sets(
         return
     if len(flows) > 1:
         flows = [flow for flow in flows if not fits_beside(flow)] or flows
-    at_once = plan.work(min(plan.pairs, schedule.link.qubits), [])  # No order needs more unbroken.
-    gap_ns = min(quantile(*at_once.time, _OUTLASTS_ITS_GAP), job.terms.deadline_ns)
+    gap_ns = _gap_ns(schedule, job, plan)
     for flow in flows:
         flow.denial.kept_out(job.flow, gap_ns, now)
+
+
+def _gap_ns(schedule: Schedule, job: Job, plan: Plan) -> float:
+    """The unbroken time that the job needs, which is at most one filling of the memory."""
+    is_held_back = schedule.queue.must_wait(plan, len(schedule.queue.entries))
+    if starts.is_divisible(plan) and not is_held_back:
+        return 0.0
+    at_once = plan.work(min(plan.pairs, schedule.link.qubits), [])
+    return min(quantile(*at_once.time, _OUTLASTS_ITS_GAP), job.terms.deadline_ns)
 
 
 def spare_qubits(schedule: Schedule, shares: Shares, job: Job) -> int:
