@@ -1,14 +1,17 @@
 """What late timers, slow disks and slow CPUs still cost. Each is a known issue."""
 
+from random import Random
+
 from msgspec.structs import replace
 
+from entlink.lab.audit.promises.chances import tail
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import USUAL, Span, Timing
-from entlink.model.time import MS, US
+from entlink.model.time import MS, SECOND, US
 from tests.support.groups import group_terms, run_groups, star
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
-from tests.virtual.test_full_machine import modest_and_flood, share_fulfilled
+from tests.virtual.test_full_machine import LINKS, modest_and_flood, offer, share_fulfilled
 from tests.virtual.test_groups import assert_true_chances
 
 
@@ -48,3 +51,16 @@ def test_orders_are_admitted_if_their_pairs_last_long_enough_to_arrive(are_brief
         return share_fulfilled(orders)
 
     assert served(ONE_PAIR) > 0.9 * served(replace(ONE_PAIR, confidence=0.0))
+
+
+@fails_if("is_withheld", "a link learns of stalls only after they have cost orders")
+def test_orders_fail_as_seldom_as_stated_whatever_cpu_time_the_host_gives(is_withheld):
+    for life in range(8 if is_withheld else 1):  # One life can be lucky.
+        cluster, rng = Cluster(LINKS, seed=life), Random(life)
+        cpus = cluster.confine(2, turn_ns=200 * US)
+        for _ in range(200 * is_withheld):  # a third of both CPUs' time
+            at_s = rng.uniform(0, 6)
+            cluster.at(at_s, cpus.book, "host", 20 * MS, cluster.start_ns + round(at_s * SECOND))
+        admitted = [order for order in offer(cluster, 40, for_s=6) if order.chance]
+        failures = sum(str(order.outcome) != "fulfilled" for order in admitted)
+        assert tail([1 - order.chance for order in admitted], failures) > 1e-3

@@ -1,0 +1,63 @@
+"""Where a modest application still loses much of its share. Each is a known issue."""
+
+from statistics import fmean
+
+from msgspec.structs import replace
+
+from benchmarks.policy import mixes
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.timing import Timing
+from tests.support.groups import group_terms, make_busy, run_groups, star
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import SENSING, link
+from tests.virtual.test_full_machine import share_fulfilled
+from tests.virtual.test_groups import beside_floods
+from tests.virtual.test_modest_named_starts import named, paced
+
+
+def modest_share(scenario, timing, modest):
+    orders = mixes.play(scenario, "entlink", timing).orders
+    return fmean(o.outcome == "fulfilled" for o in orders if scenario.orders[o.row].app in modest)
+
+
+@fails_if("is_overloaded", "they lose a quarter of their orders")
+def test_modest_applications_are_served_on_a_link_of_four_qubits(is_overloaded):
+    scenario, timing, modest, _ = mixes.draw(9121)
+    if not is_overloaded:
+        scenario.orders[:] = [
+            row for at, row in enumerate(scenario.orders) if row.app in modest or at % 4 == 0
+        ]
+    assert modest_share(scenario, timing, modest) > 0.88
+
+
+@fails_if("syncs_are_slow", "they lose a third of their orders")
+def test_modest_applications_are_served_beside_many_short_measured_orders(syncs_are_slow):
+    scenario, timing, modest, _ = mixes.draw(31020)
+    timing = timing if syncs_are_slow else replace(timing, sync=Timing().sync)
+    assert modest_share(scenario, timing, modest) > 0.78
+
+
+def beside_sparse_groups(terms, seed):
+    cluster, peers = star(2, seed)
+    others = make_busy(cluster, peers, 30, with_keys=False)
+    run_groups(cluster, peers, terms, 31, pause_s=10)
+    return sum(str(order.outcome) == "fulfilled" for order in others)
+
+
+@fails_if("are_floods", "two such floods cost it an eighth of its orders")
+def test_a_modest_application_is_served_beside_large_groups(are_floods):
+    terms, seed = group_terms(8, 600), 4
+    if are_floods:
+        served, _ = beside_floods(["app", "key"], terms, seed)
+    else:
+        served = beside_sparse_groups(terms, seed)
+    assert served > 0.94 * beside_floods([], None, seed)[0]
+
+
+@fails_if("are_a_flood", "it loses a sixth of its larger sets, or more")
+def test_a_modest_application_is_served_beside_tight_named_starts(are_a_flood):
+    cluster = Cluster([link(success_prob=1e-4)], ["app", "rival"], seed=1)
+    sets = paced(cluster, "app", SENSING, 0.43, 1, 30)
+    paced(cluster, "rival", named(1, 50), 0.1 if are_a_flood else 2, 0, 30)
+    cluster.run(31)
+    assert share_fulfilled(sets) > 0.9
