@@ -13,7 +13,7 @@ from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
 
 # These depend on how promptly the machine runs the processes, so only the long runs judge them.
-NEED_A_QUIET_MACHINE = ("3.2 ", "3.29 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ")
+NEED_A_QUIET_MACHINE = ("3.2 ", "3.29 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ", "11.3 ")
 SO_DO_THESE_WITH_HEIRS = ("3.17 ", "3.25 ", "3.26 ", "5.7 ", "5.19 ", "10.3 ", "10.5 ")
 
 

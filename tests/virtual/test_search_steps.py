@@ -23,6 +23,11 @@ def test_no_seed_breaks_a_promise(draw):
     assert [result for result in sweep(range(SEEDS), 1, draw) if result.failures] == []
 
 
+def test_usage_has_an_order_that_the_peer_has_archived_and_opened_again():
+    results = sweep([176, 282, 334, 513, 567, 578], 1, "histories")
+    assert [result for result in results if result.failures] == []
+
+
 def test_it_finds_a_station_that_keeps_only_the_latest_failures(monkeypatch):
     def add_and_forget(table, failures, now):
         add(table, failures, now)

@@ -60,6 +60,8 @@ class UsageExchange:
         self.unsent_days: deque[int] = deque()
         self._disputed: dict[str, tuple[Record, Amount]] = {}
         """By name, an order's later copy, and how much of it any row that is later still holds."""
+        self._unmerged: dict[str, Record] = {}
+        """This end's open orders, as they were before the peer's archived copies came."""
 
     def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
         self._theirs, mine = theirs, self.summary.digests
@@ -99,7 +101,14 @@ class UsageExchange:
             return
         if (order := book.find(name)) is None or order.record.opened != theirs.opened:
             return
-        copies = (order.record, name in book.open), (theirs, is_open)
+        mine = order.record, name in book.open
+        if not is_open:
+            self._unmerged.setdefault(name, replace(order.record))
+        elif (own := self._unmerged.pop(name, None)) and own.counted != theirs.counted:
+            # The peer has opened the order again, so its archived copy no longer tells of its row.
+            self._disputed.pop(name, None)
+            mine = own, True
+        copies = mine, (theirs, is_open)
         (earlier, _), (later, is_pinned) = sorted(copies, key=lambda copy: _count_of(copy[0]))
         if _count_of(earlier).amount != _count_of(later).amount:
             amount = _count_of(earlier if is_pinned else later).amount

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 from entlink.lab.scenario import Link
 from entlink.lab.virtual.injector import ON_TIME
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddling, Strike
-from entlink.lab.virtual.search.strikes import log_uniform, some_of
+from entlink.lab.virtual.search.strikes import log_uniform
+from entlink.lab.virtual.timing import Span
 from entlink.model.orders import Terms
+from entlink.model.time import MS
 from entlink.runtime.faults import Fault
 from entlink.runtime.setup import DEFAULT_RETENTION_S
 
@@ -63,8 +65,11 @@ def _meeting_histories(rng: Random, case: Case, link: Link) -> Case:
     faults += [Fault(back_s, "rollback", node, 0.01, back_s - parted_s) for node in ends]
     meet_s = serve(back_s)
     faults += [Fault(meet_s, "rollback", rng.choice(ends), 0.01, meet_s - back_s + 0.001)]
-    for node in some_of(rng, ends) if rng.random() < 0.5 else ():
-        faults.append(Fault(meet_s + log_uniform(rng, 0.011, 0.1), "kill", node, _length_s(rng)))
+    blow_s = meet_s + 0.01
+    for _ in range(rng.choice((0, 2, 4))):  # These come about as fast as a catch-up's steps.
+        blow_s += rng.uniform(0.001, 0.006)
+        faults.append(Fault(blow_s, rng.choice(("kill", "power_cut")), rng.choice(ends), 0.0005))
+    case = replace(case, timing=replace(case.timing, process_start=Span(0, MS)))
     return _with_only(case, requests, faults)
 
 

@@ -23,11 +23,14 @@ def with_upkeep(rng: Random, case: Case) -> Case:
 
 def _recalibration_beside_restart(rng: Random, case: Case, link: Link, at_s: float) -> Case:
     """The link is dark meanwhile, so the order has no pair that the restart could lose."""
-    kill_s, down_s = at_s + log_uniform(rng, 0.005, 0.1), log_uniform(rng, 0.01, 0.3)
+    victims = some_of(rng, (link.a, link.b))
+    # If both ends restart before the receiver has the order, nobody can vouch for their disks.
+    soonest_s = 0.005 if len(victims) == 1 else 0.08
+    kill_s, down_s = at_s + log_uniform(rng, soonest_s, 0.1), log_uniform(rng, 0.01, 0.3)
     faults = [
         Fault(at_s, "dark", link.name, kill_s + down_s + 0.1 - at_s),
         Fault(kill_s + rng.uniform(0, down_s), "recalibrate_station", link.name, 0.001),
-        *(Fault(kill_s, "kill", node, down_s) for node in some_of(rng, (link.a, link.b))),
+        *(Fault(kill_s, "kill", node, down_s) for node in victims),
     ]
     terms = Terms("keep", rng.randint(1, 4), 0.25, 10_000, hold_ms=1)
     return _with_only(rng, case, link, at_s, terms, faults)
