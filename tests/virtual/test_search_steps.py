@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from entlink.lab.virtual.search.sweep import sweep
+from entlink.lab.virtual.search.sweep import case_of, sweep
+from entlink.lab.virtual.search.trial import run_case
 from entlink.link import drain
 from entlink.link.lead import lead
 from entlink.link.usage.exchange import UsageExchange
@@ -26,6 +27,12 @@ def test_no_seed_breaks_a_promise(draw):
 def test_usage_has_an_order_that_the_peer_has_archived_and_opened_again():
     results = sweep([176, 282, 334, 513, 567, 578], 1, "histories")
     assert [result for result in results if result.failures] == []
+
+
+def test_both_ends_agree_on_a_reopened_order_that_only_a_returning_disk_has():
+    case = case_of(95045159, "turmoil", split=True)
+    for life in case.seed, 36, 42, 57, 66:
+        assert run_case(replace(case, seed=life)).failures == []
 
 
 def test_it_finds_a_station_that_keeps_only_the_latest_failures(monkeypatch):

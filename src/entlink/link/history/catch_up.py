@@ -75,6 +75,7 @@ class CatchUp:
         self._theirs: Summary | None = None
         self._they_are_behind = False
         self._they_are_left = False
+        self._brought_back: set[str] = set()  # the orders that only such a peer's archive had
         self._sent_from = self._sent_through = 0
         self._left_out_after = NEVER
         """This end could not read some of what it had to send after this position."""
@@ -238,6 +239,8 @@ class CatchUp:
         for entry in filed:
             if entry.record.opened <= expired_through and not book.has(entry.name):
                 continue
+            if self._they_are_left and not book.has(entry.name):
+                self._brought_back.add(entry.name)
             self._usage.compare(entry.record, is_open=False)
             kept = self.left.give_way(entry.record)
             if self._gives_way_to(entry.record) and (
@@ -253,8 +256,8 @@ class CatchUp:
         for entry in known:
             name, record = entry.name, entry.record
             self._usage.compare(record, is_open=True)
-            if self._they_are_left and book.find(name):  # The peer takes this end's copy.
-                continue
+            if self._they_are_left and name not in self._brought_back and book.find(name):
+                continue  # The peer takes this end's copy.
             self.their_revisions.setdefault(name, record.revision)
             kept = self.left.give_way(record)
             is_wanted, mine = self._gives_way_to(record), book.find(name)
