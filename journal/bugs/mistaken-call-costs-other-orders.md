@@ -8,4 +8,6 @@
 
 **Fix.** It recovers from an ordinary exception only if the traceback has a signal's handler in it.
 
+**What failed.** We first knew a handler only by the frame that it is given. Another independent test hung the client with a handler that says `del frame`. An installed handler's code now counts too.
+
 **Test.** `test_only_a_handlers_error_costs_the_connection` in tests/client/test_interrupts.py.

@@ -193,7 +193,8 @@ def test_a_release_outlasts_an_interrupt_of_its_write(node, monkeypatch):
 
 @pytest.mark.parametrize("is_alarm", [False, True])
 def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm):
-    def fail(*_):
+    def fail(*unused):
+        del unused
         raise TypeError
 
     def actions():

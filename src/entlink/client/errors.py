@@ -1,5 +1,6 @@
 """What can go wrong, by whose doing: the caller's, the service's or the connection's."""
 
+import signal
 import traceback
 from collections.abc import Sequence
 from itertools import chain, pairwise, starmap
@@ -149,11 +150,16 @@ def other_release(answer: Error, node: str) -> ProtocolError | None:
 
 def may_be_interrupt(error: BaseException) -> bool:
     """Whether it may have struck between any two instructions, as a signal's handler can."""
+    if isinstance(error, EntlinkError):
+        return False
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
     return not isinstance(error, Exception) or any(starmap(_interrupts, pairwise(frames)))
 
 
 def _interrupts(outer: FrameType, inner: FrameType) -> bool:
-    """Python gives a handler the frame that it interrupts, perhaps in `*args`."""
+    """A handler is still installed, or still has the frame that it was given, maybe in `*args`."""
+    handlers = map(signal.getsignal, signal.valid_signals())
+    if any(getattr(each, "__code__", None) is inner.f_code for each in handlers):
+        return True
     given = (each if type(each) is tuple else (each,) for each in inner.f_locals.values())
     return any(each is outer for each in chain.from_iterable(given))
