@@ -198,7 +198,7 @@ def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm)
         raise TypeError
 
     def actions():
-        yield signal.raise_signal(signal.SIGUSR1) if is_alarm else fail()
+        yield signal.raise_signal(signal.SIGUSR1) if is_alarm else len(None)
 
     former = signal.signal(signal.SIGUSR1, fail)
     try:

@@ -36,10 +36,10 @@ def test_the_second_poll_after_an_idle_station_s_death_shows_it(seed):
 def test_a_poll_probes_a_follower_s_device_if_it_is_separate_and_quiet(
     device_address, heard_at, probes
 ):
-    end = Mock(leads=False, peer=Mock(usual_rtt_ns=0))
+    end = Mock(leads=False)
     end.config.station_address, end.config.device_address = "the station's", device_address
     end.hardware.device.heard_at = heard_at
-    served = Mock(end=end, tally=Mock(answers_late=False))
+    served = Mock(end=end, is_too_slow=lambda _: False)
     assert probe_quiet_hardware(served, SECOND) == bool(probes)
     assert end.hardware.device.probe.call_count == probes
 
