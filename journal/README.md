@@ -35,6 +35,9 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Renewing a channel's keys by volume](key-renewal.md)
 - [Earlier disk formats live in one package](disk-formats.md)
 - [Taking lines out without changing behaviour](simplifying.md)
+- [A sensor's results wait for their round, and shared sensors take turns](results-wait-for-their-round.md)
+- [Who owns a node's drain](drains-of-commands.md)
+- [A model of moves to new standbys](standbys_model.py)
 
 ## Admission and physics
 
@@ -52,6 +55,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Booking an order's time in advance](booking-time.md)
 - [Shedding at a steady rate](steady-shedding.md)
 - [Why the metro's goodput fell as its load rose](metro-under-overload.md)
+- [Charging timed sets for the time that they deny](denied-time.md)
 
 ## Processes and speed
 
@@ -119,6 +123,9 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Restoring the tests that gave way before 0.4.0](checks-restored.md)
 - [The audit's excuses need evidence from outside the service](evidence-for-excuses.md)
 - [The scripts of earlier bugs, on 0.4.0](bug-scripts-of-0.4.0.md)
+- [Checks of lost hosts, with cuts and drains](checks-of-lost-hosts.md)
+- [Checks of usage, two histories and planned work](checks-of-usage-and-upkeep.md)
+- [Seven leads about receivers](leads-about-receivers.md)
 
 ## Designs that have been replaced
 

@@ -38,8 +38,30 @@ These ran for 8 s on the seed 9102, at 4d7df619. The host withheld much CPU time
 | `tidewater --load 10` | stored orders a second | 1,894, 2,142, 1,689 | 1,363, 1,809, 1,555 |
 | `exchange` | orders, % | 91.7, 100, 100 | 79.1, 36.4, 100 |
 
+## After the second batch of fixes
+
+These ran for 8 s on the seed 20901, at e28b793f, which has no compact heap and shares no pages. The host again withheld much CPU time.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| all six | CPU time withheld, s | 264, 126, 56 | 152, 205, 210 |
+| `overload` | share of capacity | 0.950, 0.944, 0.944 | 0.951, 0.954, 0.953 |
+| `tidewater` | possible stored orders, % | 96.0, 97.3, 96.7 | 97.1, 97.2, 89.7 |
+| | kept, % | 99.5, 99.6, 99.4 | 99.5, 99.6, 96.7 |
+| | the service's cores | 4.83, 3.83, 3.73 | 4.12, 3.86, 6.69 |
+| | memory, GB | 3.67, 3.67, 3.67 | 5.14, 5.14, 5.16 |
+| | hand-over p50, ms | 1.15, 0.68, 0.65 | 0.59, 0.59, 1.51 |
+| `tidewater-serial` | possible stored orders, % | 99.5, 99.7, 99.8 | 99.7, 99.7, 99.8 |
+| | the service's cores | 6.18, 5.40, 4.73 | 4.15, 4.92, 4.38 |
+| `storm` | untouched links, against no faults | 0.994, 0.999, 0.998 | 0.992, 0.909, 1.008 |
+| | slowest recovery, ms | 83, 87, 74 | 78, 319, 74 |
+| `tidewater --load 10` | stored orders a second | 1,732, 2,592, 1,910 | 1,458, 959, 967 |
+| `exchange` | orders, % | 92.5, 81.3, 98.0 | 79.7, 99.3, 97.5 |
+
+Memory has risen by two fifths. At ten times the load, the median is half of 0.4.0's. These runs cannot tell how much of that is the fixes' and how much the host's.
+
 ## What follows
 
 Goodput is unchanged wherever CPU time is not the limit. An order costs 10 to 20% more CPU, nearly all of it because
-[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine so serves about a fifth fewer orders.
+[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine served about a fifth fewer orders after the first batch, and up to half as many after the second.
 [Groups](choosing-a-round.md) lose up to ten points of success where their sets are hard to gather.

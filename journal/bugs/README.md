@@ -120,6 +120,15 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [Long holds together took the qubits of a set that waited for its start](long-holds-together-spoil-a-timed-set.md)
 - [A standing order's rest passed while its qubit was still held](rest-passes-while-qubit-is-held.md)
 - [Stale halves stopped a standing order for good](stale-halves-stop-a-standing-order.md)
+- [Groups hoarded qubits unchecked](groups-hoard-qubits-unchecked.md)
+- [Groups kept standing orders out unchecked](groups-keep-standing-orders-out-unchecked.md)
+- [A flood of keys got modest named starts limited](key-flood-gets-modest-named-starts-limited.md)
+- [A leg slept for days, and kept keys out](leg-sleeps-for-days-and-blocks-link.md)
+- [Two named starts a second kept every long order out](named-start-refuses-all-key-orders.md)
+- [Ten named starts a second shut sensing out](named-starts-shut-out-sensing.md)
+- [One refusal limited named starts on an idle link](one-refusal-limits-named-starts-on-an-idle-link.md)
+- [An error in planning was called hopeless](planning-fault-is-called-hopeless.md)
+- [A standing order shut named starts out](standing-orders-shut-out-named-starts.md)
 
 ## Holders and readers
 
@@ -136,7 +145,7 @@ An order passes between clients: repeats, resumes, closes and second receivers.
 - [`await_voids` and `close` overran their time](close-and-await-voids-overrun.md)
 - [A client hung up before its node had its last acknowledgements](close-does-not-wait-for-last-ack.md)
 - [Closing left the receiver with pairs that were never void](close-leaves-no-void.md)
-- [Open: late pairs of clients that have closed lock their application out](closed-clients-late-pairs-lock-out.md)
+- [Late pairs of clients that had closed locked their application out](closed-clients-late-pairs-lock-out.md)
 - [A closed client said `failed`, and the order was fulfilled](closed-then-fulfilled.md)
 - [A holder that was only cut off was given up](cut-off-holder-unconfirmed.md)
 - [A holder that was denied never had an outcome](denied-holder-has-no-outcome.md)
@@ -271,6 +280,11 @@ Orders run on from a disk that may be older than what was confirmed.
 - [A receiver was handed the same key twice](two-backups-repeat-pairs.md)
 - [Two orders of one name got each other's acknowledgements](two-links-one-name.md)
 - [A very old disk could revive an order that was never safe](very-old-disk-revives-order.md)
+- [A busy holder forgot the verdicts that two old disks needed](holder-forgets-verdicts.md)
+- [`restore` took a disk from a neighbour that was still copying it](restore-takes-disk-from-copying-neighbour.md)
+- [The ends disagreed on a reopened order that only a returning disk had](returning-disks-reopened-order-is-ignored.md)
+- [An order that was never acknowledged came back `unconfirmed`](unacknowledged-order-returns-unconfirmed.md)
+- [A running station or receiver forgot a failure that old disks could undo](witnesses-forget-failures.md)
 
 ## Removed links
 
@@ -363,6 +377,12 @@ What nodes record and report about how an order ended.
 - [A guessed timetable made a fulfilled standing order `failed`](guessed-timetable-fails-fulfilled-order.md)
 - [A power cut lost a verdict that both nodes had had for a second](power-cut-loses-verdict-a-second-old.md)
 - [A returning receiver was still not told of some pairs](returning-receiver-is-still-not-told-of-pairs.md)
+- [A client's false claim to its node's clock was believed until its first `pong`](false-clock-believed-before-first-pong.md)
+- [An order that the nodes had forgotten was called `unconfirmed`](forgotten-order-is-called-unconfirmed.md)
+- [Look-ups said `unconfirmed` of a living holder after a cut of 3 s](look-ups-give-up-on-a-far-holder.md)
+- [A client that only read on made an order `unconfirmed` early](reader-hastens-unconfirmed.md)
+- [A request from the log gave an order a false deadline](saved-last-word-gives-order-a-false-deadline.md)
+- [Voids were in doubt although the holder never heard of its order](unanswered-holders-voids-are-in-doubt.md)
 
 ## Grants and held qubits
 
@@ -397,6 +417,8 @@ Handing stored pairs over, and the qubits that applications hold.
 - [A grant named the station's last run](grant-names-stations-last-run.md)
 - [A new calibration changed pairs that were already held](recalibration-spoils-held-pairs.md)
 - [A timed measurement lost qubits that were within their hold](timed-measurement-loses-held-qubits.md)
+- [A recalibration put a restarted node's pairs in doubt](recalibration-puts-pairs-in-doubt.md)
+- [A time of use lengthened the hold](use-within-lengthens-the-hold.md)
 
 ## The client library and its commands
 
@@ -450,6 +472,15 @@ Threads, signals, reconnecting, the examples and the qlink adapter.
 - [The command left one-sided sets of a standing order unmarked](standing-command-hides-one-sided-sets.md)
 - [The commands dropped pairs from unbuffered output](unbuffered-output-drops-pairs.md)
 - [Calls of `accept` went on waiting after a close](waiting-accepts-outlast-close.md)
+- [An alarm's error broke the blocking client](alarm-in-a-call-breaks-blocking-client.md)
+- [`close` called a dropped acknowledgement recorded](earlier-sync-hides-an-ignored-ack.md)
+- [A JSON client was told `cancelled` for its own unmatched leg](json-client-is-told-cancelled-for-unmatched.md)
+- [A caller's `TypeError` cost other orders their pairs](mistaken-call-costs-other-orders.md)
+- [The library was locked out of a node of 0.4.0 without an error](new-library-is-locked-out-of-old-node.md)
+- [One application's fresh sets kept disconnecting another, of 0.3.0](new-terms-disconnect-old-application.md)
+- [Open: `entlink receive` takes more orders than it reads](receive-takes-more-orders-than-it-reads.md)
+- [A call in `on_event` raised `InvalidRequest`, but was sent](refused-call-in-on-event-is-done.md)
+- [`sync` confirmed an `ack` that was ignored](sync-confirms-an-ack-that-is-ignored.md)
 
 ## Fidelity and test pairs
 
@@ -672,6 +703,35 @@ Setting up, editing, reloading, draining and moving.
 - [A link that came and went kept a lost node down](undone-link-keeps-lost-node-down.md)
 - [A removal that was undone cancelled the orders](undone-removal-cancels-orders.md)
 - [A new node that awaited its export kept the processors down](unexported-node-keeps-processors-down.md)
+- [Hosts that had gone back to 0.4.0 counted as upgraded](after-going-back-hosts-count-as-upgraded.md)
+- [A crashed writer's draft stayed for good](crashed-writers-draft-stays.md)
+- [A link's earlier removal undid a later drain](drain-before-reload-is-undone.md)
+- [Open: a drain ends before the holder hears that its order is complete](drain-ends-before-the-holder-hears.md)
+- [A drain outlasted its link's removal](drain-outlasts-removal.md)
+- [A restarted node could not be drained while its peer was down](drain-waits-for-ever-for-expired-order.md)
+- [An export of an earlier network file ended a later node's orders](earlier-file-ends-a-later-nodes-orders.md)
+- [A reload that reached no process made a removal final](failed-reload-cancels-replaced-tokens-orders.md)
+- [With etcd, going back to 0.4.0 started nothing](going-back-with-etcd-starts-nothing.md)
+- [A stopped node was still stopped when it moved back](hold-outlasts-its-stay.md)
+- [A later edit made a killed move, with no drain](killed-move-happens-at-next-export.md)
+- [A host that had missed an upgrade took a node over](left-out-host-still-takes-over.md)
+- [A lone end rested while a short measured order was open](lone-end-rests-with-short-order-open.md)
+- [A move that was killed or cut off left its drain on](move-cut-off-leaves-orders-paused.md)
+- [A moved node forgot a removal that only its folder knew](move-forgets-a-removal.md)
+- [A move held a long order still while it waited for a short one](move-pauses-long-order-behind-a-short-one.md)
+- [A moved node restarted undrained on its former host](moved-node-restarts-undrained.md)
+- [Two neighbours returned in one version, and their link waited](neighbours-return-together-and-wait.md)
+- [A snapshot of etcd from four rotations ago could not be restored](old-etcd-snapshot-cannot-be-restored.md)
+- [A refused `app add` left a file outside the folder](refused-app-add-writes-outside-the-folder.md)
+- [`remove` took a node from which a silent neighbour still copied](remove-misses-a-silent-copier.md)
+- [The repeat of an interrupted removal left the token working](repeated-removal-leaves-token-alive.md)
+- [`entlink restart` failed short measured orders](restart-fails-short-measured-orders.md)
+- [A restored host started on the word of a former standby](restored-host-asks-only-a-former-standby.md)
+- [A return trusted a former neighbour's copy that was just lost](return-trusts-lost-former-neighbour.md)
+- [A slow etcd moved a node after its drain had ended](slow-etcd-moves-undrained-node.md)
+- [A take-over undid a drain that had just been confirmed](take-over-undoes-a-fresh-drain.md)
+- [Two commands that gave up left a node drained](two-commands-give-up-and-leave-node-drained.md)
+- [`entlink up` edited an exported folder](up-edits-exported-folder.md)
 
 ## Processes and the machine
 
@@ -697,6 +757,7 @@ Starting and stopping, signals, name servers and limits of the system.
 - [A file that could not be seen counted as missing](unseen-files-count-as-missing.md)
 - [One `up` as root locked the service's user out](up-as-root-locks-service-out.md)
 - [A wheel built with Python 3.13 did not run on 3.11](wheel-from-3.13-fails-on-3.11.md)
+- [A disk with no room kills the station with SIGBUS](full-disk-kills-station-with-sigbus.md)
 
 ## What an operator is told
 
@@ -765,6 +826,21 @@ Status, metrics, logs, the dashboard and `explain`.
 - [Usage dropped days out of turn, and called the hole complete](usage-drops-days-and-says-complete.md)
 - [`usage` billed from a replaced node](usage-from-replaced-node-says-complete.md)
 - [A stopped node counted as down where it had once been tried](redeployed-then-stopped-node-is-down.md)
+- [After both ends' clocks jumped, orders counted by the old time](clock-step-bills-order-in-an-old-hour.md)
+- [The dashboard showed old states as current, and hid bursts of failures](dashboard-shows-old-states.md)
+- [A deleted file of usage was noticed late](deleted-usage-file-is-noticed-late.md)
+- [With a clock ahead, a row that had lost orders was `complete`](leads-clock-ahead-leaves-lost-orders-complete.md)
+- [A link that was too slow to admit any order showed as healthy](link-that-admits-nothing-is-healthy.md)
+- [A refusal that was lost with its connection counted twice](lost-refusal-counts-twice.md)
+- [A restart with new workers counted as a crash](new-workers-count-as-a-crash.md)
+- [After a slow spell, `client.links()` went on calling a link `down`](recovered-link-stays-down-for-applications.md)
+- [An order that was opened again was left out of usage](reopened-order-is-left-out-of-usage.md)
+- [Short outages went unreported](short-outages-go-unreported.md)
+- [A removed link's lost usage was called complete](taken-over-removed-link-says-complete.md)
+- [An order that raised `Unanswered` was billed as failed](unanswered-order-is-billed-as-failed.md)
+- [Usage was only presumed after a clean upgrade](usage-is-presumed-after-clean-upgrade.md)
+- [Words and colours misled operators](words-and-colours-mislead.md)
+- [One wrong wall clock billed the wrong hours, and displaced kept days](wrong-wall-clock-bills-wrong-hours.md)
 
 ## Hardware drivers
 
@@ -820,6 +896,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [An order failed on a removed link, and was then fulfilled](request-outlives-removal.md)
 - [Nine false alarms of the audit and the search](audit-false-alarms-traced.md)
 - [The checks of groups passed planted faults](checks-of-groups-gave-way.md)
+- [The audit did not check a group's hold](audit-misses-a-groups-hold.md)
 
 ## Hubs
 
@@ -878,6 +955,22 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Early pairs take the qubits that a role has declared](netqasm-early-pairs-take-declared-qubits.md)
 - [NetQASM callbacks that flush run inside each other](netqasm-flushing-callbacks-nest.md)
 - [A socket between a role's threads is said to have ended](netqasm-socket-between-threads-has-ended.md)
+- [The connectors ignored arguments](connectors-ignore-arguments.md)
+- [A half that was given up was not gone](given-up-half-is-not-gone.md)
+- [The qubits of a program that was given up lived on](given-up-programs-qubits-live-on.md)
+- [A hub hung up on a client with many stalled programs](hub-hangs-up-on-stalled-programs.md)
+- [A role waited for ever on a broadcast from one that had ended](netqasm-broadcast-waits-for-ended-role.md)
+- [A condition used a register's old value](netqasm-condition-uses-a-registers-old-value.md)
+- [A deadlock was not ended](netqasm-deadlock-is-not-ended.md)
+- [A future kept its first bit](netqasm-future-keeps-its-first-bit.md)
+- [One end's retry split the pair](netqasm-one-ends-retry-splits-the-pair.md)
+- [A NetQASM requester waited for ever for a node that was down](netqasm-outwaits-timeout-for-dead-far-node.md)
+- [An outcome in a register was overwritten](netqasm-register-outcome-is-overwritten.md)
+- [A remote preparation outlived its tries](netqasm-rsp-outlives-its-max-tries.md)
+- [A small processor stalled an early pair](netqasm-small-processor-stalls-early-pair.md)
+- [A program was refused after its halves had moved](program-is-refused-after-its-move.md)
+- [Two refusals of programs were not final](refusals-of-programs-are-forgotten.md)
+- [A program that timed out ran, and so did its retry](retried-program-runs-twice.md)
 
 ## Groups
 
@@ -895,3 +988,14 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A sensor that followed 0.4.0's manual kept void sets](sensor-of-last-release-keeps-void-sets.md)
 - [A sensor is not told of a void set if the hub is lost](sensor-is-not-told-of-void-set.md)
 - [Two hubs' groups blocked each other](two-hubs-groups-block-each-other.md)
+- [A sensor's other client gets void bits](another-client-gets-void-bits.md)
+- [Asking for the outcome let void bits out](asking-the-outcome-lets-void-bits-out.md)
+- [The bits of a round that counted were thrown away](counted-rounds-bits-are-thrown-away.md)
+- [A group's counter-offer needed more places than a receiver had](counter-offer-ignores-max-open.md)
+- [The last release's GHZ example can hang](last-releases-ghz-example-hangs.md)
+- [Groups with late sensors were refused for `cpu`](late-sensors-are-called-a-cpu-shortage.md)
+- [Beside a hub of 0.4.0, most of a sensor's sets were void](old-hub-voids-upgraded-sensors-sets.md)
+- [A standing order's phase was corrected late](phase-waits-for-the-next-grant.md)
+- [A hopeless group was called unanswered](refused-group-is-called-unanswered.md)
+- [A stalled hub blocked a shared sensor](stalled-hub-blocks-shared-sensor.md)
+- [Turns outlasted the hand-over](turns-outlast-the-hand-over.md)
