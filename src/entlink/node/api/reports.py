@@ -22,6 +22,7 @@ from entlink.wire.client_messages import (
 from entlink.wire.header import Mismatch, OtherFilesOld, OtherVersion, OwnFilesOld, UnprovenVersion
 
 _MAX_QUEUE_SHOWN = 200
+_NAMED_ORDERS = 3
 _FRESH_NS = SECOND // 2
 _DISAGREEMENTS: dict[type[Mismatch], Disagreement] = {
     OtherVersion: "wire_version",
@@ -83,6 +84,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     end = link.end
     running = [order for order in end.book.open.values() if not order.record.ended]
     to_finish = _orders_to_finish(link, now)
+    unsaved = [name for name, order in end.book.open.items() if _unsaved_outcomes(link, order)]
     rejected = sum(channel.rejected for channel in end.channels)
     channels = {"peer": end.peer, "station": end.hardware.station, "device": end.hardware.device}
     mismatches = {name: channel.mismatch(now) for name, channel in channels.items()}
@@ -119,9 +121,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         ended_outcomes=sum(
             _unsaved_outcomes(link, order) for order in end.book.open.values() if order.record.ended
         ),
-        unsaved_orders=[n for n, each in end.book.open.items() if _unsaved_outcomes(link, each)][
-            :3
-        ],
+        unsaved_orders=unsaved[:_NAMED_ORDERS],
         is_too_slow=link.is_too_slow(now),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,
