@@ -277,6 +277,19 @@ def test_a_reload_in_the_first_folder_leaves_other_hosts_nodes_alone(layout):
     assert inherits(start(export(layout)), former)
 
 
+@pytest.mark.parametrize("is_here", [False, True])
+def test_a_reload_counts_for_a_stopped_node_with_a_unit_of_its_own(layout, is_here):
+    former = start(layout)
+    layout.node_disk("b").mkdir(parents=True, exist_ok=True)
+    if not is_here:
+        changes.move_parts(layout, {"b": "127.0.0.2"}, [], {})
+    changes.remove_application(layout, "alice")
+    with mock.patch.object(locks, "running", return_value={"a": 0}):
+        reload_here(layout)
+    changes.add_application(layout, "alice")
+    assert inherits(start(layout), former) != is_here
+
+
 @fails_if("is_by_hand", "only `entlink move` asks a node for the removals in its folder")
 def test_a_removal_that_only_the_host_knows_moves_with_its_node(layout, is_by_hand, monkeypatch):
     monkeypatch.setattr("entlink.cli.move._ANSWER_WITHIN_S", PATIENCE_S)

@@ -23,6 +23,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import DeskAnswer, Question
+from entlink.system.paths import exists
 
 MAX_NAMED = 8
 TIMEOUT_S = 30
@@ -97,10 +98,12 @@ def _own_nodes(layout: Layout, network: Network, running: set[str]) -> list[str]
     """Those that run from this folder, or are stopped in it. The first has other hosts' too."""
     if layout.is_exported:
         return [name for name, node in network.nodes.items() if layout.is_for(node.host)]
+    hosts = {part.host for name, part in network.parts.items() if name in running}
     return [
         name
         for name, node in network.nodes.items()
         if running & {name, locks.supervisor_name(node.host), locks.supervisor_name(None)}
+        or (node.host in hosts and exists(layout.node_disk(name)))
     ]
 
 
