@@ -3,8 +3,10 @@
 import subprocess
 import sys
 
+from entlink.cli import steering
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import EtcdDown
+from tests.support.cluster import eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, C
 
@@ -48,3 +50,18 @@ def test_a_node_stays_drained_while_etcd_may_still_write_its_move(site, capsys, 
     assert "c stays drained" in capsys.readouterr().out
     assert Board.append(*late) and site.latest.nodes["c"].host == SPARE
     await_link(site.first, "b", "c")
+
+
+def test_a_move_that_is_overtaken_leaves_the_successor_undrained(site, capsys, monkeypatch):
+    def drain_the_successor(client, *args, **options):
+        before = client.inspect().links[0].incarnation
+        assert command(site.first, "move", "c", "--now") == 0
+        eventually(lambda: client.inspect().links[0].incarnation > before)
+        await_link(site.first, "b", "c")
+        return drain(client, *args, **options)
+
+    drain = steering.drain
+    monkeypatch.setattr(steering, "drain", drain_the_successor)
+    assert "c has just moved" in site.said(capsys, "move", "c", status=2)
+    assert not site.report("c").is_moving
+    eventually(lambda: not site.report("c").draining)

@@ -142,7 +142,9 @@ def _drained_until_moved(
     except BaseException as error:
         is_refused = isinstance(error, NetworkError) and not isinstance(error, EtcdDown)
         now = load_network(layout)
-        held = [node for node in held if now.incarnation(node) == network.incarnation(node)]
+        for node in [node for node in held if now.incarnation(node) != network.incarnation(node)]:
+            held.remove(node)
+            _release_successor(clients[node], network.incarnation(node).number)
         for node in [*held] if is_refused or not may_be_in_etcd else []:
             with suppress(EntlinkError):
                 clients[node].drain(False, until="moved")
@@ -153,6 +155,13 @@ def _drained_until_moved(
                 f"repeat the move, or run `entlink drain {node} --undo`."
             )
         raise
+
+
+def _release_successor(client: Client, incarnation: int) -> None:
+    """A client follows its node to a standby, but the drain was meant for the one that left."""
+    with suppress(EntlinkError):
+        if any(end.incarnation > incarnation for end in client.inspect().links):
+            client.drain(False, until="moved")
 
 
 def _check(
