@@ -79,6 +79,10 @@ def test_a_receiver_hears_of_timed_terms_only_if_it_has_accepted_them(
         cluster.run(0.00005)
     cluster.run(0.1)
     assert len(asker.of_type("status" if about else "orders")) == 98
+    if about:
+        assert any(each["state"] != "unknown" for each in asker.of_type("status"))
+    else:
+        assert any(each["orders"] for each in asker.of_type("orders")) == is_accepted
     assert ("fresh" in str(asker.events)) == is_accepted
 
 
