@@ -17,6 +17,7 @@ Writing the drain into etcd does nothing for a network without it.
 **What is left.**
 
 - A command that dies between the last drain and its write leaves the node drained. The node cannot tell that from a write that etcd has yet to make.
+- A suspended command keeps its connection, and so its drain. `drain --undo` fails and says so.
 - The note for a restart is not synced, since a node must be able to leave a disk that hangs or is full. A power cut within seconds loses it.
 - With take-over there is no note, because a restarted warden would not know to end its drain. A node that restarts while etcd still sits on the write serves until the write is made.
 - A node of 0.4.0 refuses `until`, so commands still use its one drain. It does not report its pause either, and `move` once waited for that for ever.

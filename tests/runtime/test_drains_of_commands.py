@@ -3,8 +3,10 @@
 import subprocess
 import sys
 import time
+from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from entlink import Client
 from entlink.runtime.parts import locks
@@ -14,6 +16,14 @@ from tests.support.cluster import CHAIN, FAST, eventually
 from tests.support.commands import command
 
 __all__ = ["make_hosts"]
+
+SUSPENDED_ONCE_DRAINED = """
+import signal, sys
+from entlink import cli
+from entlink.cli import steering
+steering.end = lambda *_: signal.raise_signal(signal.SIGSTOP)
+cli.main(sys.argv[1:])
+"""
 
 
 def test_a_move_that_is_killed_leaves_no_drain(make_hosts):
@@ -95,3 +105,52 @@ def test_a_node_that_restarts_before_its_move_makes_no_measured_pairs(make_clust
 
         assert any(stands_still() for _ in range(4))
         assert bob.look_up(theirs.name).state == "running"
+
+
+def test_a_restart_says_that_a_node_stays_drained_for_its_move(make_cluster, capsys):
+    layout = make_cluster({("a", "b"): FAST}).layout
+    with client(layout, "b", "operator") as operator:
+        operator.drain(until="moved")
+    assert command(layout, "restart", "b") == 0
+    assert "b runs again, and stays drained until it has moved." in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("is_of_last_release", [True, False])
+def test_a_move_returns_if_its_node_reports_no_pause(make_hosts, monkeypatch, is_of_last_release):
+    def without_pause(*args):
+        report = inspect(*args)
+        reports.append(report)
+        assert len(reports) < 500, "the move asks for ever"
+        links = [replace(link, is_paused=False) for link in report.links]
+        return replace(report, links=links, is_moving=None if is_of_last_release else False)
+
+    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
+    inspect, reports = Client.inspect, []
+    monkeypatch.setattr(Client, "inspect", without_pause)
+    timeout_s, status = (60, 0) if is_of_last_release else (1, 2)
+    assert command(first, "move", "b", "--to", NEW, "--timeout", timeout_s) == status
+
+
+@contextmanager
+def suspended_restart(layout):
+    words = sys.executable, "-c", SUSPENDED_ONCE_DRAINED, "restart", "b", "--dir", layout.directory
+    with client(layout, "b", "operator") as operator, subprocess.Popen(words) as restart:
+        try:
+            eventually(lambda: operator.inspect().draining)
+            yield operator
+        finally:
+            restart.kill()
+
+
+def test_an_undo_succeeds_only_if_the_node_admits_orders(make_cluster):
+    layout = make_cluster({("a", "b"): FAST}).layout
+    with suspended_restart(layout) as operator:
+        assert (command(layout, "drain", "b", "--undo") != 0) == operator.inspect().draining
+    eventually(lambda: command(layout, "drain", "b", "--undo") == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its connection ends the drain")
+def test_an_undo_ends_the_drain_of_a_suspended_command(make_cluster):
+    layout = make_cluster({("a", "b"): FAST}).layout
+    with suspended_restart(layout):
+        assert command(layout, "drain", "b", "--undo") == 0

@@ -20,6 +20,10 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 
+_OTHER_COMMAND = (
+    "another command. If a `move`, `restart`, `stop` or `restore` is suspended, resume or end it"
+)
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     steering.add_node_options(parser, "NODE|A:B")
@@ -53,5 +57,11 @@ def _undo(args: argparse.Namespace) -> int:
         client.drain(False)
     with suppress(NetworkError):
         holds.await_record(layout, load_network(layout), args.node, "drained", is_held=False)
+    with steering.operator(args) as client:
+        steering.wait_for(
+            lambda: [_OTHER_COMMAND] if client.inspect().draining else [],
+            steering.LEAST_WAIT_S,
+            f"{args.node} is still drained by",
+        )
     print(f"{args.node} admits orders again.")
     return 0

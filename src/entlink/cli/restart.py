@@ -13,7 +13,6 @@ from entlink.cli.errors import CommandError
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.parts import locks
-from entlink.system.paths import exists
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,8 +32,10 @@ def run(args: argparse.Namespace) -> int:
         steering.await_start(layout, args)
         if down := _await_links(layout, args, already_down):
             print(f"Its links to {', '.join(sorted(down))} are down.")
-    kept = exists(layout.hold(args.node, "drained"))
-    print(f"{args.node} {'runs again, and stays drained' if kept else 'serves again'}.")
+        with steering.operator(args) as client:
+            report = client.inspect()
+    state = "runs again, and stays drained" if report.draining else "serves again"
+    print(f"{node} {state}{' until it has moved' if report.is_moving else ''}.")
     return 0
 
 

@@ -141,7 +141,10 @@ def drain(
 
     def drained_report() -> Report:
         while not leaving.is_drained(found := client.inspect(), is_move=pauses):  # after a restart
+            if time.monotonic() > give_up_s + LEAST_WAIT_S:
+                raise CommandError(f"after {timeout_s:g} s {found.node} does not stay drained")
             ask()
+            time.sleep(POLL_S)
         return found
 
     ask()  # even if it is drained, so that it asks its neighbours anew
