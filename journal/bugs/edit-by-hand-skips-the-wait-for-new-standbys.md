@@ -1,0 +1,15 @@
+# A move by hand does not wait until a new standby is known
+
+**Found by.** an independent test of take-over
+
+**How it showed.** The folder of `b`'s host was copied. While the spare and `a`'s host were down, `a` got a new standby, and was moved
+there by editing its `host` and reloading. So was `b`. With etcd down and the new hosts paused, `b`'s former host started from the
+copy, beside the two that had been down. The link then served in both places, and one ID was fulfilled in each, with different terms.
+The restored host waits if the spare has heard of the new standby, or if a new host answers.
+
+**Cause.** Only `entlink move` and the wardens read the notice `untold`. `untold_after` takes any change of a node's host for the
+operator's word, although `reload` gives no warning.
+
+**Still open.** No fix has been tried. Publishing could refuse such a change unless it comes from `move --force`.
+
+**Test.** An expected failure in tests/takeover/test_open_standbys.py.

@@ -1,0 +1,14 @@
+# After a forced move, the node's neighbour is not taken over
+
+**Found by.** an independent test of take-over
+
+**How it showed.** The spare and `a`'s host were killed. `takeover setup --standby` named a new spare, and `move --from --force` put
+`a` there. The link served. When `b`'s host was killed, `b` stayed down, and `status` said that the dead host must first hear of the
+new standbys. 0.4.0 takes both nodes over by itself.
+
+**Cause.** `untold_after` frees only the node that was moved. Its dead host becomes its standby, and so stays in the network, where the
+neighbour's notice waits for it.
+
+**Still open.** No fix has been tried. A forced move could end the notice for both ends of the link.
+
+**Test.** An expected failure in tests/takeover/test_open_standbys.py.
