@@ -40,6 +40,7 @@ def draw_steps(rng):
 def perform(conn, qubits, steps, blocks):
     found, table = [], conn.new_array(init_values=[7, 1])
     reused = None, None, RegFuture(conn), conn.new_array().get_future_index(0)
+    latest = {}  # each future, a copy of its last outcome, and whether it was flipped since
     for kind, (first, second), numbers, wrapping in steps:
         act = getattr(qubits[first], kind, None)
         if kind == "flush":
@@ -49,8 +50,10 @@ def perform(conn, qubits, steps, blocks):
             last = act(reused[numbers[0] % 4], True, not wrapping, **basis)
             found.append(conn.new_array(init_values=[0]).get_future_index(0))
             found[-1].add(last)
+            latest[id(last)] = [last, found[-1], 0]
         elif kind == "flip":
             last.add(1, mod=2)
+            latest[id(last)][2] ^= 1
         elif kind == "log":
             str(last)
         elif kind == "read":
@@ -61,6 +64,8 @@ def perform(conn, qubits, steps, blocks):
             with wrap(3 if wrapping == "loop" else 1):
                 act(*[qubits[second]] * (kind in TWO_QUBITS), *[numbers[0], 4] * ("rot" in kind))
     conn.flush()
+    for future, outcome, flipped in latest.values():
+        assert int(future) == int(outcome) ^ flipped, "a later measurement has changed a future"
     return [*map(int, found)]
 
 
@@ -92,7 +97,8 @@ def play_round(me, client, seed):
     with me.connect() as conn:
         tries = TRIES if seed % 4 == 0 else {}
         with me.first_pair_is_slow() if tries else nullcontext():
-            qubits = [getattr(me.epr, f"{me.verb}_keep")(**each)[0] for each in (tries, {})]
+            keep = getattr(me.epr, f"{me.verb}_keep")
+            qubits = [*keep(**tries), *keep()] if tries else [*keep(2)]
             qubits.append(Qubit(conn))
             conn.flush(), me.swap(0)
         conn.builder._compiler = rng.choice((None, NVSubroutineTranspiler))

@@ -184,6 +184,11 @@ def test_a_seed_fixes_a_lone_roles_bits_which_it_can_return_as_an_array(tmp_path
         ('Socket("alice", "bob").recv()', 'Socket("bob", "alice").recv()', "all others wait"),
         (f"Qubit(conn); conn.flush(False); {HERS}.recv()", f"{HIS}.recv()", "all others wait"),
         (f"{HERS}.wait()", f"{HIS}.recv()", "all others wait"),
+        (
+            "epr.recv_keep(); q = Qubit(conn); [(q.X(), conn.flush(False)) for _ in range(1100)]",
+            "epr.recv_keep()",
+            "all others wait",
+        ),
         ("epr.recv_keep(); conn.flush(False)", "epr.recv_keep()", "pair, and all others wait"),
         (f"epr.create_keep(); {HERS}.recv()", "epr.recv_keep()", "all others wait"),
         (f"{HERS}.recv(timeout=3600)", HIS, "for bob, which has ended"),

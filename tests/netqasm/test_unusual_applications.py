@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.model.processor import ProcessorSettings
-from tests.netqasm.running import run, write
+from tests.netqasm.running import command, run, write
 from tests.netqasm.test_command import pair_of
 from tests.netqasm.test_sdk import HERS, HIS, on
 from tests.support.cluster import FAST
@@ -51,6 +51,12 @@ def test_two_threads_of_a_role_can_share_a_socket(tmp_path, timeout):
         return Socket("main", "helper", timeout=60).recv(timeout={timeout})
     """
     assert run(write(tmp_path, alice=body))[0]["alice"] == "done"
+
+
+def test_a_deadlock_ends_though_a_role_joins_its_own_thread(tmp_path):
+    hers = f"import threading; t = threading.Thread(target={HERS}.recv); t.start(); t.join()"
+    done = command(pair_of(tmp_path, hers, f"{HIS}.recv()"))
+    assert done.returncode == 1 and "all others wait" in done.stderr
 
 
 @pytest.mark.parametrize("declared", [31, 32])

@@ -17,6 +17,7 @@ from netqasm.sdk import connection
 import entlink
 from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.executor import Executor
+from entlink.netqasm.futures import renewing_futures
 from entlink.netqasm.pairs import PairSource
 from entlink.netqasm.roles import EprSocket
 
@@ -78,7 +79,8 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
             self._role.unfinished.add(self.block)
         if self._worker is current_thread() and self._posted.full():
             self.block()  # No other thread would make room.
-        self._posted.put((run, callback))
+        with self.source.deadlocks.waiting(partial(self._posted.full)):
+            self._posted.put((run, callback))
 
     def flush(self, block: bool = True, callback: Callback | None = None) -> None:
         super().flush(block, callback)
@@ -134,7 +136,8 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         if self._is_broken_off:
             raise ApplicationError("an earlier subroutine has failed, so no other can follow it")
         self._is_broken_off = True
-        self.executor.consume_execute_subroutine(subroutine)
+        with renewing_futures(subroutine):
+            self.executor.consume_execute_subroutine(subroutine)
         self.executor.run_collected()
         self._is_broken_off = False
 

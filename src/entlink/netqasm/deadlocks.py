@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 DEADLOCK_AFTER_S = 1
 """A thread looks for a deadlock once it has waited so long."""
@@ -14,6 +14,17 @@ class Deadlocks:
     def __init__(self) -> None:
         self._runners_threads = {*threading.enumerate()}
         self._waits: dict[threading.Thread, Callable[[], object]] = {}
+
+    def watch_joins(self) -> None:
+        """From now on, a `join` without a timeout is a wait for that thread."""
+        join = threading.Thread.join
+
+        def watched(thread: threading.Thread, timeout: float | None = None) -> None:
+            wait = self.waiting(lambda: thread in self._threads())
+            with wait if timeout is None else nullcontext():
+                join(thread, timeout)
+
+        threading.Thread.join = watched  # type: ignore[assignment]
 
     @contextmanager
     def waiting(self, is_stuck: Callable[[], object]) -> Iterator[None]:
@@ -27,6 +38,9 @@ class Deadlocks:
     def are_all_stuck(self, is_caller_stuck: Callable[[], object]) -> bool:
         """Whether all threads wait in vain, and none moved during this look."""
         waits = self._waits.copy()
-        others = {*threading.enumerate()} - self._runners_threads - {threading.current_thread()}
+        others = self._threads() - {threading.current_thread()}
         are_stuck = all(thread in waits and waits[thread]() for thread in others)
         return are_stuck and bool(is_caller_stuck()) and waits == self._waits
+
+    def _threads(self) -> set[threading.Thread]:
+        return {*threading.enumerate()} - self._runners_threads

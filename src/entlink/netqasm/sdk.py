@@ -7,11 +7,11 @@ import itertools
 from typing import Any
 
 from netqasm.lang.encoding import REG_INDEX_BITS, RegisterName
-from netqasm.lang.ir import GenericInstr, ICmd
-from netqasm.lang.operand import Register
+from netqasm.lang.ir import BranchLabel, GenericInstr, ICmd
+from netqasm.lang.operand import Label, Register
 from netqasm.sdk import builder, connection
 from netqasm.sdk.epr_socket import EPRSocket
-from netqasm.sdk.futures import Future, RegFuture
+from netqasm.sdk.futures import BaseFuture, Future, RegFuture
 
 from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.futures import Method, mend_futures
@@ -41,6 +41,35 @@ class Builder(builder.Builder):
             Register(RegisterName.M, index) for index in itertools.count(_USUAL_REGISTERS)
         )
         """Each is one future's for good. Every subroutine may overwrite the usual registers."""
+        self._memos: list[dict[str, Any]] = []
+        """In these, the futures that the pending commands write keep what was read from them."""
+        self._context_qubits: dict[Register, list[Any]] = {}  # by an open EPR context's register
+
+    def note_write(self, future: Any) -> None:
+        self._memos.append(vars(future).setdefault("memo", {}))
+
+    def subrt_pop_pending_subroutine(self) -> Any:
+        if (pending := super().subrt_pop_pending_subroutine()) is not None:
+            pending.memos, self._memos = self._memos, []
+        return pending
+
+    def subrt_compile_subroutine(self, pre_subroutine: Any) -> Any:
+        subroutine = super().subrt_compile_subroutine(pre_subroutine)
+        subroutine.memos = getattr(pre_subroutine, "memos", ())
+        return subroutine
+
+    def alloc_array(self, length: int = 1, init_values: Any = None) -> Any:
+        """The SDK would read a future as the subroutine begins, before what is measured into it."""
+        values = [] if init_values is None else init_values
+        futures = {at: each for at, each in enumerate(values) if isinstance(each, BaseFuture)}
+        if futures:
+            init_values = [None if at in futures else each for at, each in enumerate(values)]
+        array = super().alloc_array(
+            int(length) if isinstance(length, BaseFuture) else length, init_values
+        )
+        for at, future in futures.items():
+            self._add(GenericInstr.STORE, future, array.get_future_index(at).get_address_entry())
+        return array
 
     def new_register(self, init_value: int = 0, return_reg: bool = True) -> Any:
         future = RegFuture(self._connection, next(self._own_registers))
@@ -51,9 +80,19 @@ class Builder(builder.Builder):
         """For Ψ+ the SDK would turn qubit 0, whichever has the pair. All pairs come as Φ+."""
         turns, routine = params.expect_psi_plus, params.post_routine
         params = dataclasses.replace(params, expect_psi_plus=False)
-        if turns and routine:
-            params.post_routine = lambda own, qubit, pair: (qubit.X(), routine(own, qubit, pair))
+        are_freed = False
+
+        def after_pair(own: Any, qubit: Any, pair: Any) -> None:
+            nonlocal are_freed
+            if turns:
+                qubit.X()
+            routine(own, qubit, pair)
+            are_freed = self._has_freed(qubit)
+
+        params.post_routine = routine and after_pair
         qubits, results = super().sdk_epr_keep(role, params, reset_results_array)
+        for qubit in qubits:
+            qubit.active = not are_freed
         self._wait_for(results.get_future_index(len(results) - 1))  # With one qubit, it does not.
         if turns and not routine:
             for qubit in qubits:
@@ -100,6 +139,7 @@ class Builder(builder.Builder):
     def _build_cmds_measure(self, qubit_id: int, future: Any, **options: Any) -> None:
         if not isinstance(future, RegFuture):
             super()._build_cmds_measure(qubit_id, future, **options)
+            self.note_write(future)
             return
         super()._build_cmds_measure(qubit_id, outcome := RegFuture(self._connection), **options)
         self._mem_mgr.get_registers_to_return().remove(outcome.reg)
@@ -153,7 +193,49 @@ class Builder(builder.Builder):
         """The SDK tests "at most" as "less than"."""
         commands = super()._loop_until_get_break_commands(context, exit_label)
         commands[-1].operands[1] += 1
+        self._free_operand(context.exit_condition.future, commands[-1])
         return commands
+
+    def _get_branch_commands_single_operand(self, branch_instruction: Any, op: Any) -> Any:
+        start, end = super()._get_branch_commands_single_operand(branch_instruction, op)
+        self._free_operand(op, start[-1])
+        return start, end
+
+    def _free_operand(self, value: Any, branch: Any) -> None:
+        """The SDK frees the register of a loaded entry only if a condition has two operands."""
+        if isinstance(value, Future):
+            self._mem_mgr.remove_active_register(branch.operands[0])
+
+    def _loop_until_context_enter(self, context_id: int) -> Any:
+        """The count outlives its loop, so the SDK would use up one of the usual registers."""
+        self._mem_mgr.remove_active_register(super()._loop_until_context_enter(context_id))
+        self._pre_context_registers[context_id] = [count := next(self._own_registers)]
+        return count
+
+    def _pre_epr_context(self, role: Any, params: Any) -> Any:
+        earlier = len(self._mem_mgr.get_active_qubits())
+        *others, pair = super()._pre_epr_context(role, params)
+        self._context_qubits[pair] = self._mem_mgr.get_active_qubits()[earlier:]
+        return *others, pair
+
+    def _post_epr_context(self, *, pair: Any, **others: Any) -> None:
+        """The SDK would keep the pairs' addresses, though the body has measured or freed each."""
+        *holders, bodys_qubit = self._context_qubits.pop(pair)
+        for holder in holders:
+            holder.active = not self._has_freed(bodys_qubit)
+        super()._post_epr_context(pair=pair, **others)
+
+    def _has_freed(self, qubit: Any) -> bool:
+        """Whether the pending commands free it, and no branch of theirs can skip that."""
+        targets, passed = set[str](), set[str]()
+        for command in self._pending_commands:
+            if isinstance(command, BranchLabel):
+                passed.add(command.name)
+            elif command.instruction is GenericInstr.QFREE and targets - passed:
+                return False
+            else:
+                targets |= {each.name for each in command.operands if isinstance(each, Label)}
+        return not qubit.active
 
 
 def _with_tries(params: Any) -> Any:
