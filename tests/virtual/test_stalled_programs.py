@@ -2,9 +2,10 @@
 
 import pytest
 
+from entlink.model.physics import Z
 from entlink.node.workers import qubits as shared
 from tests.support.processors import Programmer, op
-from tests.virtual.test_programs import stored
+from tests.virtual.test_programs import along, stored
 from tests.virtual.test_stalled_workers import pause, worker
 from tests.virtual.test_workers import HUB, client_at, star
 
@@ -37,3 +38,13 @@ def test_a_worker_is_told_to_release_only_so_many_halves_before_it_answers(monke
         client.run(op("release", pair))
         times.append(round((cluster.loop.now - began) / 1e9))
     assert times == [0, 0, 0, 1]
+
+
+@pytest.mark.parametrize("home", "bz")
+def test_a_release_waits_for_an_earlier_measurement_of_its_half(home):
+    cluster, client, pair, _ = stalled(home)
+    began, action = cluster.loop.now, {"type": "measure", "pair": pair, "basis": along(Z)}
+    client.send("operate", ref=1000, actions=[action])
+    client.run(op("release", pair))
+    assert round((cluster.loop.now - began) / 1e9) == 1
+    assert client.answer(1000) in ([0], [1])

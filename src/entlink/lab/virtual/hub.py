@@ -155,6 +155,10 @@ class WorkerProcess(NodeProcess):
         if data and (stream := self._streams.get(number)):
             stream.write(self, data)
 
+    def read_now(self, number: int) -> bytes:
+        """A virtual stream hands its bytes over in the order of their arrival, and keeps none."""
+        return b""
+
     def close(self, number: int) -> None:
         self._close_stream(number)
 

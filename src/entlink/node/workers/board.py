@@ -30,6 +30,8 @@ class Board:
         self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)
         self.copying = _shared_numbers(workers)
         """Whether each worker has archives to copy, whose names it has yet to mark."""
+        self.releases = _shared_numbers(workers)
+        """How many `ReleaseHalves` the worker that runs programs has sent to each."""
 
     def slots_of(self, worker: int) -> deque[int]:
         """The slots for the connections that this worker takes."""

@@ -4,11 +4,11 @@ import re
 from collections.abc import Collection, Iterable
 from functools import lru_cache
 
-from entlink.model.names import link_name, link_of, origin_of
+from entlink.model.names import link_name, link_of, origin_of, split_pair_id
 from entlink.model.recent import Recent
 from entlink.node.workers.division import Division
 from entlink.wire import client_messages as client
-from entlink.wire.program_messages import MoveQubit
+from entlink.wire.program_messages import MoveQubit, ReleaseQubit
 
 HELD_ORDERS = 8192
 """A connection's routes are kept for so many orders that await its verdict."""
@@ -64,9 +64,10 @@ class Routes:
         return (self._of_peer(named),) if named else division.workers
 
     def movers_for(self, program: client.RunProgram) -> set[int]:
-        """The workers whose halves a program moves."""
+        """The workers whose halves a program moves or releases."""
         moved = (each.qubit for each in program.operations if type(each) is MoveQubit)
-        return self._of_pairs(moved)
+        released = (each.qubit for each in program.operations if type(each) is ReleaseQubit)
+        return self._of_pairs([*moved, *filter(split_pair_id, released)])
 
     def _of_pairs(self, pairs: Iterable[str]) -> set[int]:
         return {self._division.worker_of(link) for link in {*map(link_of, pairs)}}

@@ -53,6 +53,9 @@ class Streams(Protocol):
 
     def write(self, number: int, data: bytes) -> None: ...
 
+    def read_now(self, number: int) -> bytes:
+        """Take some of what has arrived on a stream, ahead of its turn."""
+
     def close(self, number: int) -> None: ...
 
     def worker_lost(self) -> None:
@@ -82,6 +85,7 @@ class Worker(Node):
         self._senders: dict[int, int] = {}  # the worker that sends each stream of messages
         self._outlets: dict[int, int] = {}  # the stream of messages to each worker
         self._reserving: list[SharedIncoming] = []
+        self._releases, self._releases_read = board.releases[worker:], 0
         self._has_new_input = False
         self._with_programs: dict[int, None] = {}  # the clients whose programs may be waiting
         self._overdue_at = NEVER
@@ -111,7 +115,7 @@ class Worker(Node):
             messages.HalvesFound: halves.found,
             messages.MoveHalves: halves.move_for,
             messages.HalvesMoved: halves.moved,
-            messages.ReleaseHalves: halves.release_for,
+            messages.ReleaseHalves: self._release_halves,
             messages.RefuseProgram: self._refuse_program,
             messages.RunSteps: processor.run_for,
             messages.StepsRun: processor.ran,
@@ -137,6 +141,8 @@ class Worker(Node):
         self._unread[stream] = b""
 
     def client_data(self, connection: int, data: bytes, now: int) -> None:
+        if self._releases[0] > self._releases_read and connection not in self._senders:
+            self._read_releases(now)
         if lane := self._lanes.get(connection):
             lane[0].switchboard.lane_said(lane[1], data, now)
         elif homed := self._homed.get(connection):
@@ -220,6 +226,19 @@ class Worker(Node):
 
     def _tell(self, worker: int, message: Message) -> None:
         self.streams.write(self._outlets[worker], _encode(message) + b"\n")
+        if type(message) is messages.ReleaseHalves:
+            self._share.board.releases[worker] += 1
+
+    def _read_releases(self, now: int) -> None:
+        """A client may have been told of them, so they go before whatever it now asks."""
+        runner, sent = self._share.division.worker_of(self._clients.config.name), self._releases[0]
+        for stream in [each for each, sender in self._senders.items() if sender == runner]:
+            while self._releases_read < sent and (data := self.streams.read_now(stream)):
+                self._read_messages(stream, data, now)
+
+    def _release_halves(self, runner: int, request: messages.ReleaseHalves, now: int) -> None:
+        self._releases_read += 1
+        self._halves.release_for(runner, request, now)
 
     def _read_messages(self, stream: int, data: bytes, now: int) -> None:
         if self._heralded:

@@ -87,6 +87,12 @@ class WorkerStreams(ClientListener):
             self._move(known, self._parties[self._application_of(number)])
         super().write(number, data)
 
+    def read_now(self, number: int) -> bytes:
+        if not (connection := self._connections.get(number)):
+            return b""
+        data, connection.unread = connection.unread, b""
+        return data or self._read(connection)
+
     def close(self, number: int) -> None:
         if number in self._dialled and (lane := self._connections[number]).unsent:
             self._finished.add(lane)
