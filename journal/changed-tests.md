@@ -305,18 +305,19 @@ Readers who wrote none of these changes judged them. They planted no faults.
 | A measured order's budget rose by 100 bytecodes, and a refusal's by 10. | The lead checks its wall clock. | It is looser, by the measured cost. |
 | The tests of the compact heap and of shared pages are gone. | So are those mechanisms. | Nobody else has read this. |
 | test_generations.py asserts who owns a former application's orders, and reverses two expectations. | They had pinned two bugs. | Both reversals are right. Its stand-in for a supervisor hid a further bug. |
-| test_small_print.py checks lists and look-ups, and no dialect. | The translation is gone. | It had dropped the check that the order was listed at all. |
-| test_moves.py's waiting move asks with `until`. | A move now does so. | It had dropped the check that a plain pause survives `drain`. |
+| test_small_print.py checks lists and look-ups, and no dialect. | The translation is gone. | It had dropped the check that the order was seen at all, which is back. |
+| test_moves.py's waiting move asks with `until`. | A move now does so. | It had dropped the check that a plain pause survives `drain`. As in 0.4.0, it does not. |
 | Three tests of planning faults expect `catching_up`. | `hopeless` was the bug. | It is as strict. |
 | Tests of forgotten orders expect `unknown`. So does that of an admitted order which is then refused. | The contract allows `unconfirmed` for neither. | It is as strict, once test_open_losses.py had pinned the value. |
 | A lifeline from another boot proves nothing. | A copied disk looks the same. | It is as strict. |
 | The test of the last 4,096 failures became a property test. An order within a range is `unconfirmed`, and not `failed`. | A range covers fulfilled orders too. | It is stricter on what is kept, and weaker on the answer. It does not check the real station's bound. |
 | Two tests of gaps in test_last_words.py lower `MAX_NAMED_PAIRS`, and the script of the late pairs' lock-out became two tests. | The bound has risen. | They are as strict, but no longer test the library and the node together. |
-| The tests of usage let days pass on both ends' clocks. | One clock alone is overruled. | A first version had switched the calendar off, and was replaced. |
+| The tests of usage let days pass on both ends' clocks. | One clock alone is overruled. | A first version had switched the calendar off, and was replaced by one that is no weaker. |
 | The test of two groups at the same sensors holds for 1 s, and not 20 ms. | It must not depend on the machine's speed. | It is looser, and missed that turns add up. |
 | The test of a void set demands no bits, and not `GroupFailed`. | The bits are now withheld. | It covers no set that comes before its turn. |
 | NetQASM's test of early pairs waits for 1 s, and not 60. | That wait now always runs out. | It still catches its bug, but not what remains of it. |
 | The random programs may get `None`. | A later release can take a half first. | That was weaker. The qubit must now be reported gone, which a third reading found stricter. |
-| The random subroutines have more kinds of step, so their seeds draw other cases. | Three bugs needed those steps. | It is as sensitive, but had lost two kinds of case. |
+| The random subroutines have more kinds of step, so their seeds draw other cases. | Three bugs needed those steps. | It is as sensitive, but had lost two kinds of case, which are back. |
 | A start without etcd needs the neighbour's host too. H7 of checks/lost_hosts gives the present host its token first. | The rules have changed. | H7 is sound, but a part may now go to a standby that lacks a secret which no host has. |
+| The stand-in of test_fresh_answers.py says that its link is not too slow. | A report now asks that. | Nobody else has read this. The assertions are the same. |
 | `flip_bits` reads empty logs a second time. | A checkpoint between its two reads probably made it fail once. | It is as strict. |

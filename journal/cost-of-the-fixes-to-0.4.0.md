@@ -60,8 +60,22 @@ These ran for 8 s on the seed 20901, at e28b793f, which has no compact heap and 
 
 Memory has risen by two fifths. At ten times the load, the median is half of 0.4.0's. These runs cannot tell how much of that is the fixes' and how much the host's.
 
+The small networks ran for 8 s on the seed 20902, at 72a7385b. The host withheld under 3 s in each pass.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| `rough` | share of capacity | 0.945, 0.946, 0.942 | 0.943, 0.944, 0.943 |
+| `uneven` | share of capacity | 0.930, 0.935, 0.926 | 0.933, 0.923, 0.927 |
+| `fleeting` | orders, % | 89.8, 89.2, 90.0 | 90.6, 89.7, 90.5 |
+| `crowded` | share of capacity | 0.788, 0.789, 0.786 | 0.790, 0.787, 0.794 |
+| | modest orders, % | 91.6, 92.7, 92.7 | 91.4, 91.9, 92.7 |
+| `tunable` | sets a second on a good link | 69.9, 70.0, 69.8 | 70.8, 70.3, 70.6 |
+| `bright` | sensing orders, % | 99.9, 99.9, 100 | 99.9, 99.9, 100 |
+| `pulse` | orders, % | 99.2, 99.4, 99.6 | 99.5, 99.5, 99.5 |
+| all seven | CPU seconds, with the load and the audit | 257, 259, 246 | 273, 288, 272 |
+
 ## What follows
 
 Goodput is unchanged wherever CPU time is not the limit. An order costs 10 to 20% more CPU, nearly all of it because
-[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine served about a fifth fewer orders after the first batch, and up to half as many after the second.
+[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine served about a fifth fewer orders after the first batch, and about half as many after the second.
 [Groups](choosing-a-round.md) lose up to ten points of success where their sets are hard to gather.

@@ -732,6 +732,19 @@ Setting up, editing, reloading, draining and moving.
 - [A take-over undid a drain that had just been confirmed](take-over-undoes-a-fresh-drain.md)
 - [Two commands that gave up left a node drained](two-commands-give-up-and-leave-node-drained.md)
 - [`entlink up` edited an exported folder](up-edits-exported-folder.md)
+- [A move by hand does not wait until a new standby is known](edit-by-hand-skips-the-wait-for-new-standbys.md)
+- [After a forced move, the node's neighbour is not taken over](forced-move-leaves-the-neighbour-untold.md)
+- [Without etcd, one dead host keeps its neighbour's host from starting](host-without-etcd-waits-for-a-neighbours-host.md)
+- [Hosts of 0.4.0 take a node over before its new standby is known](last-release-skips-the-wait-for-new-standbys.md)
+- [A move goes to a standby that was lost during its drain](move-goes-to-a-standby-lost-in-its-drain.md)
+- [A move goes to a standby that is a release ahead of the neighbours](move-goes-to-a-standby-of-another-release.md)
+- [The move of a node of 0.4.0 never returned](move-of-old-node-never-returns.md)
+- [A reload left a removal open at a stopped node](reload-skips-stopped-node-of-own-unit.md)
+- [A restart said that a node served while it was drained for a move](restart-says-moved-node-serves.md)
+- [A restored host starts past a take-over that only it knew of](restored-host-was-the-only-one-to-know.md)
+- [A kept drain ends if the node's new host is lost before it reports](second-move-drops-a-kept-drain.md)
+- [An undo claimed to end the drain of a suspended command](suspended-command-keeps-node-drained.md)
+- [A take-over during a move left the successor drained](take-over-in-a-move-leaves-node-drained.md)
 
 ## Processes and the machine
 
@@ -971,6 +984,12 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A program was refused after its halves had moved](program-is-refused-after-its-move.md)
 - [Two refusals of programs were not final](refusals-of-programs-are-forgotten.md)
 - [A program that timed out ran, and so did its retry](retried-program-runs-twice.md)
+- [A hub measured a half whose release it had confirmed](hub-measures-a-released-half.md)
+- [An array began with an old outcome](netqasm-array-begins-with-old-outcome.md)
+- [A deadlock with a full queue or a `join` was not ended](netqasm-deadlock-with-full-queue-is-not-ended.md)
+- [An outcome that had been read changed later](netqasm-read-outcome-changes-later.md)
+- [A sound application ran out of registers](netqasm-runs-out-of-registers.md)
+- [An outcome that was sent arrived as 0](netqasm-sent-outcome-is-always-0.md)
 
 ## Groups
 
@@ -999,3 +1018,5 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A hopeless group was called unanswered](refused-group-is-called-unanswered.md)
 - [A stalled hub blocked a shared sensor](stalled-hub-blocks-shared-sensor.md)
 - [Turns outlasted the hand-over](turns-outlast-the-hand-over.md)
+- [Asking about a round in doubt blocks the sensor](asking-about-a-doubt-blocks-the-sensor.md)
+- [`RoundInDoubt` hides an unfinished call](round-in-doubt-hides-an-unfinished-call.md)
