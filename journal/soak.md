@@ -372,4 +372,6 @@ Every 30 s we read each process's proportional anonymous and shared memory, whic
 We removed both all the same, since neither is safe. A failed remapping could leave the launcher without its heap. The compact heap trusted the word before each block, so a driver's small overrun became a wild write, and it hid its blocks from the count above.
 The cost here is 1.9 MB a node and 2% of the CPU, while a station saves 2.1 MB. Commit 159bfc74 has their code.
 
-**The soak's test still fails,** with 2.08 kB a node a minute in the last third of the run without either. A quiet machine may pass it, as it did before 0.4.0. We had none for so long.
+**The soak's test still fails,** with 2.08 kB a node a minute in the last third of the run without either.
+A run of 100 minutes at 21d27301 (seed 9703, 180,716 orders, no violation) gave 3.62. That figure moves as other programs share the libraries. Its anonymous memory rose by 0.9, 0.9 and 1.1 kB a minute in the last three tens of minutes.
+A quiet machine may pass the test. We had none for so long.

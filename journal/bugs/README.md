@@ -990,6 +990,11 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [An outcome that had been read changed later](netqasm-read-outcome-changes-later.md)
 - [A sound application ran out of registers](netqasm-runs-out-of-registers.md)
 - [An outcome that was sent arrived as 0](netqasm-sent-outcome-is-always-0.md)
+- [An array that is made in a loop or a condition treats a future unlike a number](netqasm-array-in-a-block-treats-futures-apart.md)
+- [An EPR context uses up addresses if a branch or loop in it measures a qubit](netqasm-context-with-a-branch-uses-up-addresses.md)
+- [An outcome that was read still changes in conditions and sums](netqasm-read-outcome-changes-in-a-condition.md)
+- [A request for pairs takes a future's old value](netqasm-request-takes-an-old-outcome.md)
+- [The release of a moved qubit waits for its former link's worker](release-of-moved-qubit-waits-for-its-link.md)
 
 ## Groups
 

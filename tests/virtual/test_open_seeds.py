@@ -88,3 +88,8 @@ def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, see
     case = case_of(seed, draw, split)
     for life in seed, *range(lives):
         assert run_case(replace(case, seed=life)).failures == [], life
+
+
+@pytest.mark.xfail(reason="it has not been traced", raises=AssertionError, strict=True)
+def test_an_application_at_a_hub_gets_its_share():
+    assert run_seed(97002111, "mixed", split=True).failures == []
