@@ -42,14 +42,14 @@ def run(args: argparse.Namespace) -> int:
     if args.action == "list":
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
-        ask = partial(ask_for_edits, layout)
+        ask = partial(_ask_for_edits, layout)
         announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight, ask))
     else:
         announce(layout, changes.remove_application(layout, args.name, args.nodes))
     return 0
 
 
-def ask_for_edits(layout: Layout, nodes: list[str]) -> dict[str, Edits | None]:
+def _ask_for_edits(layout: Layout, nodes: list[str]) -> dict[str, Edits | None]:
     readings = sweep(layout, nodes, DEFAULT_TIMEOUT_S) if nodes else {}
     return {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
 

@@ -153,7 +153,9 @@ class Clients(metaclass=Slotted):
         """A connection that shows its new token during a rotation outlasts the old one."""
         hub = self.lags.shared
         for app, known in self.config.applications.items():
-            for connection in self._by_app.get(app, {}).values() if known.token_digests[1:] else ():
+            if len(known.token_digests) < 2:
+                continue
+            for connection in self._by_app.get(app, {}).values():
                 is_guest = hub and hub.is_timed_elsewhere(connection, now)
                 if not is_guest and connection.token_digest != known.token_digests[0]:
                     ask = connection.ping if connection.has_old_token else connection.probe

@@ -8,6 +8,7 @@ Both ends may jump together, so after a jump of its own the lead asks the follow
 from collections.abc import Callable
 
 from entlink.model.limits import ANSWER_PATIENCE_NS
+from entlink.model.slotted import Slotted
 from entlink.model.time import SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.usage import HOUR_NS, WallTime
@@ -18,17 +19,7 @@ _UNSET_BEFORE_NS = 1_700_000_000 * SECOND
 """Two clocks that were never set agree too, on some time long before entlink existed."""
 
 
-class Calendar:
-    __slots__ = (
-        "_channel",
-        "_leads",
-        "_offset_ns",
-        "_own_offset_ns",
-        "_told_at",
-        "_waiting",
-        "_wall_ns",
-    )
-
+class Calendar(metaclass=Slotted):
     def __init__(self, wall_ns: Callable[[], int], channel: Channel, *, leads: bool) -> None:
         self._leads = leads
         self._wall_ns = wall_ns
