@@ -84,7 +84,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
     end = link.end
     running = [order for order in end.book.open.values() if not order.record.ended]
     to_finish = _orders_to_finish(link, now)
-    unsaved = [name for name, order in end.book.open.items() if _unsaved_outcomes(link, order)]
+    unsaved = {order: _unsaved_outcomes(link, order) for order in end.book.open.values()}
     rejected = sum(channel.rejected for channel in end.channels)
     channels = {"peer": end.peer, "station": end.hardware.station, "device": end.hardware.device}
     mismatches = {name: channel.mismatch(now) for name, channel in channels.items()}
@@ -117,11 +117,9 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         peer_leaves=end.drain.peer_leaves(now),
         peer_is_stopped=end.drain.peer_is_stopped,
         station_incarnation=link.lead.station_incarnation if link.lead else 0,
-        unsaved_outcomes=sum(_unsaved_outcomes(link, order) for order in end.book.open.values()),
-        ended_outcomes=sum(
-            _unsaved_outcomes(link, order) for order in end.book.open.values() if order.record.ended
-        ),
-        unsaved_orders=unsaved[:_NAMED_ORDERS],
+        unsaved_outcomes=sum(unsaved.values()),
+        ended_outcomes=sum(count for order, count in unsaved.items() if order.record.ended),
+        unsaved_orders=[order.name for order, count in unsaved.items() if count][:_NAMED_ORDERS],
         is_too_slow=link.is_too_slow(now),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,
