@@ -6,6 +6,6 @@
 
 **Cause.** The SDK fills all arrays as the subroutine begins.
 
-**Fix.** The builder stores each future where the call was made. A future that has no value by then fails with the SDK's `NoValueError`.
+**Fix.** The subroutine [fails, and names `new_array`](netqasm-request-takes-an-old-outcome.md). The first fix stored each future where the call was made, which [went wrong in loops and conditions](netqasm-array-in-a-block-treats-futures-apart.md).
 
-**Test.** `test_an_array_begins_with_the_outcome_as_of_its_call` in tests/netqasm/test_futures_and_rounds.py.
+**Test.** `test_a_call_that_has_read_a_future_fails_if_a_write_was_yet_to_run` in tests/netqasm/test_futures_and_rounds.py.

@@ -6,6 +6,6 @@
 
 **Cause.** `Builder.alloc_array` stores a future where the call was made, while the SDK fills in numbers once, as the subroutine begins.
 
-**Still open.** No fix has been tried. A future that has a value, and no write pending or posted, could be passed on as a number.
+**Fix.** That patch is gone. `new_array` takes the future's value as a number, and [fails if that was out of date](netqasm-request-takes-an-old-outcome.md).
 
-**Test.** `test_an_array_begins_with_an_outcome_as_with_its_value` in tests/netqasm/test_open_futures.py is a strict expected failure, with a control.
+**Test.** `test_an_array_begins_with_an_outcome_as_with_its_value` in tests/netqasm/test_futures_and_rounds.py.

@@ -6,6 +6,6 @@
 
 **Cause.** `Builder._has_freed` gives up at any `qfree` that a branch can skip, whichever qubit that frees.
 
-**Still open.** No fix has been tried. It could look only at the command that frees the context's own qubit.
+**Fix.** It looks only at the commands that free the context's own qubit.
 
-**Test.** `test_a_context_that_measures_another_qubit_uses_up_no_addresses` in tests/netqasm/test_open_futures.py is a strict expected failure, with a control.
+**Test.** Two cases of `test_rounds_use_up_no_registers_or_addresses` in tests/netqasm/test_futures_and_rounds.py.

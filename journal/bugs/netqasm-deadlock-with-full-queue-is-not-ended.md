@@ -6,6 +6,6 @@
 
 **Cause.** `Deadlocks` knew of neither wait, and so took that thread for a running one.
 
-**Fix.** Both waits are registered. A wait for the application's own lock, event or queue is still unseen, because Python's locks cannot be watched. The manual says so.
+**Fix.** Both waits are registered. Waits for [the application's own events and queues](netqasm-deadlock-on-a-roles-own-event.md) followed later.
 
 **Test.** A case of `test_a_role_that_cannot_go_on_ends_at_once_and_says_why`, and `test_a_deadlock_ends_though_a_role_joins_its_own_thread`, in tests/netqasm.

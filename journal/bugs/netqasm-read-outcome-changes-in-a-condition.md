@@ -6,6 +6,9 @@
 
 **Cause.** Only Python's reads use the future's memo. An instruction loads the array's entry.
 
-**Still open.** No fix has been tried. An instruction could take the memo's value while no write to that future is pending.
+**Fix.** The future has two meanings here, so the subroutine fails at the load, with an error that says so. The check is an instruction, and so sees loops, posted subroutines and indexes as they run.
+Refusing as the call is made was not built: it would refuse a loop that writes only the array's other entries. A future's kept value is also renewed by an instruction now, which replaces four patches.
 
-**Test.** `test_an_outcome_that_was_read_stays_in_conditions_and_sums` in tests/netqasm/test_open_futures.py is a strict expected failure, with a control.
+The same reading showed that the SDK's `add` stores its operand back after the sum, so that `m.add(m)` changed nothing. The operand now goes through a register.
+
+**Test.** `test_a_subroutine_fails_on_an_outcome_that_was_read_and_then_overwritten` and the test after it, in tests/netqasm/test_futures_and_rounds.py.

@@ -6,6 +6,7 @@
 
 **Cause.** `EntRequestParams` resolves its futures when the call is made, before the pending commands have run.
 
-**Still open.** No fix has been tried. The call could refuse a future with a pending write, as it refuses one with no value.
+**Fix.** Every call that needs a future as a number leaves a check in the subroutine. If the future has another value there, the subroutine fails before the call takes effect, and the error names the call.
+That covers requests, `new_array`, `get_future_slice` and `ValueAtMostConstraint`. A list of pending writes was not built, since it would miss a later write in the same loop, and another view of the entry.
 
-**Test.** `test_a_request_is_rotated_by_a_futures_latest_value` in tests/netqasm/test_open_futures.py is a strict expected failure, with a control.
+**Test.** `test_a_call_that_has_read_a_future_fails_if_a_write_was_yet_to_run` in tests/netqasm/test_futures_and_rounds.py.

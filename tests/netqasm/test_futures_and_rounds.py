@@ -24,6 +24,23 @@ def result_of(folder, body):
     return run(write(folder, alice=role, bob=role))[0]["alice"]
 
 
+def errors_of(folder, start, uses):
+    """Each use follows `start` on a connection of its own, and must fail by the next flush."""
+    body = f"""
+        errors = []
+    for use in {[*uses]!r}:
+        try:
+            with NetQASMConnection(me, epr_sockets=[epr := EPRSocket(far)]) as conn:
+                exec({textwrap.dedent(start)!r} + use, globals() | locals())
+            errors.append("")
+        except Exception as error:
+            errors.append(str(error))
+    return errors
+    """
+    role = ROLE + textwrap.dedent(body)
+    return run(write(folder, alice=role, bob='Socket("bob", "alice")'))[0]["alice"]
+
+
 def test_an_outcome_that_was_read_stays_until_its_own_future_is_written(tmp_path):
     body = """
         found, scratch = [], conn.new_array()
@@ -51,15 +68,79 @@ def test_an_outcome_is_passed_on_by_its_value(tmp_path):
     assert result_of(tmp_path, body) == [[1, {"more": [1]}], [1, 1], [6, 7], [6, 7], "01"]
 
 
-def test_an_array_begins_with_the_outcome_as_of_its_call(tmp_path):
-    body = """
-        m, arrays = bit(0), []
-        conn.flush()
-        for value in 1, 0:
-            bit(value, m), arrays.append(conn.new_array(init_values=[0, m]))
-        return arrays
+def test_a_call_that_has_read_a_future_fails_if_a_write_was_yet_to_run(tmp_path):
+    uses = {
+        "bit(1, m), conn.new_array(init_values=[0, m])": "`new_array`",
+        "m.add(1), conn.new_array(2).get_future_slice(slice(m, 2))": "`get_future_slice`",
+        "m.add(1), epr.create_measure(rotations_local=(m, 0, 0))": "`rotations_local`",
+        "m.add(1), epr.create_keep(max_time=m)": "a request",
+        "m.add(1), conn.new_array(init_values=[a.get_future_index(0)])": "`new_array`",
+        "with conn.loop(2): conn.new_array(init_values=[m]), m.add(1)": "`new_array`",
+        "with conn.loop_until(2) as loop: "
+        "m.add(1), loop.set_exit_condition(ValueAtMostConstraint(bit(1), m))": (
+            "`ValueAtMostConstraint`"
+        ),
+    }
+    start = "m = bit(0, (a := conn.new_array()).get_future_index(0)); conn.flush()\n"
+    for error, name in zip(errors_of(tmp_path, start, uses), uses.values(), strict=True):
+        assert error.startswith(f"{name} took 0 from a future that has become 1")
+
+
+def test_a_subroutine_fails_on_an_outcome_that_was_read_and_then_overwritten(tmp_path):
+    start = """
+        m, other = map(conn.new_array().get_future_index, (0, 0))
+        bit(1, m), conn.flush(), int(m)
     """
-    assert result_of(tmp_path, body) == [[0, 1], [0, 0]]
+    uses = (
+        "bit(0, other), conn.if_eq(m, 1, lambda _: bit(0))",
+        "bit(0, other), conn.flush(), bit(0).add(m), bit(1, m)",
+        "bit(0, other), bit(0, conn.new_array(2).get_future_index(m))",
+        "with conn.loop(2): bit(0).add(m), bit(0, other)",
+    )
+    for error in errors_of(tmp_path, start, uses):
+        assert "was read as 1, but another future has overwritten its entry" in error
+
+
+def test_an_outcome_that_was_read_serves_until_its_entry_is_overwritten(tmp_path):
+    body = """
+        scratch, total = conn.new_array(3), bit(0)
+        m = bit(1, scratch.get_future_index(0))
+        conn.flush(), int(m)
+        with conn.loop(3, 1) as index:
+            bit(0, scratch.get_future_index(index))
+        with m.if_eq(1):
+            total.add(m), total.add(total)
+        bit(0, scratch.get_future_index(0))
+        return m, total
+    """
+    assert result_of(tmp_path, body) == [1, 2]
+
+
+def test_an_array_begins_with_an_outcome_as_with_its_value(tmp_path):
+    body = """
+        m = bit(1)
+        conn.flush()
+        with m.if_eq(0):
+            skipped = conn.new_array(init_values=[m, 1])
+        with conn.loop(3):
+            sums = conn.new_array(init_values=[m, 1])
+            sums.get_future_index(0).add(1), sums.get_future_index(1).add(1)
+        return skipped, sums
+    """
+    assert result_of(tmp_path, body) == [[1, 1], [4, 4]]
+
+
+def test_a_request_is_rotated_by_a_futures_latest_value(tmp_path):
+    body = """
+        steps = bit(0)
+        conn.flush(), int(steps), steps.add(16), conn.flush()
+        basis = dict(rotations_local=(steps, 0, 0)) if me == "alice" else {}
+        pairs = getattr(epr, verb + "_measure")(8, **basis)
+        conn.flush()
+        line.send(own := "".join(str(each.raw_measurement_outcome) for each in pairs))
+        return sum(near != far for near, far in zip(own, line.recv()))
+    """
+    assert result_of(tmp_path, body) == 8
 
 
 @pytest.mark.parametrize(
@@ -70,6 +151,10 @@ def test_an_array_begins_with_the_outcome_as_of_its_call(tmp_path):
         "with bit(1).if_nz(): total.add(1)",
         "with getattr(epr, f'{verb}_context')(1, True) as (q, _): q.measure(), total.add(1)",
         "with getattr(epr, f'{verb}_context')(2) as (q, pair): q.measure(), total.add(pair)",
+        "with getattr(epr, f'{verb}_context')(1, True) as (q, _), q.measure().if_lt(2): "
+        "total.add(bit(1))",
+        "with getattr(epr, f'{verb}_context')(1, True) as (q, _): "
+        "q.measure(), conn.loop_body(lambda *_: total.add(bit(1)), 1)",
         "getattr(epr, f'{verb}_keep')(2, lambda _, q, pair: (q.measure(), total.add(pair)), True)",
     ],
 )

@@ -59,6 +59,21 @@ def test_a_deadlock_ends_though_a_role_joins_its_own_thread(tmp_path):
     assert done.returncode == 1 and "all others wait" in done.stderr
 
 
+@pytest.mark.parametrize("his", [f"{HIS}.recv()", f"line = {HIS}"])
+def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue(tmp_path, his):
+    done = command(pair_of(tmp_path, f"import queue; line = {HERS}; queue.Queue().get()", his))
+    assert done.returncode == 1 and "all others wait" in done.stderr
+
+
+def test_an_event_that_a_timer_will_set_is_no_deadlock(tmp_path):
+    hers = f"""
+        from threading import Event, Timer
+        line, event = {HERS}, Event()
+        Timer(2.5, event.set).start(), event.wait(), line.send("late")
+    """
+    assert "late" in run(pair_of(tmp_path, hers, f"return {HIS}.recv()"))[0].values()
+
+
 @pytest.mark.parametrize("declared", [31, 32])
 def test_early_pairs_leave_a_role_the_qubits_that_it_declared(make_cluster, tmp_path, declared):
     cluster = make_cluster({("a", "b"): FAST})

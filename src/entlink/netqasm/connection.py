@@ -17,7 +17,6 @@ from netqasm.sdk import connection
 import entlink
 from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.executor import Executor
-from entlink.netqasm.futures import renewing_futures
 from entlink.netqasm.pairs import PairSource
 from entlink.netqasm.roles import EprSocket
 
@@ -136,8 +135,7 @@ class NetqasmConnection(connection.BaseNetQASMConnection):
         if self._is_broken_off:
             raise ApplicationError("an earlier subroutine has failed, so no other can follow it")
         self._is_broken_off = True
-        with renewing_futures(subroutine):
-            self.executor.consume_execute_subroutine(subroutine)
+        self.executor.consume_execute_subroutine(subroutine)
         self.executor.run_collected()
         self._is_broken_off = False
 

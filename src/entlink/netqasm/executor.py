@@ -17,6 +17,7 @@ from entlink.client.qlink_bases import BasisChoice
 from entlink.model.physics import Z
 from entlink.model.processor import MAX_OPERATIONS
 from entlink.netqasm.application import ApplicationError
+from entlink.netqasm.futures import Hook
 from entlink.netqasm.pairs import ROTATION_AXES, PairSource
 from entlink.netqasm.roles import Arrival, NetqasmRole
 
@@ -102,6 +103,8 @@ class Executor(executor.Executor):
         """A future that stands for a number is read as its instruction runs."""
         for field, operand in vars(command).items():
             if isinstance(operand, Immediate) and type(operand.value) is not int:
+                if isinstance(operand.value, Hook):
+                    operand.value.run()
                 setattr(command := copy(command), field, Immediate(int(operand.value)))
         return super()._execute_command(subroutine_id, command)
 

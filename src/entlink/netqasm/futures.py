@@ -1,51 +1,112 @@
 """Mends the SDK's futures, so that each stands for the latest outcome that it was given.
 
 A future is an `int` whose own value is 0, which the SDK takes wherever it forgets to look further.
+Where one could stand for two values, its subroutine fails before it uses either.
 """
 
 import functools
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from copy import copy
 from typing import Any
 
+from netqasm.lang.ir import GenericInstr
 from netqasm.sdk.build_epr import EntRequestParams
 from netqasm.sdk.classical_communication import ThreadSocket
 from netqasm.sdk.futures import Array, BaseFuture, Future, NonConstantIndexError, RegFuture
 
+from entlink.netqasm.application import ApplicationError
+
 Method = Callable[..., Any]
+Reading = Callable[[Any], Any]
+
+
+class Hook(int):
+    """An operand that has the executor call `run` when it comes to the instruction."""
+
+    run: Callable[[], None]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The SDK pickles subroutines for its logs."""
+        return int, ()
 
 
 def mend_futures() -> None:
     Future.value = property(_value_of_entry)  # The SDK would keep the first value that is read.
     RegFuture.value = property(RegFuture._try_get_value)
+    Future._get_access_commands = _with_hooks(Future._get_access_commands)
     Future.add, RegFuture.add = _adding_registers(Future.add), _adding_registers(RegFuture.add)
-    Array.__getitem__ = _with_values(Array.__getitem__, BaseFuture)
-    Array.get_future_slice = _with_values(Array.get_future_slice, BaseFuture)
-    EntRequestParams.__init__ = _with_values(EntRequestParams.__init__, BaseFuture)
+    Array.__init__ = _with_values(Array.__init__, fixed_for("`new_array`"))
+    Array.__getitem__ = _with_values(Array.__getitem__, int)
+    Array.get_future_slice = _with_values(Array.get_future_slice, fixed_for("`get_future_slice`"))
+    EntRequestParams.__init__ = _with_values(EntRequestParams.__init__, fixed_for("a request"))
     ThreadSocket.send_structured = _sending_values(ThreadSocket.send_structured)
     BaseFuture.__format__ = lambda future, spec: format(int(future), spec) if spec else str(future)
     for name, method in [*vars(BaseFuture).items()]:
         if getattr(method, "__qualname__", "").startswith("as_int_when_value"):  # The operators.
-            setattr(BaseFuture, name, _with_values(method, RegFuture))
+            setattr(BaseFuture, name, _with_values(method, _value_if_register))
 
 
-@contextmanager
-def renewing_futures(subroutine: Any) -> Iterator[None]:
-    """The futures that it writes follow their entries as it runs, and until they are next read."""
-    memos = getattr(subroutine, "memos", ())
-    for memo in memos:
-        memo.clear()
-    yield
-    for memo in memos:
-        memo["read"] = [None]  # A read that began before now fills another list.
+def fixed_for(use: str) -> Reading:
+    """Reads a future for a call that needs a number before its subroutine runs."""
+
+    def read(future: Any) -> int:
+        def check() -> None:
+            if future.value != value:
+                raise ApplicationError(
+                    f"{use} took {value} from a future that has become {future.value} since: "
+                    "make a blocking flush first, and pass `int(future)`"
+                )
+
+        value = int(future)
+        future.builder.subrt_add_pending_command(future.builder.hook(check))
+        return value
+
+    return read
+
+
+def resolved(value: Any, read: Reading) -> Any:
+    """A copy in which each future is replaced by what `read` gives for it."""
+    if isinstance(value, list):
+        return [resolved(each, read) for each in value]
+    if isinstance(value, tuple):
+        return tuple(resolved([*value], read))
+    if isinstance(value, dict):
+        return dict(resolved([*value.items()], read))
+    if isinstance(value, slice):
+        return slice(*resolved([value.start, value.stop, value.step], read))
+    return read(value) if isinstance(value, BaseFuture) else value
+
+
+def _with_hooks(method: Method) -> Method:
+    """A future keeps the first value that is read from it after each of its own writes."""
+
+    @functools.wraps(method)
+    def access(future: Any, instruction: Any, register: Any) -> list[Any]:
+        def renew() -> None:
+            future.kept = [None]  # A read that began before now fills another list.
+
+        def check() -> None:
+            (kept,) = getattr(future, "kept", [None])
+            if kept is not None and kept != _read_entry(future):
+                raise ApplicationError(
+                    f"it uses a future that was read as {kept}, but another future has overwritten "
+                    "its entry: give each outcome its own entry, or use `int(future)`"
+                )
+
+        commands = method(future, instruction, register)
+        return [
+            *commands,
+            future.builder.hook(check if instruction is GenericInstr.LOAD else renew),
+        ]
+
+    return access
 
 
 def _value_of_entry(future: Any) -> Any:
-    read = getattr(future, "memo", {}).get("read", [None])
-    if read[0] is None:
-        read[0] = _read_entry(future)
-    return read[0]
+    kept = getattr(future, "kept", [None])
+    if kept[0] is None:
+        kept[0] = _read_entry(future)
+    return kept[0]
 
 
 def _read_entry(future: Any) -> Any:
@@ -60,42 +121,32 @@ def _read_entry(future: Any) -> Any:
     return Future(future._connection, future._address, index)._try_get_value()
 
 
-def _with_values(method: Method, kind: type[int]) -> Method:
-    """The method gets the value of each future of this kind."""
+def _value_if_register(future: Any) -> Any:
+    return int(future) if isinstance(future, RegFuture) else future
 
+
+def _with_values(method: Method, read: Reading) -> Method:
     @functools.wraps(method)
     def call(self: Any, *arguments: Any, **options: Any) -> Any:
-        return method(self, *_resolved(arguments, kind), **_resolved(options, kind))
+        return method(self, *resolved(arguments, read), **resolved(options, read))
 
     return call
-
-
-def _resolved(value: Any, kind: type[int]) -> Any:
-    """A copy in which each future of this kind is replaced by its value."""
-    if isinstance(value, list):
-        return [_resolved(each, kind) for each in value]
-    if isinstance(value, tuple):
-        return tuple(_resolved([*value], kind))
-    if isinstance(value, dict):
-        return dict(_resolved([*value.items()], kind))
-    if isinstance(value, slice):
-        return slice(*_resolved([value.start, value.stop, value.step], kind))
-    return int(value) if isinstance(value, kind) else value
 
 
 def _sending_values(method: Method) -> Method:
     @functools.wraps(method)
     def send(self: Any, msg: Any) -> None:
-        vars(sent := copy(msg)).update(_resolved(vars(msg), BaseFuture))
+        vars(sent := copy(msg)).update(resolved(vars(msg), int))
         method(self, sent)
 
     return send
 
 
 def _adding_registers(method: Method) -> Method:
+    """The SDK would add 0 for a register's future, and store an entry's back over the sum."""
+
     @functools.wraps(method)
     def add(self: Any, other: Any, mod: int | None = None) -> None:
-        method(self, other.reg if isinstance(other, RegFuture) else other, mod)
-        self.builder.note_write(self)
+        method(self, resolved(other, self.builder.register_with), mod)
 
     return add

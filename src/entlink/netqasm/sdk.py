@@ -4,17 +4,18 @@ import dataclasses
 import functools
 import inspect
 import itertools
+from collections.abc import Callable
 from typing import Any
 
 from netqasm.lang.encoding import REG_INDEX_BITS, RegisterName
 from netqasm.lang.ir import BranchLabel, GenericInstr, ICmd
-from netqasm.lang.operand import Label, Register
+from netqasm.lang.operand import ArrayEntry, Label, Register
 from netqasm.sdk import builder, connection
 from netqasm.sdk.epr_socket import EPRSocket
-from netqasm.sdk.futures import BaseFuture, Future, RegFuture
+from netqasm.sdk.futures import Future, RegFuture
 
 from entlink.netqasm.application import ApplicationError
-from entlink.netqasm.futures import Method, mend_futures
+from entlink.netqasm.futures import Hook, Method, fixed_for, mend_futures, resolved
 
 _HALVINGS_OF_PI = {GenericInstr.S: 1, GenericInstr.T: 2}
 _USUAL_REGISTERS = 2**REG_INDEX_BITS
@@ -41,35 +42,20 @@ class Builder(builder.Builder):
             Register(RegisterName.M, index) for index in itertools.count(_USUAL_REGISTERS)
         )
         """Each is one future's for good. Every subroutine may overwrite the usual registers."""
-        self._memos: list[dict[str, Any]] = []
-        """In these, the futures that the pending commands write keep what was read from them."""
+        self._unused, self._addend = itertools.islice(self._own_registers, 2)
         self._context_qubits: dict[Register, list[Any]] = {}  # by an open EPR context's register
 
-    def note_write(self, future: Any) -> None:
-        self._memos.append(vars(future).setdefault("memo", {}))
+    def hook(self, run: Callable[[], None]) -> Any:
+        """A command that only calls `run`."""
+        (operand := Hook()).run = run
+        return ICmd(instruction=GenericInstr.SET, operands=[self._unused, operand])
 
-    def subrt_pop_pending_subroutine(self) -> Any:
-        if (pending := super().subrt_pop_pending_subroutine()) is not None:
-            pending.memos, self._memos = self._memos, []
-        return pending
-
-    def subrt_compile_subroutine(self, pre_subroutine: Any) -> Any:
-        subroutine = super().subrt_compile_subroutine(pre_subroutine)
-        subroutine.memos = getattr(pre_subroutine, "memos", ())
-        return subroutine
-
-    def alloc_array(self, length: int = 1, init_values: Any = None) -> Any:
-        """The SDK would read a future as the subroutine begins, before what is measured into it."""
-        values = [] if init_values is None else init_values
-        futures = {at: each for at, each in enumerate(values) if isinstance(each, BaseFuture)}
-        if futures:
-            init_values = [None if at in futures else each for at, each in enumerate(values)]
-        array = super().alloc_array(
-            int(length) if isinstance(length, BaseFuture) else length, init_values
-        )
-        for at, future in futures.items():
-            self._add(GenericInstr.STORE, future, array.get_future_index(at).get_address_entry())
-        return array
+    def register_with(self, future: Any) -> Any:
+        """A register that has the future's value, until the next call."""
+        if isinstance(future, RegFuture):
+            return future.reg
+        self.subrt_add_pending_commands(future.get_load_commands(self._addend))
+        return self._addend
 
     def new_register(self, init_value: int = 0, return_reg: bool = True) -> Any:
         future = RegFuture(self._connection, next(self._own_registers))
@@ -139,7 +125,6 @@ class Builder(builder.Builder):
     def _build_cmds_measure(self, qubit_id: int, future: Any, **options: Any) -> None:
         if not isinstance(future, RegFuture):
             super()._build_cmds_measure(qubit_id, future, **options)
-            self.note_write(future)
             return
         super()._build_cmds_measure(qubit_id, outcome := RegFuture(self._connection), **options)
         self._mem_mgr.get_registers_to_return().remove(outcome.reg)
@@ -192,9 +177,10 @@ class Builder(builder.Builder):
     def _loop_until_get_break_commands(self, context: Any, exit_label: str) -> Any:
         """The SDK tests "at most" as "less than"."""
         commands = super()._loop_until_get_break_commands(context, exit_label)
-        commands[-1].operands[1] += 1
+        operands = commands[-1].operands
+        operands[1] = resolved(operands[1], fixed_for("`ValueAtMostConstraint`")) + 1
         self._free_operand(context.exit_condition.future, commands[-1])
-        return commands
+        return [*self.subrt_pop_all_pending_commands(), *commands]
 
     def _get_branch_commands_single_operand(self, branch_instruction: Any, op: Any) -> Any:
         start, end = super()._get_branch_commands_single_operand(branch_instruction, op)
@@ -227,14 +213,22 @@ class Builder(builder.Builder):
 
     def _has_freed(self, qubit: Any) -> bool:
         """Whether the pending commands free it, and no branch of theirs can skip that."""
-        targets, passed = set[str](), set[str]()
+        targets, passed, is_named = set[str](), set[str](), False
         for command in self._pending_commands:
-            if isinstance(command, BranchLabel):
-                passed.add(command.name)
-            elif command.instruction is GenericInstr.QFREE and targets - passed:
-                return False
-            else:
-                targets |= {each.name for each in command.operands if isinstance(each, Label)}
+            match command:
+                case BranchLabel(name=name):
+                    passed.add(name)
+                case ICmd(instruction=GenericInstr.QFREE) if is_named and targets - passed:
+                    return False
+                case ICmd(
+                    instruction=GenericInstr.SET | GenericInstr.LOAD,
+                    operands=[Register(name=RegisterName.Q, index=0), source],
+                ):
+                    is_named = isinstance(source, ArrayEntry) and (
+                        source.address.address == qubit.qubit_id._address
+                    )
+                case _:
+                    targets |= {each.name for each in command.operands if isinstance(each, Label)}
         return not qubit.active
 
 
@@ -250,6 +244,7 @@ def _given(method: Method, *arguments: Any, **options: Any) -> dict[str, Any]:
     """The arguments that differ from their defaults."""
     signature = inspect.signature(method)
     bound = signature.bind(*arguments, **options).arguments
+    bound.update({name: resolved(v, fixed_for(f"`{name}`")) for name, v in bound.items()})
     return {name: v for name, v in bound.items() if v != signature.parameters[name].default}
 
 
