@@ -42,4 +42,4 @@ the link, and is switched off. The first machine, etcd and the standby are the s
 **A host whose folder is restored can still start while etcd is down, if no standby that it asks has heard of a move.** The idea was
 for `entlink move` to wait until those standbys have recorded the move. A part that moves to its standby needs no wait, since that
 host saves the version before it runs the part. What remains is a former standby that was down for the change. It may be gone for
-good, so the command cannot wait for it. That reasoning overlooked the other hosts that can be asked, and the limit [has since been mended](bugs/restored-host-asks-only-a-former-standby.md).
+good, so the command cannot wait for it. The limit [has since been mended](start-without-etcd.md) in another way.

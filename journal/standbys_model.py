@@ -1,9 +1,9 @@
 """Every interleaving of new standbys, moves and one restored host: standbys_model.py [EDITS].
 
-moves_model.py takes it as given that a host which starts without etcd gets no placement from before
-one that has served. This model checks that. It has one link, four hosts, and each version reaches
-each host in its own time, or never. A host that runs both ends of the link is not restored, as
-that would lose both disks. The operator's word is left out.
+It checks a design that start-without-etcd.md has replaced, in which other hosts kept a restored one
+from starting. It has one link, four hosts, and each version reaches each host in its own time, or
+never. A host that runs both ends of the link is not restored, as that would lose both disks. The
+operator's word is left out.
 """
 
 import sys

@@ -10,6 +10,7 @@ The restored host waits if the spare has heard of the new standby, or if a new h
 **Cause.** Only `entlink move` and the wardens read the notice `untold`. `untold_after` takes any change of a node's host for the
 operator's word, although `reload` gives no warning.
 
-**Still open.** No fix has been tried. Publishing could refuse such a change unless it comes from `move --force`.
+**Fix.** A host [no longer takes the word of others](../start-without-etcd.md) that its folder is its latest. Its own machine must
+remember that, so it does not matter who has heard of a move.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_starts_without_etcd.py.

@@ -9,6 +9,6 @@ new standbys. 0.4.0 takes both nodes over by itself.
 **Cause.** `untold_after` frees only the node that was moved. Its dead host becomes its standby, and so stays in the network, where the
 neighbour's notice waits for it.
 
-**Still open.** No fix has been tried. A forced move could end the notice for both ends of the link.
+**Fix.** The notice and the wait [are gone](../start-without-etcd.md). A new standby takes both nodes over by itself again.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_starts_without_etcd.py.

@@ -9,7 +9,6 @@ awaited. 0.4.0 starts at once.
 **Cause.** [An earlier fix](restored-host-asks-only-a-former-standby.md) made a starting host ask its neighbours' hosts too, and
 accepted this cost.
 
-**Still open.** No fix has been tried. A restored folder cannot show that the standbys never changed. So the former rule needs the
-former standby to have heard of each change, which that fix turned down. The log could at least name the awaited hosts.
+**Fix.** A host [asks only the standbys again](../start-without-etcd.md), and its log says why it waits, and for whom.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_starts_without_etcd.py.

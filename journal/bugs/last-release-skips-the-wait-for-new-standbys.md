@@ -8,7 +8,7 @@ etcd was down and the new hosts were paused. The link served in two places, and 
 
 **Cause.** 0.4.0 neither reads nor writes the notice `untold`, but a start without etcd counts on it.
 
-**Still open.** No fix has been tried. Commands could refuse a change of standbys that too few hosts can hear, until all are upgraded.
-That would not cover the moves that 0.4.0 has already made.
+**Fix.** A host [no longer takes the word of others](../start-without-etcd.md) that its folder is its latest. Its own machine must
+remember that, so it does not matter who has heard of a move.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_starts_without_etcd.py.

@@ -30,4 +30,6 @@ runs, and a lost one is still in the network, its nodes go to a new standby only
 they are away. A host that is away looks just like one that is gone. The rule also covers only one restored folder among a link's hosts.
 It does not cover a link that is removed and added again on other hosts, and an etcd that loses its data loses the notice.
 
-**Test.** tests/takeover/test_new_standbys.py.
+**Later** this fix was [replaced by a simpler rule](../start-without-etcd.md).
+
+**Test.** tests/takeover/test_starts_without_etcd.py.

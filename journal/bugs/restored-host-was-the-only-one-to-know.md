@@ -9,7 +9,7 @@ the same ID was fulfilled again with other terms. With a spare, the restored hos
 **Cause.** A take-over needs only the standby to know of it. Here no third host of the link exists to be asked. The restore also ends
 both successors and replaces their disks, so the link serves in one place only.
 
-**Still open.** No fix has been tried. The two hosts cannot tell this from a power cut of both. So either a link with only two hosts
-always waits for etcd, or this is a limit.
+**Fix.** A host [no longer takes the word of others](../start-without-etcd.md) that its folder is its latest. Its own machine must
+remember that, so it does not matter who has heard of a move.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_starts_without_etcd.py.

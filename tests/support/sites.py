@@ -17,6 +17,7 @@ from entlink.runtime.config.network import Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.setup import TakeoverPlan, create_network
 from entlink.runtime.supervisor import Supervisor
+from entlink.runtime.takeover import recall
 from tests.support.cluster import APPS, PATIENCE_S, eventually
 from tests.support.commands import command
 
@@ -48,6 +49,8 @@ class Site:
         self.board = Board(self.first, load_network(self.first), PATIENCE_S)
         self.running = {}
         self._folder = folder
+        self._network = load_network(self.first)
+        stack.callback(self.forget, "*")
         stack.callback(lambda: [self.kill(host) for host in list(self.running)])
         for host in (*hosts, *spares):
             self.export(host)
@@ -76,6 +79,11 @@ class Site:
         for host in hosts:
             self.running[host].signal_host(signal.SIGKILL)
             self.running.pop(host).close()
+
+    def forget(self, host):
+        """What a reboot does to a host that is down."""
+        for note in recall.FOLDER.glob(recall.note_of(self._network, host, "*").name):
+            note.unlink()
 
     def lapse(self, *hosts, what="leases"):
         keys = (f"/entlink/{self.latest.id}/notices/{what}/{host}" for host in hosts)

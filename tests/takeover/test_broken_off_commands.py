@@ -49,6 +49,8 @@ def test_a_node_stays_drained_while_etcd_may_still_write_its_move(site, capsys, 
     assert all(link.is_paused for link in site.report("c").links)
     assert "c stays drained" in capsys.readouterr().out
     assert Board.append(*late) and site.latest.nodes["c"].host == SPARE
+    site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
+    eventually(lambda: (report := site.report("c")) and not report.draining)
     await_link(site.first, "b", "c")
 
 

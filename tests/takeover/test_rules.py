@@ -138,15 +138,20 @@ def test_an_operator_is_told_to_wait_only_for_a_host_to_which_the_node_can_retur
     assert network.lost_hosts_of("a:b") == ()
 
 
-def test_a_host_starts_without_etcd_only_if_both_hosts_of_its_neighbours_agree_too():
+def test_a_host_starts_without_etcd_only_if_it_remembers_its_version_and_the_standbys_agree():
+    def why(remembered, heard):
+        return rules.obstacle_to_start(network, HOSTS[0], remembered, heard)
+
     network = planned({("a", "b"): FAST}, spares=HOSTS[2:4], hosts=HOSTS[:2])
     network.nodes["a"].standby, network.nodes["b"].standby = HOSTS[2:4]
     same, later = network.revision.without_ancestors(), network.revision.next()
-    both = dict.fromkeys(HOSTS[1:4], same)
-    assert rules.may_start_without_etcd(network, HOSTS[0], both)
-    for two in itertools.combinations(both, 2):
-        assert not rules.may_start_without_etcd(network, HOSTS[0], dict.fromkeys(two, same))
-    assert not rules.may_start_without_etcd(network, HOSTS[0], both | {HOSTS[1]: later})
+    both = dict.fromkeys(HOSTS[2:4], same)
+    assert why(same, both) is None
+    for one, other in itertools.permutations(both):
+        assert why(same, {one: same}) == f"it has no answer from {other}"
+    assert why(same, both | {HOSTS[1]: later}) == f"{HOSTS[1]} has a later version"
+    assert "is a restored one" in why(later, dict.fromkeys(HOSTS, same))
+    assert "may be a restored one" in why(None, dict.fromkeys(HOSTS, same))
 
 
 def test_a_version_descends_only_from_its_ancestors():

@@ -30,7 +30,7 @@ from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
 from entlink.runtime import leaving
-from entlink.runtime.config import changes, generations, incarnations, new_standbys, placement
+from entlink.runtime.config import changes, generations, incarnations, placement
 from entlink.runtime.config.addresses import Endpoint, machine
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import EtcdDown
@@ -265,8 +265,6 @@ def _prepare_hosts(
     if not may_be_down and (unfit := unfit_destinations(layout, network, hosts)):
         why = ", and ".join(f"{host} {lack}" for host, lack in unfit.items())
         advice = f"First export to {', '.join(unfit)}, see that its disk has room, and start it"
-        if awaited := new_standbys.awaited_hosts(network, Board(layout, network).notices(), hosts):
-            advice += f". Bring {' or '.join(awaited)} back, or add --force if they stay off"
         raise CommandError(f"nothing was moved, as {why}. {advice}")
 
 

@@ -102,14 +102,6 @@ class HostReport(Struct, omit_defaults=True):
     trouble: str = ""
 
 
-class Untold(Struct, frozen=True):
-    """These nodes stay in place until two of the hosts have the version with new standbys."""
-
-    hosts: tuple[str, ...]
-    version: int
-    nodes: tuple[str, ...]
-
-
 class Notices(NamedTuple):
     """All but the file itself, as of one moment."""
 
@@ -128,7 +120,6 @@ class Notices(NamedTuple):
     """The leases that nobody renews."""
     offered: Mapping[str, Revision] = MappingProxyType({})
     """By host, the version that it offers because etcd has lost it."""
-    untold: tuple[Untold, ...] = ()
 
     @property
     def left_behind(self) -> set[str]:
@@ -188,7 +179,6 @@ class Board:
             frozenset(heard - reports.keys()),
             frozenset(filter(None, leases)),
             read_all("offered/", Revision),
-            read_all("untold", tuple[Untold, ...]).get("", ()),
         )
 
     def why_unchangeable(self) -> str | None:
@@ -205,7 +195,6 @@ class Board:
         self,
         version: Version,
         head: Revision,
-        untold: Collection[Untold] | None = None,
         *,
         lost: Iterable[str] = (),
         taken: Collection[str] = (),
@@ -218,8 +207,6 @@ class Board:
             self._put("file", version.packed()),
             self._notice("head", version.revision),
         ]
-        if untold is not None:
-            puts.append(self._notice("untold", untold or None))
         if taken:
             lease = self._etcd.grant(self.settings.rest_s)
             puts.append(self._notice(f"cooling/{version.revision.number}", sorted(taken), lease))

@@ -14,7 +14,6 @@ import msgspec
 from entlink.runtime.config import (
     hosts_keys,
     incarnations,
-    new_standbys,
     secret_marks,
     standbys,
     topology,
@@ -130,12 +129,10 @@ def _try_to_publish(
         return latest
     head = latest.revision if latest else Revision()
     network.revision = head.next()
-    notices = board.notices()
-    untold = new_standbys.untold_after(latest.network, network, notices) if latest else []
     if latest and network.incarnations != latest.network.incarnations:
-        _carry_holds(network, latest.network, notices)
+        _carry_holds(network, latest.network, board.notices())
     version = Version.of(network)
-    is_added = board.append(version, head, untold)
+    is_added = board.append(version, head)
     # If its answer is lost, a request is repeated at another member, which then refuses it.
     if not (is_added or board.notices().head.descends_from(version.revision)):
         return None

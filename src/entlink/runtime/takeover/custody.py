@@ -12,6 +12,7 @@ from entlink.runtime.config.layout import HOLDS, Hold, Layout
 from entlink.runtime.config.network import Arrival
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control
+from entlink.runtime.takeover import recall
 
 log = logging.getLogger(__name__)
 
@@ -51,6 +52,7 @@ class Custody:
         assert version.revision.descends_from(self.version.revision)
         self._carry_holds(version)
         self._save(version)
+        recall.remember(version.network, self._host)
         self._memory.write(version.data)
         self.version = version
         self._signal_supervisor(control.NEW_VERSION)

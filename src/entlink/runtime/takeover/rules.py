@@ -1,7 +1,7 @@
 """When a part changes hosts by itself, and when a host may start without etcd.
 
-These are pure functions. Only the rules for starting and for new standbys bear on safety: a
-take-over by mistake costs time and unsaved outcomes, but just one pair of ends still serves a link.
+These are pure functions. Only the rule for starting bears on safety: a take-over by mistake
+costs time and unsaved outcomes, but just one pair of ends still serves a link.
 """
 
 import copy
@@ -10,7 +10,6 @@ from collections.abc import Collection, Iterable, Mapping
 
 from entlink.model.names import ends_of, link_name
 from entlink.runtime import leaving
-from entlink.runtime.config import new_standbys
 from entlink.runtime.config.board import HostReport, Notices
 from entlink.runtime.config.layout import Hold
 from entlink.runtime.config.network import Arrival, Network, Revision
@@ -46,8 +45,6 @@ def unfitness(
         places = network.parts
         if any(_lacks_more(report, notices.reports.get(places[n].host), n) for n in lacking):
             return "lacks the secrets"
-    if awaited := new_standbys.awaited_hosts(network, notices, parts):
-        return f"must wait until {' or '.join(awaited)} has heard of the new standbys"
     return report.disk_trouble or None
 
 
@@ -210,14 +207,22 @@ def _with_hosts_swapped(network: Network, names: list[str]) -> Network:
     return after
 
 
-def guarantors(network: Network, host: str) -> set[str]:
-    """One of these hosts would know if a part of `host`, or a neighbour of one, had moved."""
+def obstacle_to_start(
+    network: Network, host: str, remembered: Revision | None, heard: Mapping[str, Revision]
+) -> str | None:
+    """What keeps a host from starting with this version while etcd is down.
+
+    A version that is as new as the `remembered` one is safe, as if the host had only been cut off.
+    No other host can show that, since all that are asked may have been replaced. Their answers, in
+    `heard`, only spare the host a start with replaced parts or withdrawn secrets.
+    """
+    if remembered is None:
+        return "its machine has booted since it last ran, so its folder may be a restored one"
+    if not network.revision.descends_from(remembered):
+        return f"it has had version {remembered.number}, so its folder is a restored one"
+    if ahead := [each for each in heard if not network.revision.descends_from(heard[each])]:
+        return f"{min(ahead)} has a later version"
     own, parts = set(network.parts_on(host)), network.parts
     near = {end for ends in map(ends_of, network.links) if own.intersection(ends) for end in ends}
-    return {each for name in own | near for each in parts[name].hosts} - {host}
-
-
-def may_start_without_etcd(network: Network, host: str, heard: Mapping[str, Revision]) -> bool:
-    """`heard` has the version of each host that has answered a probe since `host` started."""
-    is_newest = all(map(network.revision.descends_from, heard.values()))
-    return is_newest and guarantors(network, host) <= heard.keys()
+    silent = {parts[name].standby for name in own | near} - {host, "", *heard}
+    return f"it has no answer from {', '.join(sorted(silent))}" if silent else None

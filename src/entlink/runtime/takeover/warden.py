@@ -21,7 +21,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control
 from entlink.runtime.parts.control import WardenOptions
-from entlink.runtime.takeover import rules
+from entlink.runtime.takeover import recall, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.cuts import InjectedCuts
 from entlink.runtime.takeover.probes import Probes
@@ -100,11 +100,13 @@ class Warden:
             self._consult_etcd()
         except (NetworkError, OSError) as error:
             trouble = str(error)
-            is_stuck = isinstance(error, EtcdDown) and not self._custody.is_confirmed
-            if is_stuck and rules.may_start_without_etcd(
-                self._network, self._host, self._probes.heard
-            ):
-                self.start_without_etcd("as the other hosts have no later version")
+            if isinstance(error, EtcdDown) and not self._custody.is_confirmed:
+                network, host = self._network, self._host
+                remembered = recall.last_revision(network, host)
+                if why := rules.obstacle_to_start(network, host, remembered, self._probes.heard):
+                    trouble += f". This host does not start without etcd, as {why}"
+                else:
+                    self.start_without_etcd("as the other hosts have no later version")
         if trouble != self._trouble:
             log.log(
                 logging.ERROR if trouble else logging.INFO, "%s", trouble or "follows etcd again"

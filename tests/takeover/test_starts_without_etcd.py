@@ -1,0 +1,92 @@
+"""No restored host starts without etcd, whoever has or has not heard of later moves."""
+
+import shutil
+import signal
+
+import pytest
+
+from entlink.runtime.config.network_file import load_network, save_network
+from entlink.runtime.errors import NotReady
+from entlink.runtime.takeover import rules
+from tests.support.cluster import FAST, eventually
+from tests.support.commands import await_link, command
+from tests.support.sites import SPARE, A, B, C
+from tests.takeover.test_lost_hosts import finished_order, state_of
+
+NEW = "127.0.1.5"
+
+
+def start_new_standby_of_a(site, capsys):
+    assert "is now the standby" in site.said(capsys, "move", "--from", A, "--to", NEW, status=2)
+    site.export(NEW)
+    site.start(NEW)
+    eventually(lambda: NEW in rules.current_reports(site.latest, site.board.notices()))
+
+
+def back_up(site, host, backup):
+    site.running[host].signal_host(signal.SIGSTOP)
+    folder = site.layout(host).directory
+    sockets = [path.name for path in folder.rglob("*") if path.is_socket()]
+    shutil.copytree(folder, backup, ignore=lambda *_: sockets)
+    site.running[host].signal_host(signal.SIGCONT)
+
+
+@pytest.mark.parametrize(
+    ("way", "reboots"),
+    [("move", False), ("by_hand", True), ("no_spare", False), ("no_spare", True)],
+)
+def test_a_restored_host_does_not_start_on_the_word_of_hosts_that_were_away(
+    make_site, capsys, tmp_path, way, reboots
+):
+    spares = () if way == "no_spare" else (SPARE,)
+    site = make_site({("a", "b"): FAST}, hosts=(A, B), spares=spares)
+    await_link(site.first, "a", "b")
+    back_up(site, B, backup := tmp_path / "backup")
+    if way == "no_spare":
+        site.lose(A)
+    else:
+        for host in (A, SPARE):
+            site.running.pop(host).close()
+        start_new_standby_of_a(site, capsys)
+    if way == "move":
+        assert command(site.first, "move", "--from", A) == 0
+    elif way == "by_hand":
+        draft = load_network(site.first)
+        for part in map(draft.parts.get, draft.parts_on(A)):
+            part.host, part.standby = NEW, A
+        save_network(site.first, draft)
+        command(site.first, "reload")
+    await_link(site.first, "a", "b")
+
+    site.etcd.kill()
+    site.kill(*site.running)
+    shutil.rmtree(folder := site.layout(B).directory)
+    backup.rename(folder)
+    if reboots:
+        site.forget(B)
+    site.start(*spares, A, B)
+    with pytest.raises(NotReady, match="have confirmed"):
+        site.running[B].wait_ready(3)
+
+
+def test_a_new_standby_takes_both_ends_over_although_the_former_one_is_lost(make_site):
+    site = make_site()
+    await_link(site.first, "a", "b")
+    earlier = finished_order(site, "a", "b")
+    site.kill(A, SPARE)
+    site.lapse(A, SPARE)
+    command(site.first, "takeover", "setup", "--standby", NEW)
+    site.export(NEW, B, C)
+    site.start(NEW)
+    site.await_take_over(A)
+    await_link(site.first, "a", "b")
+    site.lose(B)
+    await_link(site.first, "a", "b")
+    assert state_of(site, "a", earlier) == "fulfilled"
+
+
+def test_a_host_restarts_without_etcd_although_a_neighbours_host_is_down(site):
+    site.etcd.kill()
+    site.kill(B, C)
+    site.start(B)
+    await_link(site.first, "a", "b")
