@@ -21,3 +21,5 @@ Keeping the whole reserve from all bookings was tried later. The last flow's sen
 An operator who expects many such flows can raise `reserve`.
 
 **Test.** tests/virtual/test_room_for_others.py. The last flow's is an expected failure in tests/virtual/test_excuses.py.
+
+**Since then.** The reserve is [only lent](../lending-the-reserve.md). The last flow now has its quarter, unless a single order has over 56% of the link.

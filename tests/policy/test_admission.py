@@ -123,10 +123,45 @@ def test_bookings_leave_the_reserve_to_newcomers(reserve):
     def booked(flow):
         return sum(policy.admit(job(percent, flow), NOW).reason is None for _ in range(60))
 
-    first = booked("a/first") + booked("a/first")
-    assert 100 * (1 - reserve) - 6 <= first <= 100 * (1 - reserve)
-    assert booked("a/second") >= 100 * reserve * (1 - reserve) - 2
-    assert booked("a/third") >= 1
+    first, second = booked("a/first") + booked("a/first"), booked("a/second")
+    assert first >= 100 * (1 - reserve) ** 2 - 1
+    assert second >= 100 * reserve * (1 - reserve) - 2
+    assert 100 * (1 - reserve) - 6 <= first + second + booked("a/third") <= 100 * (1 - reserve)
+    brief = key(int(0.75 * reserve * (1 - reserve) * 200 * 20), 20_000)
+    assert policy.admit(job(brief, "a/third"), NOW).reason is None
+
+
+LASTING = {
+    "measured": lambda part: key(int(part * 200 * 3600), HOUR_MS),
+    "stored": lambda part: Terms("keep", int(part * 190 * 3600), 0.8, HOUR_MS, hold_ms=1),
+    "standing": lambda part: Terms.standing(2, 0.7, 12 / part, int(300_000 * part), confidence=0.5),
+}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_long_orders_of_any_kinds_leave_a_newcomer_the_reserve(seed):
+    policy, rng = policy_for(), Random(seed)
+    for flow in "uvwxyz":
+        terms_for = LASTING[rng.choice(list(LASTING))]
+        for part in 0.5, 0.3, 0.15, 0.08, 0.04, 0.02, 0.01, 0.005:
+            policy.admit(job(terms_for(part), f"a/{flow}"), NOW)
+    assert policy.admit(job(key(500, 20_000), "a/new"), NOW).reason is None
+
+
+def test_a_key_order_that_would_keep_the_reserve_for_hours_is_offered_a_part_of_its_pairs():
+    policy = policy_for()
+    assert policy.admit(job(key(1_200_000, 3 * HOUR_MS), "a/first"), NOW).reason is None
+    assert policy.admit(job(key(400_000, 3 * HOUR_MS), "a/second"), NOW).reason is None
+    quote = policy.admit(job(key(50_000, 3 * HOUR_MS)), NOW)
+    (offer,) = quote.counter_offers
+    assert quote.cause is Cause.RESERVE and offer.terms.pairs > 800
+    assert policy.admit(job(offer.terms), NOW).reason is None
+
+
+def test_holds_of_a_minute_leave_a_quarter_of_the_qubits_however_many_flows_have_them():
+    policy, held = policy_for(), Terms("keep", 1, 0.5, 900, hold_ms=60_000)
+    quotes = [policy.admit(job(held, f"a/app{n // 5}"), NOW) for n in range(20)]
+    assert sum(quote.reason is None for quote in quotes) == 15
 
 
 def test_a_chance_allows_for_the_heralds_flight():

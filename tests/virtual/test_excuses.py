@@ -47,11 +47,14 @@ def test_it_leaves_them_no_less_room_than_is_known(share_beside_a_thinned_flood)
     assert share_beside_a_thinned_flood > 0.62
 
 
-@still_open("each flow books three quarters of what the others have left")
-def test_four_flows_that_book_all_they_can_leave_a_newcomer_its_quarter():
+@pytest.mark.parametrize(
+    "most",
+    [400_000, pytest.param(530_000, marks=still_open("one order leaves others only the reserve"))],
+)
+def test_four_flows_that_book_all_they_can_leave_a_newcomer_its_quarter(most):
     cluster, orders = Cluster([link(success_prob=1e-4)], [*"wxyz", "modest"]), []
     for app in "wxyz":
-        pairs = 530_000
+        pairs = most
         while pairs > 700:
             order = cluster.app("a", app).order("b", key(pairs, 3_600_000))
             cluster.run(0.05)

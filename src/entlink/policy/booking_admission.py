@@ -15,6 +15,7 @@ from entlink.policy.duration import quantile, risk
 from entlink.policy.entries import Judgement
 from entlink.policy.job import Job
 from entlink.policy.plans import MOST_CONFIDENT, TIGHT, Plan
+from entlink.policy.reserve import leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import measured_work
 from entlink.policy.shares import allowed
@@ -69,6 +70,8 @@ def _judge(
     line = _line(job, plan, job.remaining, limit, spare_ns, starts)
     line.heard_at = now
     line.booked, job.setting = min(line.booked, free), plan.setting
+    if not leaves_the_reserve(schedule, job, line.booked, line.ends - now, now):
+        return Judgement(chance, Cause.RESERVE)
     is_light &= own + part <= allowed(1, 1 - schedule.reserve, schedule.reserve)
     changes = schedule.booking_costs(job, line, is_light, now)
     return (

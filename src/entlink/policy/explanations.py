@@ -25,6 +25,7 @@ from entlink.policy.plans import (
     plan_for,
     rationed,
 )
+from entlink.policy.reserve import LENT_NS
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many, ration
 
@@ -160,7 +161,8 @@ def refusal(
     elif cause is Cause.NOISY:
         retry_ms = RETRY_WHEN_NOISY_MS
     elif cause is Cause.COLD:
-        retry_ms = max(math.ceil(queue.warmth.cutoff_ns / MS), 1) * 2.0
+        # A memory that filled at once is stale after each whole cut-off.
+        retry_ms = max(math.ceil(queue.warmth.cutoff_ns / MS), 1) * 2.5
     offers: tuple[CounterOffer, ...] = ()
     if is_too_large:
         retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
@@ -168,6 +170,8 @@ def refusal(
         if cause is Cause.RESERVE and clear_ns > terms.deadline_ns:  # A later deadline may fit.
             offers = _later(job, 0, trial)
         offers = offers or _later(job, clear_ns, trial)
+        if not offers and cause is Cause.RESERVE and terms.deadline_ns > LENT_NS:
+            offers = _on_loan(schedule, job, trial)
         if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
             offers = _idle_offers(schedule.link, schedule.reserve, terms, job.delays)
     reason = {
@@ -249,6 +253,16 @@ def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
         if chance := trial(job.like(later, submitted)):
             return (CounterOffer(later, chance),)
     return ()
+
+
+def _on_loan(schedule: Schedule, job: Job, trial: Trial) -> tuple[CounterOffer, ...]:
+    """A part of the order that is over soon enough to borrow the reserve."""
+    terms, reserve = job.terms, schedule.reserve
+    part = 0.75 * reserve * (1 - reserve) * LENT_NS / schedule.plan(job, TIGHT).alone.time[0]
+    pairs = math.ceil(terms.pairs * min(part, 1))
+    sooner = replace(terms, pairs=pairs, deadline_ms=LENT_NS / MS)
+    chance = trial(job.like(sooner, job.submitted + terms.verdict_margin_ns))
+    return (CounterOffer(sooner, chance),) if chance else ()
 
 
 def _within_reserve(plan: Plan, reserve: float) -> Plan:

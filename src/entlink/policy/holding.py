@@ -4,6 +4,7 @@ from entlink.policy.bookings import ROUND_NS
 from entlink.policy.entries import Entry
 from entlink.policy.hoards import beside_ration, long_held
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
+from entlink.policy.reserve import LENT_NS, leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many
 from entlink.policy.standing import Booking
@@ -19,6 +20,8 @@ def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
         busy_ns += schedule.bookings.claim(entry.rank, 0.0, now)[0]
         if busy_ns > limit - entry.kept_ns:
             return True
+        if not leaves_the_reserve(schedule, entry.job, entry.work.time[0] / limit, limit, now):
+            return True
     return entry.plan.kept_ns > BRIEF_HOLD_NS and takes_reserved_qubits(schedule, entry, now)
 
 
@@ -30,6 +33,10 @@ def takes_reserved_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
         return holds_too_many(schedule.link.qubits, *held, reserve)
     if plan.kept_ns <= NEWCOMER_WAITS_NS:
         return False
+    if plan.kept_ns > LENT_NS:
+        lasting = sum(long_held(queue, "", now + LENT_NS, LENT_NS, entry))
+        if holds_too_many(schedule.link.qubits, lasting, 0, reserve):
+            return True
     held = long_held(queue, entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS, entry)
     return holds_too_many(schedule.link.qubits, *held, reserve)
 

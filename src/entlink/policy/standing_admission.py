@@ -45,6 +45,7 @@ from entlink.policy.plans import (
     plan_for,
 )
 from entlink.policy.queue import BEFORE_THE_TURNS
+from entlink.policy.reserve import leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import Flow, has_place
 from entlink.policy.squeezes import interrupting
@@ -109,7 +110,8 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
         return _refuse(schedule, job, share, Cause.QUEUE, now)
     staying = [other.part for other in others if other.job in standing.bookings]
-    if new.part + sum(staying) - standing.part > most + 1e-6:
+    part, for_ns = new.part + sum(staying) - standing.part, new.cadence.ends - now
+    if part > most + 1e-6 or not leaves_the_reserve(schedule, job, part, for_ns, now):
         return _refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
@@ -197,7 +199,9 @@ def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) 
     if cause is Cause.RESERVE:
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
-        most = math.floor(schedule.room_for(job) * 64) / 64
+        parts = (n / 64 for n in range(math.floor(schedule.room_for(job) * 64), 0, -1))
+        for_ns = job.terms.period_ns * (job.terms.periods or 0) + NEWCOMER_WAITS_NS
+        most = next((p for p in parts if leaves_the_reserve(schedule, job, p, for_ns, now)), 0.0)
         job.search = _search(schedule.link, schedule.rate, job.terms, job.delays, most)
     reason = Reason.OVER_SHARE if cause is Cause.RESERVE else Reason.OVERLOADED
     return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), cause=cause))
