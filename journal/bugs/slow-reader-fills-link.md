@@ -13,3 +13,6 @@ until it acknowledges some.
 **Cost.** Sixteen such receivers together can still fill a link.
 
 **Test.** `test_a_receivers_failed_orders_do_not_fill_the_link` in tests/virtual/test_slow_readers.py.
+
+**Since then.** On a link that is three quarters full, one sender's measured orders to one receiver may number only a 32nd of the free places.
+So it takes over a hundred more such pairs to fill it. `test_many_such_receivers_together_do_not_fill_it` shows that.

@@ -3,7 +3,7 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
-from entlink.link.lead import admissions
+from entlink.link.lead import admissions, backlogs
 from entlink.model.limits import MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
 from entlink.node.service import crowding
 from entlink.wire import client_messages as wire
@@ -38,6 +38,24 @@ def test_a_receivers_failed_orders_do_not_fill_the_link(cluster, monkeypatch):
     assert others_order(cluster) == ["fulfilled"]
     assert not orders[MAX_UNSAVED_ORDERS - 1].declined
     assert orders[-1].declined.reason == "over_receiver_limit"
+
+
+def test_many_such_receivers_together_do_not_fill_it(monkeypatch):
+    for module in admissions, backlogs:
+        monkeypatch.setattr(module, "MAX_OPEN_PER_LINK", 128, raising=False)
+    monkeypatch.setattr(backlogs, "MAX_UNSAVED_ORDERS", 8)
+    receivers = [f"idle{number}" for number in range(24)]
+    cluster = Cluster([link(success_prob=5e-2)], ("app", "other", *receivers))
+    for name in receivers:
+        cluster.app("b", name).kill()
+        RawClient(cluster, "b", name).send("accept", ref=1, senders=["*/*"])
+        cluster.run(0.02)
+        orders = [cluster.app("a").order("b", key(1), receiver=name) for _ in range(8)]
+        cluster.run(0.1)
+        for order in orders:
+            cluster.app("a").cancel(order)
+    assert len(cluster.nodes["a"].node._links.get("a:b").end.book.open) > 96
+    assert others_order(cluster) == ["fulfilled"]
 
 
 def test_a_receivers_unsaved_pairs_are_bounded_until_it_saves_them(cluster):

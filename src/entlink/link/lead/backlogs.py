@@ -10,7 +10,13 @@ from msgspec.structs import replace
 
 from entlink.link.history.book import Book
 from entlink.link.order import LinkOrder
-from entlink.model.limits import HOUSEKEEPING_NS, MAX_UNSAVED_ORDERS, MAX_UNSAVED_PAIRS, WINDOW
+from entlink.model.limits import (
+    HOUSEKEEPING_NS,
+    MAX_OPEN_PER_LINK,
+    MAX_UNSAVED_ORDERS,
+    MAX_UNSAVED_PAIRS,
+    WINDOW,
+)
 from entlink.model.names import flow_of
 from entlink.model.orders import Quote, Reason
 from entlink.model.refusals import refusal
@@ -19,6 +25,8 @@ from entlink.wire.records import RECEIVER, REQUESTER, Ticket
 
 _USUAL_LAG = WINDOW // 4
 """The lead may be so many pairs late in hearing of a prompt reader."""
+_OF_THE_LAST_PLACES = 1 / 32
+"""On a nearly full link, one sender's orders to one receiver may be this part of what is free."""
 
 
 class Backlogs:
@@ -41,15 +49,24 @@ class Backlogs:
         requester, receiver = self._applications(ticket)
         is_measured = ticket.terms.mode == "measure"
         waiting = self._backlog(receiver, RECEIVER)
-        if _is_too_much(waiting, is_measured) and any(
+        has_part = (
             order.flow == requester and (_is_over(order) or pairs > _USUAL_LAG)
             for order, pairs in waiting
-        ):
+        )
+        is_barred = _is_too_much(waiting, is_measured) and any(has_part)
+        if is_barred or self._takes_last_places(requester, receiver):
             return replace(refusal(Reason.TOO_MANY_ORDERS), reason=Reason.OVER_RECEIVER_LIMIT)
         own = self._backlog(requester, REQUESTER) if is_measured else []
         if sum(pairs for _, pairs in own) >= MAX_UNSAVED_PAIRS:
             return refusal(Reason.TOO_MANY_ORDERS)
         return None
+
+    def _takes_last_places(self, requester: str, receiver: str) -> bool:
+        """Running orders count too, as the receiver may never acknowledge them."""
+        if not 0 < (free := MAX_OPEN_PER_LINK - len(self._book.open)) <= MAX_OPEN_PER_LINK // 4:
+            return False
+        own = sum(order.flow == requester for order in self._charged.get((receiver, RECEIVER), ()))
+        return own >= free * _OF_THE_LAST_PLACES
 
     def _backlog(self, app: str, side: int) -> list[tuple[LinkOrder, int]]:
         """The orders of which the application has unsaved pairs, each with their number."""
