@@ -80,6 +80,22 @@ def test_a_place_is_vacated_lapses_and_is_held_again_whatever_restarts(fault, ta
     assert reservation(cluster, holder) is None
 
 
+def test_a_measured_order_gets_no_lost_place_back_from_a_restart_of_the_lead():
+    cluster = Cluster([SLOW], ["away", "later"])
+    away = cluster.app("a", "away").order("b", key(500, 4500))
+    cluster.run(0.05)
+    cluster.app("b", "away").kill()
+    cluster.run(0.3)
+    later = cluster.app("a", "later").order("b", key(500, 5000))
+    cluster.run(0.05)
+    cluster.app("b", "away").revive()
+    restart(cluster, "kill", "a")
+    assert (
+        reservation(cluster, away).place is not Place.HELD or reservation(cluster, away).behind_ns
+    )
+    assert run_to_end(cluster, later) == ["fulfilled"]
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_packed_delays_come_back_nearly_as_they_were(seed):
     rng = Random(seed)

@@ -1,6 +1,7 @@
 """A link that keeps its memory warm by itself, from the applications down to the simulator."""
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
@@ -70,6 +71,47 @@ def test_two_applications_that_need_a_warm_memory_do_not_keep_each_other_cold():
         cluster.run(0.7)
     assert not all(order.declined for order in orders[::2])
     assert not all(order.declined for order in orders[1::2])
+
+
+def served_in_turn(hardware, one, other):
+    """How many of ten orders each of two applications gets. Neither retries."""
+    cluster, orders = Cluster([hardware], ("app", "other")), []
+    for app, (pairs, min_fidelity, deadline_ms) in [("app", one), ("other", other)] * 10:
+        terms = Terms("keep", pairs, min_fidelity, deadline_ms, True, 5)
+        orders.append(cluster.app("a", app).order("b", terms))
+        cluster.run(3)
+    audited(cluster)
+    return [sum(not order.declined for order in orders[first::2]) for first in (0, 1)]
+
+
+LASTING = link(success_prob=1e-4, decay_ms=1500)
+
+
+def test_an_order_shares_a_memory_that_is_warm_for_far_better_pairs():
+    assert min(served_in_turn(LASTING, (4, 0.945, 15), (2, 0.6, 10))) >= 9
+
+
+def test_applications_that_can_share_no_warmth_take_turns_though_they_order_seldom():
+    assert min(served_in_turn(LASTING, (2, 0.96, 12), (6, 0.8, 25))) >= 3
+
+
+def test_orders_that_no_warmth_would_let_in_leave_the_memory_as_it_is():
+    tunable = replace(LASTING, best_fidelity=1.0)
+    assert served_in_turn(tunable, (4, 0.93, 16), (4, 0.88, 13))[1] >= 7
+
+
+def test_a_noisy_link_keeps_a_slow_memory_warm_until_the_retry_that_it_names():
+    cluster = Cluster([link(qubits=64, emitters=1, success_prob=4e-4, decay_ms=200_000)])
+    cluster.inject("noisy", "a:b", for_s=10_000, value=0.2)
+    while cluster.inspect("a").links[0].state != "noisy":
+        cluster.run(5)
+    cluster.run(60)
+    terms = Terms("keep", 8, 0.6, 60, True, 5)
+    first = cluster.app("a").order("b", terms)
+    run_to_end(cluster, first)
+    assert first.declined.cause == "cold" and first.declined.retry_after_ms > 5000
+    cluster.run(first.declined.retry_after_ms / 1000)
+    assert run_to_end(cluster, cluster.app("a").order("b", terms)) == ["fulfilled"]
 
 
 def test_an_application_that_does_not_retry_keeps_the_memory_from_another_only_briefly():

@@ -34,7 +34,6 @@ from entlink.policy.plans import (
     TIGHT,
     Plan,
     plan_for,
-    under_cutoff,
     worth_at,
 )
 from entlink.policy.room import (
@@ -129,19 +128,25 @@ class Admission(Schedule):
         return self._refuse(job, flow, judgement, now)
 
     def _refuse(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> Quote:
-        """An idle memory starts to fill, so that the job's retry finds it warm."""
+        """An idle memory starts to fill, if that would let the job's retry in."""
         queue, shares, before = self.queue, self._shares, self.warmth
         if queue.timed:
             anew = job.like(job.terms, now)  # The job may have spent its time waiting for them.
             blame_timed_sets(self, shares, job, lambda: not self.judge(anew, flow, now).cause, now)
         if shares.timed_rest_ns(job, flow, now):
             flow.denial.is_held_back = True
-        recipe = judgement.entry and judgement.entry.plan.recipe
-        if recipe and not (queue.entries or self._claim.bars(job.flow, before, now)):
-            queue.warm_for(recipe.warmth, now)
+        plan = judgement.entry and judgement.entry.plan
+        if plan and plan.recipe and not queue.entries and plan.recipe.warmth != before:
+            plans = (self.plan(job, worth) for worth in (plan.worth, *NARROW))
+            chances = (explanations.alone(each, job.terms, is_warm=True) for each in plans)
+            would_help = any(chance >= job.terms.confidence for chance in chances)
+            if would_help and not self._claim.bars(job.flow, before, now):
+                queue.warm_for(plan.recipe.warmth, now)
         quote = self._answer(job, flow, judgement, now)
-        if quote.cause is Cause.COLD and self.warmth != before and self.warmth.cutoff_ns:
-            self._claim.make(job.flow, self.warmth, int((quote.retry_after_ms or 0) * MS), now)
+        is_warming = self.warmth is not before and self.warmth.cutoff_ns
+        if is_warming and quote.cause in (Cause.COLD, Cause.DELAY):
+            retry_at = now + int((quote.retry_after_ms or 0) * MS)
+            self._claim.make(job, self.warmth, retry_at, flow.pause_ns)
         return quote
 
     def restore(self, job: Job, now: int) -> bool:
@@ -336,7 +341,7 @@ class Admission(Schedule):
         judgement = self._judge_plan(job, plan, flow, now)
         if judgement.cause is not Cause.QUEUE or self.queue.entries or not plan.recipe:
             return judgement
-        warm = self.warmth != plan.recipe.warmth and under_cutoff(plan, self.warmth.cutoff_ns)
+        warm = self._claim.warm_plan(self.link, self.rate, job, plan, self.warmth)
         if warm and not (if_warm := self._judge_plan(job, warm, flow, now)).cause:
             return if_warm
         if plan.pairs > 1 and self.queue.shorter_cutoff_ns(plan, now) and job.starts is None:

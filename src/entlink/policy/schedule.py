@@ -111,7 +111,9 @@ class Schedule(ABC):
         return self.bookings.review(self.queue.waste_ns(), now)
 
     def stop_warming(self, idle_ns: int, now: int) -> None:
+        """Unless that time is 0, it counts from when a `cold` order should have returned."""
         queue, jobs = self.queue, (*self.queue.by_job, *self.standing.bookings)
+        idle_ns += 3 * queue.warmth.cutoff_ns * (idle_ns > 0)
         if all(job.is_suspended for job in jobs) and now - queue.since >= idle_ns:
             queue.warm_for(Warmth(), now)
 
