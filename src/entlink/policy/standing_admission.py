@@ -110,8 +110,8 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
         return _refuse(schedule, job, share, Cause.QUEUE, now)
     staying = [other.part for other in others if other.job in standing.bookings]
-    part, for_ns = new.part + sum(staying) - standing.part, new.cadence.ends - now
-    if part > most + 1e-6 or not leaves_the_reserve(schedule, job, part, for_ns, now):
+    part, lasts_ns = new.part + sum(staying) - standing.part, new.cadence.ends - now
+    if part > most + 1e-6 or not leaves_the_reserve(schedule, job, part, lasts_ns, now):
         return _refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
