@@ -68,6 +68,70 @@ def test_an_outcome_is_passed_on_by_its_value(tmp_path):
     assert result_of(tmp_path, body) == [[1, {"more": [1]}], [1, 1], [6, 7], [6, 7], "01"]
 
 
+def test_an_outcome_is_its_value_in_every_expression(tmp_path):
+    uses = [
+        *("m * 0.5", "0.5 * m", "m > 0.5", "0.5 < m", "2.0**m", "m - m + m", "-m", "divmod(3, m)"),
+        *("[10, 20][m]", "[*range(m)]", "'ab' * m", "'%d' % m", "math.cos(m)", "sum([m, m])"),
+        *("{1: 5}[m]", "bin(m)", "m.bit_count()", "copy.deepcopy(m)", "statistics.fmean([m])"),
+        *("float(numpy.mean([m, 0]))", "float(numpy.pi * m)", "(numpy.ones(2) * m).tolist()"),
+        *("float(numpy.cos(m))", "numpy.array([m, 0]).dtype.kind"),
+    ]
+    body = f"""
+        import copy, math, numpy, statistics
+        outcomes, names = (1, bit(1), conn.builder.new_register(1)), locals()
+        conn.flush()
+        return [[eval(use, names | dict(m=m)) for use in {uses!r}] for m in outcomes]
+    """
+    of_number, of_entry, of_register = result_of(tmp_path, body)
+    assert of_number == of_entry == of_register
+
+
+def test_a_flush_inside_a_block_is_refused(tmp_path):
+    uses = (
+        "with conn.loop(2): q.X(), get_qubit_state(q)",
+        "conn.if_eq(bit(0), 1, lambda _: (q.X(), conn.flush()))",
+        "with conn.new_array(2).foreach(): q.X(), conn.compile()",
+    )
+    for error in errors_of(tmp_path, "q = Qubit(conn); conn.flush()\n", uses):
+        assert "not served inside a loop" in error
+
+
+def test_a_gate_on_a_spent_qubit_strikes_no_other(tmp_path):
+    uses = "spent.X()", "Qubit(conn).cnot(target=spent)", "get_qubit_state(spent)"
+    for error in errors_of(tmp_path, "(spent := Qubit(conn)).measure(), Qubit(conn)\n", uses):
+        assert "is not active" in error
+
+
+def test_a_receiver_in_a_loop_gets_each_rounds_pair(tmp_path):
+    body = """
+        found = {kind: conn.new_array(init_values=[0] * 16) for kind in ("measure", "keep", "rsp")}
+        for kind, bits in found.items():
+            with conn.loop(16) as index:
+                (pair,) = getattr(epr, f"{verb}_{kind}")()
+                m = pair.measure() if isinstance(pair, Qubit) else pair.raw_measurement_outcome
+                bits.get_future_index(index).add(m)
+        conn.flush()
+        line.send(own := str([bits[0:16] for bits in found.values()]))
+        return own, line.recv()
+    """
+    hers, his = result_of(tmp_path, body)
+    assert hers == his
+
+
+def test_templates_lists_and_slices_mean_what_they_say(tmp_path):
+    body = """
+        from netqasm.lang.operand import Template
+        m, subroutine, swept = bit(Template("n")), conn.compile(), []
+        for n in 1, 0, 1:
+            subroutine.instantiate(conn.app_id, {"n": n})
+            conn.commit_subroutine(subroutine), swept.append(int(m))
+        array = conn.new_array(init_values=(values := [5, 6, 7]))
+        values.reverse()
+        return swept, array.get_future_slice(slice(1, None))
+    """
+    assert result_of(tmp_path, body) == [[1, 0, 1], [6, 7]]
+
+
 def test_a_call_that_has_read_a_future_fails_if_a_write_was_yet_to_run(tmp_path):
     uses = {
         "bit(1, m), conn.new_array(init_values=[0, m])": "`new_array`",

@@ -92,7 +92,8 @@ def run(args: argparse.Namespace) -> int:
     except runner.RoleFailed as failure:
         if not isinstance(failure.__cause__, ApplicationError | entlink.EntlinkError):
             traceback.print_exception(failure.__cause__)
-        print(f"entlink netqasm: {failure} failed: {failure.__cause__}", file=sys.stderr)
+        cause = str(failure.__cause__) or repr(failure.__cause__)
+        print(f"entlink netqasm: {failure} failed: {cause}", file=sys.stderr)
         return 1
     except (ApplicationError, entlink.EntlinkError) as error:
         raise CommandError(str(error)) from None

@@ -19,6 +19,7 @@ from entlink.netqasm.application import ApplicationError
 from entlink.netqasm.executor import Executor
 from entlink.netqasm.pairs import PairSource
 from entlink.netqasm.roles import EprSocket
+from entlink.netqasm.sdk import ensure_own_address
 
 MAX_POSTED = 1024
 """A flush that is not to block does so while this many subroutines wait."""
@@ -169,6 +170,8 @@ def get_qubit_state(qubit: Any, reduced_dm: bool = True) -> Any:
     if len(owners := {each._conn for each in qubits}) != 1:
         raise ApplicationError("`get_qubit_state` needs one or more qubits of one connection")
     (owner,) = owners
+    for each in qubits:
+        ensure_own_address(each)
     NetqasmConnection.flush(owner)  # The state follows the gates that have been named.
     addresses = [int(each.qubit_id) for each in qubits]
     try:

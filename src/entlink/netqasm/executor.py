@@ -177,11 +177,18 @@ class Executor(executor.Executor):
         SharedMemoryManager._MEMORIES.pop((self._name, app_id))
 
     def _do_create_epr(self, **request: int) -> None:
-        """A request that is tried again must not find the results of its last try."""
+        self._clear_results(request)
+        super()._do_create_epr(**request)
+
+    def _do_recv_epr(self, **request: int) -> None:
+        self._clear_results(request)
+        super()._do_recv_epr(**request)
+
+    def _clear_results(self, request: dict[str, int]) -> None:
+        """A request that runs again must not find the results of its last run."""
         arrays = self._app_arrays[self._get_app_id(request["subroutine_id"])]
         results = arrays._get_array(request["ent_results_array_address"])
         results[:] = [None] * len(results)
-        super()._do_create_epr(**request)
 
     def _clear_subroutine(self, subroutine_id: int) -> None:
         """Pairs that it has not waited for have nowhere to go later."""

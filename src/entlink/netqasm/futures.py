@@ -1,7 +1,6 @@
 """Mends the SDK's futures, so that each stands for the latest outcome that it was given.
 
-A future is an `int` whose own value is 0, which the SDK takes wherever it forgets to look further.
-Where one could stand for two values, its subroutine fails before it uses either.
+Where a future could stand for two values, its subroutine fails before it uses either.
 """
 
 import functools
@@ -15,6 +14,7 @@ from netqasm.sdk.classical_communication import ThreadSocket
 from netqasm.sdk.futures import Array, BaseFuture, Future, NonConstantIndexError, RegFuture
 
 from entlink.netqasm.application import ApplicationError
+from entlink.netqasm.numbers import count_futures_as_numbers
 
 Method = Callable[..., Any]
 Reading = Callable[[Any], Any]
@@ -36,14 +36,10 @@ def mend_futures() -> None:
     Future._get_access_commands = _with_hooks(Future._get_access_commands)
     Future.add, RegFuture.add = _adding_registers(Future.add), _adding_registers(RegFuture.add)
     Array.__init__ = _with_values(Array.__init__, fixed_for("`new_array`"))
-    Array.__getitem__ = _with_values(Array.__getitem__, int)
-    Array.get_future_slice = _with_values(Array.get_future_slice, fixed_for("`get_future_slice`"))
+    Array.get_future_slice = _futures_in_slice
     EntRequestParams.__init__ = _with_values(EntRequestParams.__init__, fixed_for("a request"))
     ThreadSocket.send_structured = _sending_values(ThreadSocket.send_structured)
-    BaseFuture.__format__ = lambda future, spec: format(int(future), spec) if spec else str(future)
-    for name, method in [*vars(BaseFuture).items()]:
-        if getattr(method, "__qualname__", "").startswith("as_int_when_value"):  # The operators.
-            setattr(BaseFuture, name, _with_values(method, _value_if_register))
+    count_futures_as_numbers()
 
 
 def fixed_for(use: str) -> Reading:
@@ -121,8 +117,11 @@ def _read_entry(future: Any) -> Any:
     return Future(future._connection, future._address, index)._try_get_value()
 
 
-def _value_if_register(future: Any) -> Any:
-    return int(future) if isinstance(future, RegFuture) else future
+@functools.wraps(Array.get_future_slice)
+def _futures_in_slice(self: Any, s: slice) -> list[Any]:
+    """The SDK would take a lone start for a stop."""
+    indexes = range(len(self))[resolved(s, fixed_for("`get_future_slice`"))]
+    return [*map(self.get_future_index, indexes)]
 
 
 def _with_values(method: Method, read: Reading) -> Method:

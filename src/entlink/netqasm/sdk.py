@@ -10,7 +10,8 @@ from typing import Any
 from netqasm.lang.encoding import REG_INDEX_BITS, RegisterName
 from netqasm.lang.ir import BranchLabel, GenericInstr, ICmd
 from netqasm.lang.operand import ArrayEntry, Label, Register
-from netqasm.sdk import builder, connection
+from netqasm.lang.subroutine import Subroutine
+from netqasm.sdk import Qubit, builder, connection
 from netqasm.sdk.epr_socket import EPRSocket
 from netqasm.sdk.futures import Future, RegFuture
 
@@ -19,6 +20,7 @@ from entlink.netqasm.futures import Hook, Method, fixed_for, mend_futures, resol
 
 _HALVINGS_OF_PI = {GenericInstr.S: 1, GenericInstr.T: 2}
 _USUAL_REGISTERS = 2**REG_INDEX_BITS
+_GATES = *"XYZHKST", "rot_X", "rot_Y", "rot_Z", "cnot", "cphase", "swap", "reset", "free"
 _REQUESTS = {"K": "keep", "M": "measure", "R": "rsp"}
 
 
@@ -27,7 +29,20 @@ def mend_sdk() -> None:
     EPRSocket.create, EPRSocket.recv = _by_type(EPRSocket.create), _by_type(EPRSocket.recv)
     EPRSocket.create_measure = _with_one_basis(EPRSocket.create_measure)
     EPRSocket.create_rsp = _with_one_basis(EPRSocket.create_rsp)
+    Subroutine.instantiate = _keeping_templates(Subroutine.instantiate)
+    for name in _GATES:
+        setattr(Qubit, name, _on_own_qubits(getattr(Qubit, name)))
     mend_futures()
+
+
+def ensure_own_address(qubit: Any) -> None:
+    """A qubit that a branch may have spared can be used until another gets its address."""
+    if not qubit.active:
+        taken = (each.qubit_id for each in qubit.builder._mem_mgr.get_active_qubits())
+        if type(qubit.qubit_id) is int and qubit.qubit_id in (
+            at for at in taken if type(at) is int
+        ):
+            qubit.assert_active()
 
 
 class Builder(builder.Builder):
@@ -44,6 +59,21 @@ class Builder(builder.Builder):
         """Each is one future's for good. Every subroutine may overwrite the usual registers."""
         self._unused, self._addend = itertools.islice(self._own_registers, 2)
         self._context_qubits: dict[Register, list[Any]] = {}  # by an open EPR context's register
+        self._first = BranchLabel("FIRST")
+        """It heads the pending commands, unless an open block has set the earlier ones aside."""
+        self.subrt_add_pending_command(self._first)
+
+    def subrt_pop_pending_subroutine(self) -> Any:
+        """Inside a block, the SDK would run the body so far once, whatever the block says."""
+        if next(iter(self._pending_commands), None) is not self._first:
+            raise ApplicationError(
+                "`flush`, `compile` and `get_qubit_state` are not served inside a loop, "
+                "a condition or another block of a subroutine"
+            )
+        del self._pending_commands[0]
+        pending = super().subrt_pop_pending_subroutine()
+        self.subrt_add_pending_command(self._first)
+        return pending
 
     def hook(self, run: Callable[[], None]) -> Any:
         """A command that only calls `run`."""
@@ -230,6 +260,29 @@ class Builder(builder.Builder):
                 case _:
                     targets |= {each.name for each in command.operands if isinstance(each, Label)}
         return not qubit.active
+
+
+def _keeping_templates(method: Method) -> Method:
+    """The SDK would ignore the values of every call but the first."""
+
+    @functools.wraps(method)
+    def instantiate(self: Any, app_id: int, arguments: Any = None) -> None:
+        if arguments:
+            self.instructions = vars(self).setdefault("with_templates", self.instructions)
+        method(self, app_id, resolved(arguments, int))
+
+    return instantiate
+
+
+def _on_own_qubits(method: Method) -> Method:
+    @functools.wraps(method)
+    def call(*arguments: Any, **options: Any) -> None:
+        for each in *arguments, *options.values():
+            if isinstance(each, Qubit):
+                ensure_own_address(each)
+        method(*arguments, **options)
+
+    return call
 
 
 def _with_tries(params: Any) -> Any:
