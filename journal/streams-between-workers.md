@@ -20,4 +20,4 @@ Every other message is a question that its asker counts, or the answer to one.
 
 **What it changed elsewhere.** A lane can now come for a client that no bulletin will ever name, so a worker greets any unknown client from its lane's first line.
 
-**What is left.** A lane is a new socket, and a paused worker's door holds 4,096 of them. After that, a client that asks anything of this worker is dropped. Events for a client whose home is paused are still held to that client's limit of 16 MiB.
+**What is left.** Events for a client whose home is paused are still held to that client's limit of 16 MiB.

@@ -1,4 +1,4 @@
-# A first `accept` holds up a `resume` (open)
+# A first `accept` holds up a `resume`
 
 **Found by** an independent test of hubs with a paused worker.
 
@@ -6,7 +6,10 @@
 
 **Cause.** The home holds the incoming order back, and with it the lane's later pings. The take-over needs a `pong`.
 
-**Why it is open.** No fix was built. Letting the pings pass is wrong, as a node takes a `pong` as proof that the client has read all earlier events.
-The likely fix is that no worker takes an order under a first `accept` until all have answered. That needs a second round of bulletins, and changes when a returning receiver gets its orders.
+**Fix.** The hold has a bound. After 0.1 s the home answers `ok` without the silent workers, so a new receiver also gets the orders of the other links, which used to be admitted and fail.
+A worker that goes on might see an order before it reads that `accept`. The board counts such `accept`s, and while there are any the worker says `link_down` in place of a false `not_accepting`.
 
-**Test.** `test_an_order_that_waits_for_a_first_accept_holds_up_no_take_over` in `tests/virtual/test_stalled_workers.py` is a strict expected failure.
+**Not chosen.** Letting the pings pass is wrong, as a node takes a `pong` as proof that the client has read all earlier events.
+Taking no order until all workers have answered needs a second round of bulletins, and lets one paused worker keep a receiver from every link.
+
+**Tests.** `test_an_order_that_waits_for_a_first_accept_holds_up_no_take_over` in tests/virtual/test_stalled_workers.py, and the test after it.

@@ -10,6 +10,9 @@
 
 **Rejected.** Dropping the connection would lose its last words. Reading on without any limit would let an application fill the memory by connecting again and again.
 
-**What is left.** Past the application's limit, the client still gets orders until the lane empties. So it does if its hang-up waits behind more bytes than the node's kernel takes.
+**Past the application's limit.** The client still got orders until the lane emptied. The home now marks it as closed on the board as soon as the kernel reports the hang-up, whatever is left to read.
+`test_a_home_notices_a_hang_up_however_much_waits` and `test_no_worker_gives_an_order_to_a_receiver_that_has_closed` show that.
+
+**The limit.** A hang-up can wait in the client's kernel, behind more bytes than the node's kernel takes. The node then sees just what it would of a living client. The first event that it sends draws a reset, which ends the doubt.
 
 **Tests.** tests/runtime/test_held_up_hang_ups.py has a test that was a strict expected failure before the fix, and one of the application's limit.

@@ -6,6 +6,9 @@
 
 **Cause.** A moved qubit keeps its pair's ID, so `Routes.movers_for` takes it for a half that is still in its link. `ProgramLine.touched` remembers a lane until its next echo, even if the request there was about another pair and has been answered.
 
-**Still open.** No fix has been tried. Only an unanswered request about the same pair needs to hold a release up.
+**Fix.** The home remembers which pairs each lane's requests have named since its last echo, and a program waits only for those of its own halves. `movers_for` is gone.
+Watching for the answers was not built, as a `release` has none, and a timed `operate` answers long after it is handled.
 
-**Test.** `test_a_moved_qubit_is_released_while_its_links_worker_is_paused` in tests/virtual/test_open_releases.py is a strict expected failure, with a control.
+**Cost.** A lane gets an echo after every 512 pairs, which bounds that memory at 4 kB.
+
+**Test.** `test_a_moved_qubit_is_released_while_its_links_worker_is_paused` in tests/virtual/test_stalled_programs.py.

@@ -20,6 +20,8 @@ class Home(Rig):
     def __init__(self, stack):
         super().__init__(stack)
         self.lanes, self.taken, self.application_of = {}, 0, self.apps.__getitem__
+        self.hung_up = set()
+        self.client_hung_up = self.hung_up.add
         self.far_door, door = map(stack.enter_context, map(streams.open_door, ("far", "own")))
         port = stack.enter_context(socket.create_server((LOOPBACK, 0)))
         self.address = port.getsockname()
@@ -97,10 +99,26 @@ def test_a_closed_lane_still_delivers_its_clients_last_words(home, monkeypatch):
     assert home.read_to_end(far) == 1000 * LINE
 
 
-@pytest.mark.xfail(reason="a lane fails at a full door", raises=AssertionError, strict=True)
 def test_a_lane_waits_for_room_at_a_paused_workers_door(home):
     home.far_door.listen(1)
-    for _ in range(4):
-        home.listener.dial(0, home.greet()[1])
+    lanes = [home.listener.dial(0, home.greet()[1]) for _ in range(5)]
+    for lane in lanes:
+        home.listener.write(lane, LINE)
+    home.listener.close(lanes.pop())
     home.turn()
+    for _ in lanes:
+        home.read(home.retry(home.far_end), len(LINE))
     assert home.closed == []
+    assert not home.listener._knocking
+
+
+@pytest.mark.parametrize("is_past_the_limit", [False, True])
+def test_a_home_notices_a_hang_up_however_much_waits(home, is_past_the_limit):
+    client, lane, _ = home.with_lane()
+    waiting = 4 * streams.MAX_LANE_BYTES + streams.MAX_APPLICATION_BYTES * is_past_the_limit
+    home.listener.write(lane, bytes(waiting))
+    client.close()
+    for _ in range(20):
+        home.turn()
+    assert home.hung_up == home.lanes.keys()
+    assert home.closed or is_past_the_limit

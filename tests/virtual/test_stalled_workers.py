@@ -6,6 +6,7 @@ import pytest
 
 from entlink.node.workers import answers, bulletins, names, switchboard
 from tests.support.processors import Programmer, op
+from tests.support.raw_client import terms
 from tests.support.virtual import key
 from tests.virtual.test_programs import stored
 from tests.virtual.test_workers import HUB, acknowledged_raw, client_at, how, order, star
@@ -120,7 +121,6 @@ def test_a_program_behind_a_rotation_is_refused_too_unless_it_is_a_repeat(cluste
     assert client.run(move) == results["results"] == [0]
 
 
-@pytest.mark.xfail(reason="its ping is held too", raises=AssertionError, strict=True)
 def test_an_order_that_waits_for_a_first_accept_holds_up_no_take_over(cluster):
     placed = cluster.app(HUB, "raw").order("z", key(4000))
     cluster.run_until(lambda: placed.chance)
@@ -137,6 +137,37 @@ def test_an_order_that_waits_for_a_first_accept_holds_up_no_take_over(cluster):
     last.send("resume", **resume)
     cluster.run(1)
     assert last.of_type("status")
+
+
+@pytest.mark.parametrize("paused", "ay", ids=["follows", "leads"])
+def test_a_new_receiver_gets_orders_on_the_other_links_and_is_not_denied_later(cluster, paused):
+    cluster.app(HUB, "raw").kill()
+    pause(cluster, paused, 0.6)
+    for number in range(2 * bulletins.MAX_UNNOTED):
+        client = client_at(cluster, worker(cluster, "z").index, f"c{number}")
+    client.send("accept", ref=1, senders=["*"])
+    cluster.run(0.05)
+    acknowledged_raw(cluster, "b")
+    cluster.run(0.4)
+    assert client.of_type("ok") and client.of_type("incoming")
+    late = cluster.app(paused, "raw").order(HUB, key(100))
+    cluster.run(1)
+    assert late.chance or late.declined.reason == "link_down"
+    assert len(client.of_type("ok")) == 1
+    assert not any(worker(cluster, paused).node._clients.unread_accepts)
+
+
+def test_a_new_id_waits_only_a_moment_for_it(cluster):
+    client, paused = client_at(cluster, worker(cluster, "z").index), worker(cluster, "a")
+    paused.node._marks.mark("m/raw/raw-1")  # as other names do by chance
+    pause(cluster, "a", 1)
+    fields = {"peer": "z", "receiver": "raw", "terms": terms(), "submitted": cluster.loop.now}
+    client.send("order", id="raw-1", new_id=True, **fields)
+    cluster.run(0.05)
+    assert client.of_type("acknowledged")
+    cluster.run(2)
+    assert not worker(cluster, "z").node._names._counts
+    assert how(client.answer_to(order(client, "a", "raw-1"))) == "id_in_use"
 
 
 def test_look_ups_that_need_no_answer_from_it_do_not_count_as_waiting(cluster, monkeypatch):
@@ -165,14 +196,16 @@ def test_the_ids_that_await_it_are_bounded_although_their_clients_leave(cluster,
     assert len(worker(cluster, "z").node._names._claims) == 5
 
 
-def test_no_worker_gives_an_order_to_a_receiver_that_has_closed(cluster, monkeypatch):
+@pytest.mark.parametrize("is_read", [True, False])
+def test_no_worker_gives_an_order_to_a_receiver_that_has_closed(cluster, monkeypatch, is_read):
     cluster.app(HUB, "raw").kill()
     first, successor = (client_at(cluster, worker(cluster, "z").index, name) for name in "12")
     for client in first, successor:
         client.answer_to(client.line("accept", ref=1, senders=["*"]))
     monkeypatch.setattr(bulletins, "_PAUSE_PER_READER_NS", 10**8)
     client_at(cluster, worker(cluster, "z").index, "news")
-    first.close()
+    home = worker(cluster, "z").node
+    first.close() if is_read else home.client_hung_up(home._clients.find("raw", "1").number)
     cluster.run(0.001)
     placed = acknowledged_raw(cluster, "a")
     cluster.run(0.01)

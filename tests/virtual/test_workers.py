@@ -176,13 +176,28 @@ def test_max_open_counts_the_orders_of_all_links(cluster, max_open, home):
         cluster.run(0.1)
 
 
-@pytest.mark.xfail(reason="each gives way to the others", raises=AssertionError, strict=True)
 def test_one_of_the_workers_that_ask_at_once_gets_the_last_place():
     counts, max_open = memoryview(bytearray(12)).cast("i"), 1
     workers = [SharedIncoming(counts, worker, []) for worker in range(3)]
     for worker in workers:
         worker.publish(reserved=1)  # All have reserved a place before any adds up the counts.
     assert sum(worker.elsewhere() < max_open for worker in workers) == max_open
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_workers_that_ask_in_any_order_take_exactly_the_places_that_there_are(seed):
+    rng, counts = Random(seed), memoryview(bytearray(48)).cast("q")
+    max_open = rng.randint(1, 5)
+    workers = [SharedIncoming(counts, worker, []) for worker in range(6)]
+
+    def ask(worker):
+        yield worker._draw()
+        yield (has_room := worker.elsewhere() < max_open)
+        yield worker.add("order") if has_room else worker.publish()
+
+    for steps in rng.sample([*map(ask, workers)] * 3, 18):
+        next(steps)
+    assert sum(map(len, workers)) == sum(counts) == max_open
 
 
 @HOMES
@@ -232,15 +247,17 @@ def test_a_paused_worker_holds_up_no_other_link_and_is_never_answered_for(cluste
     audited(cluster)
 
 
-@pytest.mark.xfail(reason="a report needs every worker", raises=AssertionError, strict=True)
-def test_a_hub_reports_on_its_other_links_while_a_worker_is_paused(cluster):
-    cluster.nodes[HUB].home = 0
-    cluster.inspect(HUB)
-    cluster.inject("pause", HUB, for_s=2, value=2)
-    cluster.run(0.01)
-    asked_at = cluster.loop.now
-    cluster.inspect(HUB)
-    assert cluster.loop.now - asked_at < 1e9
+def test_a_report_names_the_worker_that_it_has_waited_for_in_vain(cluster):
+    client = client_at(cluster, 0, app="operator")
+    cluster.inject("pause", HUB, for_s=6, value=2)
+    for ref, kind in enumerate(("inspect", "get_links")):
+        client.send(kind, ref=ref)
+    cluster.run(4.1)
+    errors = [(each["ref"], each["code"], each["message"]) for each in client.of_type("error")]
+    assert errors == [(ref, "busy", "this node's worker 1 does not answer") for ref in (0, 1)]
+    cluster.run(2)
+    assert how(client.answer_to(client.line("inspect", ref=2))) == "report"
+    assert len(client.of_type("report")) == 1
 
 
 def test_requests_that_await_a_paused_worker_are_bounded(cluster, monkeypatch):

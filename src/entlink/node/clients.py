@@ -1,6 +1,7 @@
 """Who is connected to a node, and which of them will receive an order."""
 
 from collections import Counter
+from collections.abc import Iterable
 from hashlib import sha256
 from hmac import compare_digest
 
@@ -29,8 +30,8 @@ def takes_periods(connection: ClientConnection, terms: Terms) -> bool:
     )
 
 
-def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
-    """Whether an order is within the limits of its `accept`."""
+def has_room_for(connection: ClientConnection, terms: Terms, *, reserves: bool = True) -> bool:
+    """Whether an order is within the limits of its `accept`. A reservation lasts for this turn."""
     limits = connection.acceptance
     return (
         limits is not None
@@ -38,14 +39,14 @@ def has_room_for(connection: ClientConnection, terms: Terms) -> bool:
         and (terms.periods is None or takes_periods(connection, terms))
         and (limits.timed or (terms.start_ms is None and not terms.fresh))
         and terms.hold_ms <= limits.max_hold_ms
-        and len(connection.incoming) + connection.incoming_elsewhere() < limits.max_open
+        and places_of(connection, reserves=reserves) > 0
     )
 
 
-def places_of(connection: ClientConnection) -> int:
+def places_of(connection: ClientConnection, *, reserves: bool = False) -> int:
     """For how many more orders its `max_open` has room."""
     most = connection.acceptance.max_open if connection.acceptance else 0
-    return max(most - len(connection.incoming) - connection.incoming_elsewhere(), 0)
+    return max(most - len(connection.incoming) - connection.incoming_elsewhere(reserves), 0)
 
 
 class Clients(metaclass=Slotted):
@@ -55,6 +56,8 @@ class Clients(metaclass=Slotted):
         self.strangers: dict[ClientConnection, int] = {}
         """The connections that have yet to say `hello`, and by when they must."""
         self.outbox = Outbox()
+        self.unread_accepts: Iterable[int] = ()
+        """Each other worker has answered so many while this one stood still."""
         self._by_app: dict[str, dict[str, ClientConnection]] = {}  # then by client
         self._wildcards: Counter[str] = Counter()  # by application
         self.lags = Lags(self._by_app, load)
@@ -201,12 +204,16 @@ class Clients(metaclass=Slotted):
             if not connection.closed and connection.accepts(order)
         ]
 
-    def receiver(self, app: str, order: str, terms: Terms) -> ClientConnection | Reason:
+    def receiver(
+        self, app: str, order: str, terms: Terms, *, reserves: bool = True
+    ) -> ClientConnection | Reason:
         """The connection that would take a new order, or why none would."""
         candidates = self.accepting(app, order)
         for connection in candidates:
-            if has_room_for(connection, terms):
+            if has_room_for(connection, terms, reserves=reserves):
                 return connection
+        if any(self.unread_accepts):
+            return Reason.LINK_DOWN
         return Reason.OVER_RECEIVER_LIMIT if candidates else Reason.NOT_ACCEPTING
 
     def _admits(self, app: str, digest: bytes) -> bool:

@@ -1,5 +1,6 @@
 """A virtual node of several workers. Like the real foreman, it stands for them all."""
 
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from random import Random
@@ -127,6 +128,8 @@ class WorkerProcess(NodeProcess):
         super().__init__(hub.config, hub._network, hub._checkpoint_bytes, *common)
         self.index = index
         self._hub = hub
+        self._unread: dict[int, deque[bytes]] = {}
+        """Both ends of a stream of messages share what is on its way, so it can be read early."""
 
     def end(self) -> None:
         """Only its hub starts it again."""
@@ -146,6 +149,8 @@ class WorkerProcess(NodeProcess):
         if other.alive:
             theirs = next(other._stream_numbers)
             other._streams[theirs], other._numbers[stream] = stream, theirs
+            if client is None:
+                self._unread[number] = other._unread[theirs] = deque()
             other.node.worker_connected(theirs)
         else:
             stream.close(other)
@@ -154,10 +159,17 @@ class WorkerProcess(NodeProcess):
     def write(self, number: int, data: bytes) -> None:
         if data and (stream := self._streams.get(number)):
             stream.write(self, data)
+            if number in self._unread:
+                self._unread[number].append(data)
 
     def read_now(self, number: int) -> bytes:
-        """A virtual stream hands its bytes over in the order of their arrival, and keeps none."""
-        return b""
+        return unread.popleft() if (unread := self._unread.get(number)) else b""
+
+    def _read_stream(self, number: int, data: bytes) -> None:
+        if (unread := self._unread.get(number)) is None:
+            super()._read_stream(number, data)
+        elif unread and unread[0] is data:
+            super()._read_stream(number, unread.popleft())
 
     def close(self, number: int) -> None:
         self._close_stream(number)
@@ -170,7 +182,7 @@ class WorkerProcess(NodeProcess):
             self.end()
 
     def _boot(self) -> None:
-        hub = self._hub
+        hub, self._unread = self._hub, {}
         self.config, self.placement, self.clock = hub.config, hub.placement, hub.clock
         self.disk, self.slow_syncs_ns, self.cpus = hub.disk, hub.slow_syncs_ns, hub.cpus
         self.living_clients, self.skews_ns = hub.living_clients, hub.skews_ns

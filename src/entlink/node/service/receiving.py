@@ -29,7 +29,9 @@ class Receiving:
         self._asked_since = -NEVER
 
     def objection(self, ticket: Ticket) -> Reason | None:
-        receiver = self._clients.receiver(ticket.receiver, ticket.name, ticket.terms)
+        receiver = self._clients.receiver(
+            ticket.receiver, ticket.name, ticket.terms, reserves=False
+        )
         return receiver if isinstance(receiver, Reason) else None
 
     def admitted(self, order: LinkOrder, now: int) -> None:

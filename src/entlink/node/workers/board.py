@@ -9,8 +9,14 @@ from collections.abc import Callable
 from threading import Lock
 
 SLOTS_PER_WORKER = 4096
+TAKING_CELLS = 512
 MARKS = 1 << 23
 """With an hour of a busy worker's orders, a tenth of these are in use."""
+_TICKET_SHIFT = 24
+_COUNT_MASK = (1 << _TICKET_SHIFT) - 1
+_DRAWING = -1
+_LOOKS_AT_A_DRAW = 200
+"""A draw takes microseconds. A worker that is paused in one counts as having come first."""
 
 
 class Board:
@@ -30,8 +36,10 @@ class Board:
         self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)
         self.copying = _shared_numbers(workers)
         """Whether each worker has archives to copy, whose names it has yet to mark."""
-        self.releases = _shared_numbers(workers)
-        """How many `ReleaseHalves` the worker that runs programs has sent to each."""
+        self.takings = [_shared_numbers(TAKING_CELLS) for _ in range(workers)]
+        """The cells of each worker's `Takings`."""
+        self.unread_accepts = [_shared_numbers(workers) for _ in range(workers)]
+        """By worker and home, how many `accept`s the home has answered without that worker."""
 
     def slots_of(self, worker: int) -> deque[int]:
         """The slots for the connections that this worker takes."""
@@ -43,7 +51,10 @@ class Board:
 
 
 class SharedIncoming(set[str]):
-    """A connection's incoming orders at one worker. The others can see how many there are."""
+    """A connection's incoming orders at one worker. The others can see how many there are.
+
+    A cell has a worker's count, and above it the *ticket* with which it has reserved another place.
+    """
 
     def __init__(self, counts: memoryview, worker: int, reserving: list["SharedIncoming"]) -> None:
         """The worker calls `publish` on all that are in `reserving`, at the end of each turn."""
@@ -63,21 +74,35 @@ class SharedIncoming(set[str]):
         super().clear()
         self.publish()
 
-    def elsewhere(self) -> int:
-        """How many the other workers have.
+    def elsewhere(self, reserves: bool = True) -> int:
+        """How many places the other workers have, or have reserved before this one.
 
-        This worker first reserves a place, so two that ask at once cannot both take the last one.
+        Tickets put the workers that ask at once in one order, as in Lamport's bakery.
         """
-        self.publish(reserved=1)
+        if not reserves:
+            return (sum(self._counts) - self._published) & _COUNT_MASK
+        own = self._published >> _TICKET_SHIFT or self._draw(), self._worker
+        for _ in range(_LOOKS_AT_A_DRAW):
+            if min(cells := self._counts.tolist()) >= 0:
+                break
+        tickets = [(cell >> _TICKET_SHIFT, worker) for worker, cell in enumerate(cells)]
+        ahead = sum(each < own for each in tickets if each[0])
+        return ((sum(cells) - self._published) & _COUNT_MASK) + ahead
+
+    def _draw(self) -> int:
         self._reserving.append(self)
+        self.publish(_DRAWING)
         finish_writes()
-        return sum(self._counts) - self._published
+        self.publish(ticket := (max(0, *self._counts) >> _TICKET_SHIFT) + 1)
+        finish_writes()
+        return ticket
 
     def publish(self, reserved: int = 0) -> None:
+        """`reserved` is this worker's ticket."""
         # The cell may also count for the slot's last connection, until its lane is seen to close.
-        count = len(self) + reserved
-        self._counts[self._worker] += count - self._published
-        self._published = count
+        value = len(self) + (reserved << _TICKET_SHIFT)
+        self._counts[self._worker] += value - self._published
+        self._published = value
 
 
 def _shared_numbers(count: int) -> memoryview:

@@ -1,18 +1,21 @@
 """One connection's programs, while they wait at its home.
 
-A program must not overtake a rotation or release of its halves, which takes another lane. So such a
+A program must not overtake a request about its own halves, which takes another lane. So such a
 lane first answers an *echo*. A program also waits for earlier ones that name its qubits.
 One that waits for too long is refused, and so is the oldest of too many.
 """
 
-from collections.abc import Callable, Sized
+from array import array
+from collections.abc import Callable, Iterable, Sized
 from typing import NamedTuple
 
 from entlink.link.hardware.processor import PATIENCE_NS
 from entlink.wire.client_messages import RunProgram
-from entlink.wire.program_messages import qubits_of
+from entlink.wire.program_messages import MoveQubit, ReleaseQubit, qubits_of
 
 MAX_WAITING = 256
+MAX_UNECHOED = 512
+"""A lane is also sent an echo after requests about so many halves, which are then forgotten."""
 
 Echo = Sized
 """It is empty once its lane has answered."""
@@ -28,27 +31,32 @@ class _Waiting(NamedTuple):
 
 class ProgramLine:
     def __init__(self) -> None:
-        self.touched: set[int] = set()
-        """These lanes have been sent a request about qubits since their last echo."""
-        self._echoes: dict[int, Echo] = {}  # each lane's last
+        self._unechoed: dict[int, array[int]] = {}
+        """By lane, the hashes of the pairs that requests have named since its last echo."""
+        self._echoed: list[tuple[array[int], Echo]] = []
         self._waiting: list[_Waiting] = []
 
     def __len__(self) -> int:
         return len(self._waiting)
 
-    def add(
-        self,
-        program: RunProgram,
-        line: bytes,
-        movers: set[int],
-        echo: Callable[[int], Echo],
-        now: int,
-    ) -> None:
-        """`movers` are the lanes of its halves, and `echo` sends an echo down one."""
-        self._echoes |= {worker: echo(worker) for worker in sorted(movers & self.touched)}
-        self.touched -= movers
-        names = {name for operation in program.operations for name in qubits_of(operation)}
-        echoes = [self._echoes.get(each, ()) for each in movers]
+    def note(self, lane: int, pairs: Iterable[str], echo: Callable[[int], Echo]) -> None:
+        """The lane has been sent a request about these pairs. `echo` sends an echo down a lane."""
+        self._unechoed.setdefault(lane, array("q")).extend(map(hash, pairs))
+        if len(self._unechoed[lane]) >= MAX_UNECHOED:
+            self._send_echo(lane, echo)
+
+    def _send_echo(self, lane: int, echo: Callable[[int], Echo]) -> None:
+        self._echoed = [each for each in self._echoed if each[1]]
+        self._echoed.append((self._unechoed.pop(lane), echo(lane)))
+
+    def add(self, program: RunProgram, line: bytes, echo: Callable[[int], Echo], now: int) -> None:
+        operations = program.operations
+        halves = {hash(op.qubit) for op in operations if isinstance(op, MoveQubit | ReleaseQubit)}
+        for lane, pairs in sorted(self._unechoed.items()):
+            if not halves.isdisjoint(pairs):
+                self._send_echo(lane, echo)
+        names = {name for operation in operations for name in qubits_of(operation)}
+        echoes = [each for pairs, each in self._echoed if each and not halves.isdisjoint(pairs)]
         self._waiting.append(_Waiting(program, now + PATIENCE_NS, line, names, echoes))
 
     @property

@@ -7,6 +7,7 @@ their halves. They ask it to measure a simulated half whose partner has been mov
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from zlib import crc32
 
 from entlink.hardware.processor import Executed, Step
 from entlink.link.hardware.operations import MAX_WAITING
@@ -16,6 +17,7 @@ from entlink.model.names import link_of
 from entlink.node.links import NodeLinks
 from entlink.node.programs.accounts import ProgramRun
 from entlink.node.programs.halves import Halves, Moved
+from entlink.node.workers.board import TAKING_CELLS
 from entlink.node.workers.messages import (
     FindHalves,
     HalvesFound,
@@ -34,14 +36,54 @@ MAX_UNREAD_RELEASES = 16_384
 _Asked = dict[ProgramRun, Callable[[int], None]]
 
 
+class Takings:
+    """Counts the `MoveHalves` and `ReleaseHalves` for one worker, in all and by application.
+
+    A program may call those halves gone before that worker has read of it.
+    """
+
+    def __init__(self, sent: memoryview) -> None:
+        self._sent, self._read = sent, [0] * TAKING_CELLS
+        self._due = 0
+
+    def count_sent(self, app: str) -> None:
+        self._sent[_cell_of(app)] += 1
+        self._sent[0] += 1
+
+    def count_read(self, app: str) -> None:
+        self._read[_cell_of(app)] += 1
+        self._read[0] += 1
+
+    def note_request(self) -> bool:
+        """Its client may know of all that have been sent so far. Returns `are_due`."""
+        self._due = self._sent[0]
+        return self._read[0] < self._due
+
+    def are_due(self) -> bool:
+        return self._read[0] < self._due
+
+    def are_due_for(self, app: str) -> bool:
+        return self.are_due() and self._read[_cell_of(app)] < self._sent[_cell_of(app)]
+
+
+def _cell_of(app: str) -> int:
+    return 1 + crc32(app.encode()) % (TAKING_CELLS - 1)
+
+
 class SharedHalves(Halves):
     def __init__(
-        self, worker: int, worker_of: Callable[[str], int], links: NodeLinks, tell: Tell
+        self,
+        worker: int,
+        worker_of: Callable[[str], int],
+        links: NodeLinks,
+        takings: list[Takings],
+        tell: Tell,
     ) -> None:
         super().__init__(links)
         self.present: set[str] = set()
         """The links of all workers."""
         self._worker, self._worker_of, self._tell = worker, worker_of, tell
+        self._takings = takings  # by worker
         self._numbers = itertools.count()
         self._awaited: dict[int, Moved] = {}
         self._moving: Counter[str] = Counter()  # for other workers, by `link/application`
@@ -99,6 +141,7 @@ class SharedHalves(Halves):
         else:
             self._awaited[number := next(self._numbers)] = moved
             self._tell(owner, MoveHalves(number, link, app, halves, run, slots))
+            self._takings[owner].count_sent(app)
 
     def release(self, link: str, app: str, halves: list[MoveQubit], now: int) -> None:
         if (owner := self._worker_of(link)) == self._worker:
@@ -106,9 +149,11 @@ class SharedHalves(Halves):
         else:
             self._released[owner] += len(halves)
             self._tell(owner, ReleaseHalves(link, app, halves))
+            self._takings[owner].count_sent(app)
 
     def move_for(self, asker: int, request: MoveHalves, now: int) -> None:
         link, app, halves = request.link, request.app, request.halves
+        self._takings[self._worker].count_read(app)
 
         def answer(parcels: dict[str, bytes], _: int) -> None:
             count_down(self._moving, f"{link}/{app}")
@@ -127,6 +172,7 @@ class SharedHalves(Halves):
         self._awaited.pop(answer.number)(answer.parcels, now)
 
     def release_for(self, _worker: int, request: ReleaseHalves, now: int) -> None:
+        self._takings[self._worker].count_read(request.app)
         self.release(request.link, request.app, request.halves, now)
 
     def _owner_of(self, pair: str) -> int:

@@ -1,14 +1,13 @@
 """Which workers each request of one connection is for."""
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from functools import lru_cache
 
-from entlink.model.names import link_name, link_of, origin_of, split_pair_id
+from entlink.model.names import link_name, link_of, origin_of
 from entlink.model.recent import Recent
 from entlink.node.workers.division import Division
 from entlink.wire import client_messages as client
-from entlink.wire.program_messages import MoveQubit, ReleaseQubit
 
 HELD_ORDERS = 8192
 """A connection's routes are kept for so many orders that await its verdict."""
@@ -28,6 +27,8 @@ class Routes:
     """
 
     def __init__(self, node: str, division: Division) -> None:
+        self.runner = division.worker_of(node)
+        """The worker that runs every program."""
         self._node = node
         self._division = division
         self._held = Recent[str, tuple[int]](HELD_ORDERS)
@@ -50,27 +51,18 @@ class Routes:
             case client.Ack(name, peer=None):
                 return self._held.get(name) or self._left.get(name) or division.workers
             case client.Release(pairs):
-                return self._of_pairs(pairs)
+                return {division.worker_of(link) for link in {*map(link_of, pairs)}}
             case client.Verdict(name) | client.LetGo(name):
                 if route := self._held.pop(name):
                     self._left.put(name, route, 0)
             case client.Operate(actions):
                 return (division.worker_of(link_of(actions[0].pair)),)
             case client.RunProgram():
-                return (division.worker_of(self._node),)
+                return (self.runner,)
             case client.LookUp() | client.Inspect():  # Their `peer` only singles one link out.
                 return division.workers
         named: str | None = getattr(request, "peer", None)
         return (self._of_peer(named),) if named else division.workers
-
-    def movers_for(self, program: client.RunProgram) -> set[int]:
-        """The workers whose halves a program moves or releases."""
-        moved = (each.qubit for each in program.operations if type(each) is MoveQubit)
-        released = (each.qubit for each in program.operations if type(each) is ReleaseQubit)
-        return self._of_pairs([*moved, *filter(split_pair_id, released)])
-
-    def _of_pairs(self, pairs: Iterable[str]) -> set[int]:
-        return {self._division.worker_of(link) for link in {*map(link_of, pairs)}}
 
     def _of_peer(self, peer: str) -> int:
         return _worker_of_peer(self._division, self._node, peer)

@@ -16,6 +16,7 @@ from typing import Protocol
 import msgspec
 from msgspec.structs import replace
 
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.connection import ClientConnection
 from entlink.node.workers import answers
 from entlink.node.workers.answers import Answer, Question
@@ -28,6 +29,9 @@ MAX_WAITING = 2048
 """So many of a connection's requests may await several workers."""
 MAX_UNANSWERED_PINGS = 4096
 MAX_HELD_BYTES = 1 << 20
+LONGEST_HELD_NS = 100 * MS
+"""Once an order has waited so long for the answer to a first `accept`, no worker delays that."""
+REPORT_WITHIN_NS = 4 * SECOND
 
 _PING = b'{"type":"ping"'
 _ABOUT_AN_ORDER = re.compile(rb'\{"type":"(\w+)","order":"([^"]+)"')
@@ -51,6 +55,9 @@ class Wires(Protocol):
     ) -> None:
         """Give the client's first `accept` to these workers, which have no lane."""
 
+    def vouch_for(self, workers: Iterable[int]) -> None:
+        """The client's `accept` is answered, and just these workers have yet to take it on."""
+
     def to_lane(self, worker: int, data: bytes, now: int) -> None:
         """This opens the lane if need be."""
 
@@ -60,7 +67,7 @@ class Wires(Protocol):
     def to_client(self, data: bytes) -> None: ...
 
     def wake_by(self, at: int) -> None:
-        """Call `refuse_overdue` then, or earlier."""
+        """Call `end_overdue` then, or earlier."""
 
     def have_refused(self, runner: int, program: client.RunProgram, now: int) -> None: ...
 
@@ -72,6 +79,8 @@ class _Gathering:
     awaited: set[int]
     conclude: Callable[["_Gathering", int], None]
     lines: dict[int, tuple[Answer, bytes]] = field(default_factory=dict)
+    client_ref: int = 0
+    overdue_at: int = NEVER
 
 
 class Switchboard:
@@ -159,20 +168,22 @@ class Switchboard:
             if type(request) is client.Sync:  # The other workers have had nothing to save.
                 workers = self._home, *self._wires.lanes
             conclude = self._spread_drain if type(request) is client.Drain else self._answer
-            gathering = self._gather(request, workers, partial(conclude, request.ref))
+            gathering = self._gather(request, workers, conclude)
             self._ask(gathering, workers, now)
+            if isinstance(request, client.Inspect | client.GetLinks):
+                self._limit(gathering, now + REPORT_WITHIN_NS)
         else:
-            if type(request) is client.Release or type(request) is client.Operate:
-                self._programs.touched.update(workers)
             for worker in workers:
                 self._to_lane(worker, line, now)
+                if worker != self._routes.runner and (pairs := _pairs_in(request)):
+                    self._programs.note(worker, pairs, partial(self._echo, request, now))
 
     def _pass_accept_on(self, request: client.Accept, now: int) -> None:
         """Nearly every client sends one, so the first opens no lane."""
         is_first, self._has_accepted = not self._has_accepted, True
         everyone = self._routes.workers_for(request)
         workers = (self._home, *self._wires.lanes) if is_first else everyone
-        gathering = self._gather(request, workers, partial(self._answer, request.ref))
+        gathering = self._gather(request, workers, self._answer)
         if not (request.again or self._connection.acceptance):
             self._first_accept = gathering
         self._ask(gathering, workers, now)
@@ -187,6 +198,7 @@ class Switchboard:
         conclude: Callable[[_Gathering, int], None],
     ) -> _Gathering:
         gathering = _Gathering(replace(question, ref=self._next_ref), set(workers), conclude)
+        gathering.client_ref = question.ref
         self._gatherings[self._next_ref] = gathering
         self._next_ref += 1
         if len(self._gatherings) > MAX_WAITING:
@@ -200,35 +212,64 @@ class Switchboard:
             self._owed += 1
             self._to_lane(worker, line, now)
 
+    def _limit(self, gathering: _Gathering, at: int) -> None:
+        gathering.overdue_at = min(gathering.overdue_at, at)
+        self._wires.wake_by(gathering.overdue_at)
+
     def _queue_program(self, request: client.RunProgram, line: bytes, now: int) -> None:
-        (runner,) = self._routes.workers_for(request)
-        echo = partial(self._echo, request, partial(self._send_programs, runner), now)
-        self._programs.add(request, line, self._routes.movers_for(request) - {runner}, echo, now)
-        self._send_programs(runner, now)
-        self._refuse_overdue(now)
+        self._programs.add(request, line, partial(self._echo, request, now), now)
+        self._send_programs(now)
+        self._refuse_programs(now)
 
     def _echo(
-        self, program: client.RunProgram, then: Callable[[int], None], now: int, worker: int
+        self,
+        after: client.Request,
+        now: int,
+        worker: int,
+        then: Callable[[int], None] | None = None,
     ) -> set[int]:
-        question = client.LookUp("", ref=0, now=program.now)
-        gathering = self._gather(question, [worker], lambda _, now: then(now))
+        question, go_on = client.LookUp("", ref=0, now=after.now), then or self._send_programs
+        gathering = self._gather(question, [worker], lambda _, now: go_on(now))
         self._ask(gathering, [worker], now)
         return gathering.awaited
 
-    def _send_programs(self, runner: int, now: int) -> None:
+    def _send_programs(self, now: int) -> None:
         for ready in self._programs.take_ready():
-            self._to_lane(runner, ready, now)
+            self._to_lane(self._routes.runner, ready, now)
 
-    def refuse_overdue(self, now: int) -> None:
-        self._refuse_overdue(now)
+    def end_overdue(self, now: int) -> None:
+        for gathering in [each for each in self._gatherings.values() if each.overdue_at < NEVER]:
+            if now < gathering.overdue_at:
+                self._wires.wake_by(gathering.overdue_at)
+            elif gathering is self._first_accept:
+                self._answer_ahead(gathering, now)
+            else:
+                del self._gatherings[gathering.question.ref]
+                why = f"this node's worker {min(gathering.awaited)} does not answer"
+                self._connection.send(client.Error("busy", why, gathering.client_ref))
+        self._refuse_programs(now)
         self._wires.flush()
 
-    def _refuse_overdue(self, now: int) -> None:
+    def _answer_ahead(self, accept: _Gathering, now: int) -> None:
+        """The home has answered by now, unless it waits for one of its links."""
+        if self._home in accept.awaited:
+            accept.overdue_at = NEVER
+            self._limit(accept, now + LONGEST_HELD_NS)
+            return
+        accept.overdue_at, accept.conclude = NEVER, self._confirm_accept
+        self._wires.vouch_for(accept.awaited)
+        self._answer(accept, now)
+
+    def _confirm_accept(self, accept: _Gathering, _now: int) -> None:
+        if any(type(answer) is client.Error for answer, _ in accept.lines.values()):
+            self._connection.reject(STALLED)
+
+    def _refuse_programs(self, now: int) -> None:
         """Only the runner can tell a repeat. Its echo shows that it knows the client."""
+        runner = self._routes.runner
         for program in self._programs.take_overdue(now):
-            (runner,) = self._routes.workers_for(program)
-            self._echo(program, partial(self._wires.have_refused, runner, program), now, runner)
-            self._send_programs(runner, now)
+            self._echo(program, now, runner, partial(self._wires.have_refused, runner, program))
+            self._send_programs(now)
         if self._programs:
             self._wires.wake_by(self._programs.overdue_at)
 
@@ -256,7 +297,8 @@ class Switchboard:
                 self._forward(worker, bytes(passing))
                 passing.clear()
                 self._take_answer(worker, *own, line, now)
-            elif self._is_held(worker, line):
+            elif self._first_accept and self._is_held(worker, line):
+                self._limit(self._first_accept, now + LONGEST_HELD_NS)
                 self._held.setdefault(worker, bytearray()).extend(line)
             else:
                 passing += line
@@ -265,7 +307,7 @@ class Switchboard:
             self._connection.reject(STALLED)
 
     def _is_held(self, worker: int, line: bytes) -> bool:
-        if not (self._first_accept and (found := _ABOUT_AN_ORDER.match(line))):
+        if not (found := _ABOUT_AN_ORDER.match(line)):
             return line.startswith(_PING) and worker in self._held
         if found[1] == b"incoming":
             self._held_orders.add(found[2])
@@ -297,22 +339,23 @@ class Switchboard:
 
     def _heard(self, gathering: _Gathering, worker: int, now: int) -> None:
         gathering.awaited.remove(worker)
+        if gathering.conclude == self._confirm_accept:
+            self._wires.vouch_for(gathering.awaited)
         if not gathering.awaited:
             del self._gatherings[gathering.question.ref]
             gathering.conclude(gathering, now)
 
-    def _spread_drain(self, ref: int, gathering: _Gathering, now: int) -> None:
+    def _spread_drain(self, gathering: _Gathering, now: int) -> None:
         """The others follow the home's decision, which may have waited for a `pong`."""
         if any(type(answer) is client.Error for answer, _ in gathering.lines.values()):
-            self._answer(ref, gathering, now)
+            self._answer(gathering, now)
         else:
             others = sorted(gathering.lines.keys() - {self._home})
-            again = self._gather(gathering.question, others, partial(self._answer, ref))
-            self._ask(again, others, now)
+            again = replace(gathering.question, ref=gathering.client_ref)
+            self._ask(self._gather(again, others, self._answer), others, now)
 
-    def _answer(self, ref: int, gathering: _Gathering, now: int) -> None:
-        """`ref` is the client's."""
-        question = gathering.question
+    def _answer(self, gathering: _Gathering, now: int) -> None:
+        question, ref = gathering.question, gathering.client_ref
         given = [gathering.lines[worker] for worker in sorted(gathering.lines)]
         joined = answers.joined(question, [answer for answer, _ in given])
         line = next((line for answer, line in given if answer is joined), None)
@@ -326,6 +369,12 @@ class Switchboard:
             self._first_accept, self._held_orders = None, set()
             for worker, lines in held.items():
                 self._forward(worker, bytes(lines))
+
+
+def _pairs_in(request: client.Request) -> list[str]:
+    if type(request) is client.Operate:
+        return [action.pair for action in request.actions]
+    return request.pairs if type(request) is client.Release else []
 
 
 def _request_in(line: bytes) -> client.Request | None:

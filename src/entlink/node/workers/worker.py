@@ -5,7 +5,8 @@ client's connection, a lane that this worker opened for such a client, a lane th
 opened, and a stream of messages between two workers.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, Protocol
 
 import msgspec
@@ -14,6 +15,7 @@ from entlink.model.config import NodeConfig
 from entlink.model.limits import HOUSEKEEPING_NS
 from entlink.model.names import link_name
 from entlink.model.time import MS, NEVER, SECOND
+from entlink.node.connection import ClientConnection
 from entlink.node.node import Node, Output
 from entlink.node.workers import messages
 from entlink.node.workers.board import SharedIncoming
@@ -22,12 +24,12 @@ from entlink.node.workers.guests import Guests
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import Greeting, Lane, Message
 from entlink.node.workers.names import ClaimingOrdering
-from entlink.node.workers.qubits import SharedHalves, SharedProcessor
+from entlink.node.workers.qubits import SharedHalves, SharedProcessor, Takings
 from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
-from entlink.node.workers.switchboard import Switchboard
+from entlink.node.workers.switchboard import STALLED, Switchboard
 from entlink.storage.ledger import DiskLedger
-from entlink.wire.client_messages import Accept, Error, Hello, RunProgram
+from entlink.wire.client_messages import Accept, Error, Hello, Operate, RunProgram
 
 WORKERS = ".workers"
 """Stands for the other workers, among the names of applications."""
@@ -85,9 +87,10 @@ class Worker(Node):
         self._senders: dict[int, int] = {}  # the worker that sends each stream of messages
         self._outlets: dict[int, int] = {}  # the stream of messages to each worker
         self._reserving: list[SharedIncoming] = []
-        self._releases, self._releases_read = board.releases[worker:], 0
+        takings = [*map(Takings, board.takings)]
+        self._takings = takings[worker]
         self._has_new_input = False
-        self._with_programs: dict[int, None] = {}  # the clients whose programs may be waiting
+        self._waiting: dict[int, None] = {}  # the clients whose requests may fall overdue
         self._overdue_at = NEVER
         self._started_at, self._resumed_at = now, -NEVER
 
@@ -95,13 +98,15 @@ class Worker(Node):
         self._names = names = ClaimingOrdering(
             links, self._clients, self._host, self._marks, worker, tell
         )
-        self._halves = halves = SharedHalves(worker, division.worker_of, links, tell)
+        self._halves = halves = SharedHalves(worker, division.worker_of, links, takings, tell)
         processor = SharedProcessor(worker, division.worker_of(config.name), self._processor, tell)
         self._clients.lags.shared = self._bulletins = Bulletins(share.others, self._homed, tell)
         self._guests = Guests(
             self._requests, self._clients, worker, self._seat, self._bulletins, tell
         )
         self._requests.ordering = names
+        self._requests.handlers[Operate] = partial(self._operate, self._requests.handlers[Operate])
+        self._clients.unread_accepts = board.unread_accepts[worker]
         self._console.drain_wishes.share(board.drains, worker, self._homed)
         self._programs.halves = halves
         self._note_links(config)
@@ -115,7 +120,7 @@ class Worker(Node):
             messages.HalvesFound: halves.found,
             messages.MoveHalves: halves.move_for,
             messages.HalvesMoved: halves.moved,
-            messages.ReleaseHalves: self._release_halves,
+            messages.ReleaseHalves: halves.release_for,
             messages.RefuseProgram: self._refuse_program,
             messages.RunSteps: processor.run_for,
             messages.StepsRun: processor.ran,
@@ -141,8 +146,8 @@ class Worker(Node):
         self._unread[stream] = b""
 
     def client_data(self, connection: int, data: bytes, now: int) -> None:
-        if self._releases[0] > self._releases_read and connection not in self._senders:
-            self._read_releases(now)
+        if connection not in self._senders and self._takings.note_request():
+            self._read_takings(now)
         if lane := self._lanes.get(connection):
             lane[0].switchboard.lane_said(lane[1], data, now)
         elif homed := self._homed.get(connection):
@@ -164,6 +169,11 @@ class Worker(Node):
         super().client_closed(connection, now)
         self._forget(connection)
 
+    def client_hung_up(self, connection: int) -> None:
+        """It gets no more orders, although its last words may take long to read."""
+        if (homed := self._homed.get(connection)) and homed.opening:
+            self._share.board.occupants[homed.opening.arrived.slot] = 0
+
     def application_of(self, connection: int) -> str:
         return WORKERS if connection in self._senders else super().application_of(connection)
 
@@ -181,7 +191,7 @@ class Worker(Node):
         if now >= self._bulletins.wake_at:
             self._bulletins.send(now)
         if now >= self._overdue_at:
-            self._refuse_overdue(now)
+            self._end_overdue(now)
         output.wake_at = min(output.wake_at, self._bulletins.wake_at, self._overdue_at)
         if (self._has_new_input or self._clients.outbox or self._links.stirred) and not output.more:
             output.wake_at = now
@@ -226,19 +236,22 @@ class Worker(Node):
 
     def _tell(self, worker: int, message: Message) -> None:
         self.streams.write(self._outlets[worker], _encode(message) + b"\n")
-        if type(message) is messages.ReleaseHalves:
-            self._share.board.releases[worker] += 1
 
-    def _read_releases(self, now: int) -> None:
+    def _read_takings(self, now: int) -> None:
         """A client may have been told of them, so they go before whatever it now asks."""
-        runner, sent = self._share.division.worker_of(self._clients.config.name), self._releases[0]
+        runner = self._share.division.worker_of(self._clients.config.name)
         for stream in [each for each, sender in self._senders.items() if sender == runner]:
-            while self._releases_read < sent and (data := self.streams.read_now(stream)):
+            while self._takings.are_due() and (data := self.streams.read_now(stream)):
                 self._read_messages(stream, data, now)
 
-    def _release_halves(self, runner: int, request: messages.ReleaseHalves, now: int) -> None:
-        self._releases_read += 1
-        self._halves.release_for(runner, request, now)
+    def _operate(
+        self, handle: Callable[..., None], connection: ClientConnection, request: Operate, now: int
+    ) -> None:
+        """Takings that a full socket has kept back cannot be read yet. The client asks again."""
+        if self._takings.are_due_for(connection.app):
+            connection.reject(STALLED)
+        else:
+            handle(connection, request, now)
 
     def _read_messages(self, stream: int, data: bytes, now: int) -> None:
         if self._heralded:
@@ -274,10 +287,10 @@ class Worker(Node):
             homed.to_lane(worker, b"", now)
             homed.flush()
 
-    def _refuse_overdue(self, now: int) -> None:
-        numbers, self._with_programs, self._overdue_at = self._with_programs, {}, NEVER
+    def _end_overdue(self, now: int) -> None:
+        numbers, self._waiting, self._overdue_at = self._waiting, {}, NEVER
         for homed in filter(None, map(self._homed.get, numbers)):
-            homed.switchboard.refuse_overdue(now)
+            homed.switchboard.end_overdue(now)
 
     def _refuse_program(self, home: int, refusal: messages.RefuseProgram, now: int) -> None:
         if connection := self._guests.connection_of((home, refusal.number)):
@@ -286,12 +299,13 @@ class Worker(Node):
     def _forget(self, number: int) -> None:
         self._unread.pop(number, None)
         self._guests.lane_closed(number)
+        self.client_hung_up(number)
         if (homed := self._homed.pop(number, None)) and homed.opening:
             for lane in homed.lanes.values():
                 del self._lanes[lane]
                 self.streams.close(lane)
+            homed.vouch_for(())
             arrived = homed.opening.arrived
-            self._share.board.occupants[arrived.slot] = 0
             self._free_slots.append(arrived.slot)
             self._bulletins.add_leaving(arrived.hello.app, messages.Left(number, [*homed.lanes]))
 
@@ -305,6 +319,7 @@ class _Client:
         self.opening: Lane | None = None
         """The first line of each new lane, once the other workers have been told of the client."""
         self._unsent: dict[int, bytes] = {}
+        self._vouched_for: list[int] = []
         self._home = home
         self._connection = connection = home._clients.connections[number]
         self._sifted: list[bytes] | None = None
@@ -336,6 +351,14 @@ class _Client:
         self.opening.accepting = accepting = messages.Accepting(self.number, accept, now)
         self._home._bulletins.add_accept(self._connection.app, accepting, workers, then)
 
+    def vouch_for(self, workers: Iterable[int]) -> None:
+        home, _, board = self._home._share
+        former, self._vouched_for = self._vouched_for, [*workers]
+        for worker in self._vouched_for:
+            board.unread_accepts[worker][home] += 1
+        for worker in former:
+            board.unread_accepts[worker][home] -= 1
+
     def to_lane(self, worker: int, data: bytes, now: int) -> None:
         home = self._home
         if lane := self.lanes.get(worker):
@@ -350,7 +373,7 @@ class _Client:
             self._unsent[lane] = _encode(self.opening) + b"\n" + data
 
     def wake_by(self, at: int) -> None:
-        self._home._with_programs[self.number] = None
+        self._home._waiting[self.number] = None
         self._home._overdue_at = min(self._home._overdue_at, at)
 
     def have_refused(self, runner: int, program: RunProgram, now: int) -> None:

@@ -10,8 +10,9 @@ import socket
 import ssl
 from collections import defaultdict
 from contextlib import suppress
-from select import EPOLLIN
+from select import EPOLLET, EPOLLIN
 
+from entlink.model.time import MS
 from entlink.node.workers.worker import WORKERS, Worker
 from entlink.runtime.io.listener import (
     _HUNG_UP,
@@ -27,6 +28,7 @@ MAX_LANE_BYTES = 1 << 20
 MAX_APPLICATION_BYTES = 16 << 20
 """Once an application's lanes have so much unsent, each one that has any is full."""
 _ACCEPTS_PER_TURN = 64
+_KNOCK_AGAIN_NS = 20 * MS
 _RELAYED_BYTES_PER_TURN = 64 * 1024
 
 
@@ -63,16 +65,15 @@ class WorkerStreams(ClientListener):
         self._full_lanes: dict[_Connection, set[_Connection]] = {}  # by client
         self._finished: set[_Connection] = set()
         """These lanes close once their clients' last words are sent."""
+        self._knocking: dict[_Connection, int] = {}
+        """These lanes are not connected yet, as the doors of those workers are full."""
+        self._knock_at = 0
         loop.watch(door.fileno(), self._let_in)
 
     def dial(self, worker: int, client: int | None = None) -> int:
-        stream = None
         try:
             stream = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-            stream.connect(self._door_paths[worker])
-        except OSError:  # There is no descriptor left, or that worker has long stood still.
-            if stream:
-                stream.close()
+        except OSError:  # There is no descriptor left.
             self._gone.append(number := next(self._numbers))
             self.wake_at = 0
             return number
@@ -80,7 +81,31 @@ class WorkerStreams(ClientListener):
         sender = self._senders[self._application_of(client) if client else WORKERS]
         number = self._adopt(stream, None, sender)
         self._dialled[number] = self._connections.get(client or 0)
+        self._knock(self._connections[number], worker)
         return number
+
+    def _knock(self, lane: _Connection, worker: int) -> None:
+        try:
+            lane.stream.connect(self._door_paths[worker])
+            self._knocking.pop(lane, None)
+        except BlockingIOError:
+            self._knocking[lane] = worker
+            self.wake_at = min(self.wake_at, self._knock_at)
+        except OSError:  # That worker has ended.
+            self._drop(lane)
+            return
+        self._rewatch(lane)
+
+    def tidy(self, now: int) -> None:
+        if self._knocking and now >= self._knock_at:
+            self._knock_at, full = now + _KNOCK_AGAIN_NS, set[int | None]()
+            for lane, worker in list(self._knocking.items()):
+                if worker not in full:
+                    self._knock(lane, worker)
+                    full.add(self._knocking.get(lane))
+        super().tidy(now)
+        if self._knocking:
+            self.wake_at = min(self.wake_at, self._knock_at)
 
     def write(self, number: int, data: bytes) -> None:
         if (known := self._connections.get(number)) and known.party is self._doorway:
@@ -94,7 +119,11 @@ class WorkerStreams(ClientListener):
         return data or self._read(connection)
 
     def close(self, number: int) -> None:
-        if number in self._dialled and (lane := self._connections[number]).unsent:
+        lane = self._connections[number] if number in self._dialled else None
+        if lane and lane in self._knocking:  # Or clients that come and go would use up descriptors.
+            lane.closing = True
+            self._drop(lane)
+        elif lane and lane.unsent:
             self._finished.add(lane)
         else:
             super().close(number)
@@ -111,6 +140,8 @@ class WorkerStreams(ClientListener):
 
     def _serve(self, connection: _Connection, events: int) -> None:
         """What another worker has for a client waits for no turn, as its pairs are decaying."""
+        if connection in self._knocking:
+            return
         data, is_free = b"", not (connection.closing or connection in connection.party.queue)
         if events == EPOLLIN and is_free and connection.number in self._dialled:
             with suppress(OSError):
@@ -123,12 +154,22 @@ class WorkerStreams(ClientListener):
             super()._serve(connection, events)
 
     def _note_hang_up(self, client: _Connection) -> None:
-        """It gets orders until it is read to its end, so only its application's limit holds it."""
+        """It keeps its orders until it is read to its end, so its own limit is lifted."""
+        self._worker.client_hung_up(client.number)
         client.has_hung_up = True
         full = self._full_lanes.get(client)
         if full and all(lane.party.unsent_bytes <= MAX_APPLICATION_BYTES for lane in full):
             del self._full_lanes[client]
             self._hold_up(client, False)
+
+    def _try_send(self, connection: _Connection, data: bytes | bytearray) -> int:
+        return 0 if connection in self._knocking else super()._try_send(connection, data)
+
+    def _rewatch(self, connection: _Connection) -> None:
+        if connection in self._knocking:  # The kernel calls an unconnected socket hung up.
+            self._loop.change(connection.stream.fileno(), EPOLLET)
+        else:
+            super()._rewatch(connection)
 
     def _limit_unsent(self, connection: _Connection) -> None:
         if connection.number not in self._dialled:
@@ -171,4 +212,5 @@ class WorkerStreams(ClientListener):
             self._note_empty(connection)
             self._dialled.pop(connection.number, None)
             self._finished.discard(connection)
+            self._knocking.pop(connection, None)
         super()._drop(connection)
