@@ -9,7 +9,7 @@ the drain outlived a command that was killed, cut off or overlapped, and it ende
 |---|---|---|
 | Plain | An operator | When it is undone, as before. |
 | `until="closed"` | `move`, `restart`, `stop` and `restore` | With that command's connection. |
-| `until="moved"` | `move` just before it writes, and a warden that sends a node back | With the incarnation, when the move has surely failed, or by `drain --undo`. |
+| `until="moved"` | `move` just before it writes | With the incarnation, when the move has surely failed, or by `drain --undo`. A warden that sends a node back asks for it as `until="restarted"`, which also ends with the process. |
 
 **Options that were weighed, and not built.** A term that the command renews needs a thread in each command, and lapses under a starved one.
 Writing the drain into etcd does nothing for a network without it.
@@ -18,8 +18,7 @@ Writing the drain into etcd does nothing for a network without it.
 
 - A command that dies between the last drain and its write leaves the node drained. The node cannot tell that from a write that etcd has yet to make.
 - A suspended command keeps its connection, and so its drain. `drain --undo` fails and says so.
-- The note for a restart is not synced, since a node must be able to leave a disk that hangs or is full. A power cut within seconds loses it.
-- With take-over there is no note, because a restarted warden would not know to end its drain. A node that restarts while etcd still sits on the write serves until the write is made.
+- The note for a restart was at first not synced, and left out with take-over. That was [a bug](bugs/restart-undoes-the-drain-of-a-move.md).
 - A node of 0.4.0 refuses `until`, so commands still use its one drain. It does not report its pause either, and `move` once waited for that for ever.
 
 **A wrong guess.** With the pause put last, `move --timeout 0 --force` never succeeded. The pause's half second had also been the time in which neighbours answered. A move now waits at least that long.

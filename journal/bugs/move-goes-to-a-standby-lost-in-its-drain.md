@@ -8,6 +8,7 @@ killed as that wait began. The command exited 0, and the link went down. No take
 
 **Cause.** `move` checks the destination only before the drains. After them it checks etcd and the nodes again, but not the hosts.
 
-**Still open.** No fix has been tried. It could ask `unfit_destinations` again there.
+**Fix.** It checks the destinations again there. A host that dies within its lease of the write still looks well, like one that dies
+just after it. The command then fails, as [no copy is made](move-ends-before-the-copy.md).
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_destinations.py.

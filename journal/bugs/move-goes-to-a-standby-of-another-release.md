@@ -7,6 +7,7 @@ exited 0, and the link stopped until `entlink upgrade`, as its ends spoke differ
 
 **Cause.** `rules.unfitness` refuses a standby that is behind the other hosts, but none that is ahead.
 
-**Still open.** No fix has been tried. A move could refuse a host whose release differs from that of a neighbour's host.
+**Fix.** An upgraded standby is unfit for a part whose neighbours all run on hosts of the earlier release. One such neighbour among
+upgraded ones does not count, or a host that has missed an upgrade would block take-overs.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_destinations.py.

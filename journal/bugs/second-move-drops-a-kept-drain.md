@@ -8,7 +8,7 @@ and it fulfilled orders. `move --force` does the same, and so does 0.4.0. The dr
 **Cause.** `rules.after_take_over` takes the holds from the lost host's last report, even if that is older than the node's arrival.
 `publishing._carry_holds` reads them in the same way.
 
-**Still open.** No fix has been tried. Both could keep the arrival's holds until the host has reported a version in which it has the
-node.
+**Fix.** A host's report names its nodes' incarnations. `Notices.holds_of` gives both callers the holds that the node came with, until
+its host has reported on this incarnation. Comparing versions would not do, as any later edit would bring an undone drain back.
 
-**Test.** An expected failure in tests/takeover/test_open_standbys.py.
+**Test.** tests/takeover/test_destinations.py.

@@ -122,7 +122,7 @@ def test_a_move_returns_if_its_node_reports_no_pause(make_hosts, monkeypatch, is
         reports.append(report)
         assert len(reports) < 500, "the move asks for ever"
         links = [replace(link, is_paused=False) for link in report.links]
-        return replace(report, links=links, is_moving=None if is_of_last_release else False)
+        return replace(report, links=links, wire_version=4 if is_of_last_release else 5)
 
     first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
     inspect, reports = Client.inspect, []

@@ -51,7 +51,7 @@ def test_versions_get_their_new_fields_only_after_the_upgrade(first):
     data = board_of(first).latest().data
     assert b"carol" in data and len(read_keys(first)) == 1
     assert not any(field in data for field in (b"generation", b"secret_marks", b"retired_keys"))
-    start_hosts(first, reads_marks=True)
+    start_hosts(first, wire_version=5)
     publishing.name_secrets(first)
     assert board_of(first).latest().network.secret_marks.keys() == load_network(first).parts.keys()
 
@@ -60,7 +60,7 @@ def test_a_rotation_that_began_before_the_upgrade_replaces_the_hosts_key(first):
     rotate(first, Phase.PREPARE)
     rotate(first, Phase.SWITCH)
     (old,) = read_keys(first)
-    start_hosts(first, reads_marks=True)
+    start_hosts(first, wire_version=5)
     with pytest.raises(NetworkError, match="Run switch again"):
         rotate(first, Phase.RETIRE)
     rotate(first, Phase.SWITCH)
@@ -78,7 +78,7 @@ def test_a_namesake_that_is_added_before_the_upgrade_is_a_new_application(first)
     assert former.first == 0, "the orders that 0.4.0 takes for her have no generation"
     changes.remove_application(first, "carol")
     changes.add_application(first, "carol")
-    start_hosts(first, reads_marks=True)
+    start_hosts(first, wire_version=5)
     publishing.name_secrets(first)
     assert span().first > former.generation
 
@@ -108,7 +108,7 @@ def test_a_host_ends_a_removed_applications_orders_before_its_namesakes_export(
 def left_out(first, monkeypatch):
     """B was paused during the upgrade, and has woken."""
     board = board_of(first)
-    board.take_lease(A, HostReport(board.latest().revision, reads_marks=True))
+    board.take_lease(A, HostReport(board.latest().revision, wire_version=5))
     notices = board.notices()
     notices.leased.discard(B)
     with monkeypatch.context() as patch:

@@ -1,11 +1,17 @@
 """etcd is full, emptied, away or newly led, and a host's own files differ from etcd's."""
 
 import json
+import os
 import shutil
+import signal
 from datetime import UTC, datetime
 from unittest.mock import Mock
 
+import pytest
+
+from entlink import Client, Credential, Denied
 from entlink.cli import reload
+from entlink.runtime import linux
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.etcd import Etcd, Put
@@ -184,3 +190,43 @@ def test_a_node_that_came_while_its_host_was_off_keeps_a_stop_made_since(site, t
     site.start(C)
     site.await_reports(lambda report: report.revision.number == site.latest.revision.number)
     assert site.layout(C).hold("c", "stopped").exists()
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_command_waits_for_a_silent_member_at_most_once(site, monkeypatch, is_first):
+    class SilentMember:
+        def __getattr__(self, request):
+            waits.append(request)
+            raise TimeoutError
+
+    def with_silent_member(etcd, *args):
+        initialise(etcd, *args)
+        etcd._members.insert(0 if is_first else 1, (f"{site.etcd.url}/silent", SilentMember()))
+
+    initialise, waits = Etcd.__init__, []
+    monkeypatch.setattr(Etcd, "__init__", with_silent_member)
+    assert command(site.first, "app", "remove", "alice") == 0
+    assert len(waits) <= 1
+
+
+def warden_of(supervisor):
+    _, *children = linux.family_of(supervisor._launcher.pid)
+    (warden,) = set(children).difference(*map(linux.family_of, supervisor.pids().values()))
+    return warden
+
+
+def test_a_removal_fails_while_a_running_host_has_not_heard_of_it(site, monkeypatch, capsys):
+    def is_denied():
+        try:
+            with Client(credential, timeout_s=PATIENCE_S):
+                return False
+        except Denied:
+            return True
+
+    credential = Credential.load(site.first.credential("a", "alice"))
+    monkeypatch.setattr(reload, "TIMEOUT_S", 1)
+    os.kill(warden := warden_of(site.running[A]), signal.SIGSTOP)  # Only it talks to etcd.
+    said = site.said(capsys, "app", "remove", "alice", status=2)
+    assert A in said.partition("serve as before")[2]
+    os.kill(warden, signal.SIGCONT)
+    eventually(is_denied)

@@ -39,7 +39,7 @@ def run(args: argparse.Namespace) -> int:
         return _undo(args)
     if args.keep:
         network = load_network(layout := steering.own_layout(args))
-        upkeep.keep_hold(layout, args.node, "drained", upkeep.life_in(layout, network, args.node))
+        upkeep.keep_hold(layout, args.node, "drained", upkeep.life_of(layout, network, args.node))
     with steering.operator(args) as client:
         held = steering.drain(client, args.timeout, "it still refuses new orders, and still has")
     if args.keep:

@@ -65,10 +65,7 @@ def _ask(
         (peer,) = {*ends_of(link)} - {probe.node}
         if (report := await _inspect(probe, peer)) is None or count is None:
             return report
-        behind = await probe.inspect_afresh() if removals > report.links[0].removals else report
-        if not isinstance(behind, Report):
-            return None
-        news = removals if behind.edits else 0  # 0.4.0 reports none, and keeps a drain anyway.
+        news = 0 if report.awaits_upgrade else removals  # It keeps a drain anyway.
         return None if await probe.drain_link(peer, count, news) else await _inspect(probe, peer)
 
     answers = asyncio.run(ask_each(layout, ends_of(link), ask, DEFAULT_TIMEOUT_S))

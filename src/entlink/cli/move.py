@@ -14,13 +14,13 @@ import socket
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from itertools import permutations
 
 from msgspec.structs import replace
 
-from entlink import Client, EntlinkError
-from entlink.cli import numbers, steering
+from entlink import Client, EntlinkError, InvalidRequest
+from entlink.cli import copies, numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
@@ -79,7 +79,9 @@ def run(args: argparse.Namespace) -> int:
     hosts = _destinations(network, _chosen_parts(network, args), args.to)
     changes.check_moves(network, hosts)
     if network.takeover:
-        _prepare_hosts(layout, network, hosts, may_be_down=args.force)
+        _make_standbys(layout, network, hosts)
+        if not args.force:
+            _check_destinations(layout, network, hosts)
     readings = _ask_around(layout, network, hosts)
     running = [node for node in hosts if isinstance(readings.get(node), Report)]
     have_run = incarnations.parts_that_may_have_run(layout, network) | {*running}
@@ -89,21 +91,20 @@ def run(args: argparse.Namespace) -> int:
     silent = sorted(moving & network.nodes.keys() - {*running})
     if not (args.now or args.force):
         _check_are_lost(layout, network, {node: readings[node] for node in silent})
-    with tidying_on_signals(), ExitStack() as stack:
-        clients = {
-            node: stack.enter_context(steering.draining(layout, args, node, is_move=True))
-            for node in ([] if args.now else running)
-        }
+    to_drain = [] if args.now else running
+    with tidying_on_signals(), steering.draining(layout, args, to_drain, is_move=True) as clients:
         if clients:  # The drains can take minutes.
             if network.takeover and (trouble := Board(layout, network).why_unchangeable()):
                 raise CommandError(f"nothing was moved, as {trouble}")
             readings = _ask_around(layout, network, hosts)
             waiting, left = _check(network, moving, readings, is_forced=args.force)
             left += _check_are_drained({n: readings[n] for n in running}, is_forced=args.force)
+            if network.takeover and not args.force:
+                _check_destinations(layout, network, hosts)
         edits = {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
         generations.keep_removals(layout, edits)
         asked = {node: network.incarnation(node).number for node in readings}
-        with _drained_until_moved(layout, network, clients):
+        with _drained_until_moved(layout, network, clients, is_forced=args.force):
             changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
@@ -122,21 +123,25 @@ def run(args: argparse.Namespace) -> int:
             f"`entlink vouch {links}`."
         )
     reload_here(layout)
+    if running and network.takeover and not args.force:
+        copies.await_copies(layout, running, readings, args.timeout)
+    elif running:
+        print(copies.KEEP_DISKS)
     return 0
 
 
 @contextmanager
 def _drained_until_moved(
-    layout: Layout, network: Network, clients: Mapping[str, Client]
+    layout: Layout, network: Network, clients: Mapping[str, Client], *, is_forced: bool
 ) -> Iterator[None]:
     """The drains outlast this command, unless the move has surely failed."""
     held, may_be_in_etcd = [], False
     try:
         for node, client in clients.items():
             _check_are_drained({node: (report := client.inspect())}, is_forced=True)
-            if report.is_moving is False:
-                held.append(node)
-                client.drain(until="moved")
+            if not report.awaits_upgrade:
+                held += [] if report.is_moving else [node]
+                _keep_drained(client, may_be_unsaved=is_forced or network.takeover is not None)
         may_be_in_etcd = network.takeover is not None
         yield
     except BaseException as error:
@@ -155,6 +160,18 @@ def _drained_until_moved(
                 f"repeat the move, or run `entlink drain {node} --undo`."
             )
         raise
+
+
+def _keep_drained(client: Client, *, may_be_unsaved: bool) -> None:
+    """With etcd a node leaves at once, so a failing disk need not hold it up."""
+    try:
+        client.drain(until="moved")
+    except InvalidRequest as error:
+        if not may_be_unsaved:
+            raise CommandError(
+                f"nothing was moved, as {client.credential.node} cannot keep its drain ({error}). "
+                "Add --force, and stop the node straight afterwards"
+            ) from None
 
 
 def _release_successor(client: Client, incarnation: int) -> None:
@@ -250,19 +267,24 @@ def _is_whole(network: Network, node: str, end: LinkReport) -> bool:
     return end.has_whole_history and end.incarnation == network.incarnation(node).number
 
 
-def _prepare_hosts(
-    layout: Layout, network: Network, hosts: Mapping[str, str], *, may_be_down: bool
-) -> None:
-    """With etcd a move takes effect at once, so a part goes only to a standby that is ready."""
+def _to_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> dict[str, str]:
+    """With etcd a move takes effect at once, so these parts go only to a standby that is ready."""
     parts, have_run = network.parts, incarnations.parts_that_may_have_run(layout, network)
-    hosts = {part: host for part, host in hosts.items() if part in have_run and parts[part].standby}
+    return {part: host for part, host in hosts.items() if part in have_run and parts[part].standby}
+
+
+def _make_standbys(layout: Layout, network: Network, hosts: Mapping[str, str]) -> None:
+    parts, hosts = network.parts, _to_standbys(layout, network, hosts)
     if new := {part: host for part, host in hosts.items() if host != parts[part].standby}:
         announce(layout, changes.set_standbys(layout, new))
         raise CommandError(
             f"nothing has moved yet, but {min(new.values())} is now the standby of those parts. "
             "Export, hand out the rewritten credentials, and run this again"
         )
-    if not may_be_down and (unfit := unfit_destinations(layout, network, hosts)):
+
+
+def _check_destinations(layout: Layout, network: Network, hosts: Mapping[str, str]) -> None:
+    if unfit := unfit_destinations(layout, network, _to_standbys(layout, network, hosts)):
         why = ", and ".join(f"{host} {lack}" for host, lack in unfit.items())
         advice = f"First export to {', '.join(unfit)}, see that its disk has room, and start it"
         raise CommandError(f"nothing was moved, as {why}. {advice}")

@@ -5,8 +5,8 @@ import fcntl
 import os
 import signal
 import time
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import closing, contextmanager, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import Literal
 
 from msgspec.structs import replace
@@ -30,9 +30,12 @@ from entlink.wire.client_messages import LinkReport, Report
 
 POLL_S = 0.05
 LEAST_WAIT_S = 2
+NEIGHBOURS_ANSWER_S = 0.5
 HEARD_WITHIN_S = 5
 """A neighbour that a node has not heard this long after its start counts as down."""
 UNHEARD = ("away", "interrupted")
+
+Until = Literal["closed"] | None
 
 
 def add_node_options(parser: argparse.ArgumentParser, metavar: str = "node") -> None:
@@ -125,37 +128,28 @@ def drain(
     *,
     is_move: bool = False,
     is_forced: bool = False,
-    until: Literal["closed"] | None = None,
+    until: Until = None,
 ) -> int:
     """Returns the qubits that running standing orders still hold.
 
     Their sets go on coming, so it waits a period for a moment with none, and no longer.
     """
     give_up_s = time.monotonic() + timeout_s
-    gap_by_s, standing, pauses = None, 0, False
-
-    def ask() -> None:
-        client.drain(pause=pauses, until=until)
-        if pauses and any(link.open_orders for link in client.inspect().links):
-            time.sleep(leaving.PAUSE_TAKES_S)
+    gap_by_s, standing = None, 0
 
     def drained_report() -> Report:
-        while not leaving.is_drained(found := client.inspect(), is_move=pauses):  # after a restart
+        while not leaving.is_drained(found := client.inspect(), is_move=is_move):
             if time.monotonic() > give_up_s + LEAST_WAIT_S:
                 raise CommandError(f"after {timeout_s:g} s {found.node} does not stay drained")
-            ask()
+            _ask_to_drain({client: until}, pause=is_move)  # after a restart
             time.sleep(POLL_S)
         return found
 
-    ask()  # even if it is drained, so that it asks its neighbours anew
+    client.drain(pause=is_move, until=until)  # Even a drained node then asks its neighbours anew.
 
     def obstacles() -> list[str]:
-        nonlocal gap_by_s, standing, pauses
+        nonlocal gap_by_s, standing
         found = drained_report()
-        if is_move and not pauses and not leaving.obstacles(found, is_move=False):
-            pauses = True  # Only now, so that long orders do not stand still behind the rest.
-            ask()
-            found = drained_report()
         in_use = leaving.obstacles(found, is_move=is_move)
         if leaving.obstacles(leaving.without_ended_outcomes(found), is_move=is_move):
             return in_use
@@ -167,7 +161,7 @@ def drain(
             gap_by_s = min(time.monotonic() + period_s, give_up_s)
         return ["standing orders"] if standing and time.monotonic() < (gap_by_s or 0) else []
 
-    wait_for(obstacles, timeout_s + (leaving.PAUSE_TAKES_S if is_move else 2 * POLL_S), complaint)
+    wait_for(obstacles, timeout_s + NEIGHBOURS_ANSWER_S, complaint)
     return standing
 
 
@@ -177,31 +171,53 @@ def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
     if getattr(args, "now", False) or not locks.is_running(layout, args.node):
         yield
         return
-    with draining(layout, args, args.node):
+    with draining(layout, args, [args.node]):
         yield
 
 
 @contextmanager
 def draining(
-    layout: Layout, args: argparse.Namespace, node: str, *, is_move: bool = False
-) -> Iterator[Client]:
-    """Drain a running node on any machine, for as long as this command is connected to it."""
+    layout: Layout, args: argparse.Namespace, nodes: Iterable[str], *, is_move: bool = False
+) -> Iterator[dict[str, Client]]:
+    """Drain running nodes on any machine, for as long as this command is connected to them.
+
+    A move pauses their long orders last and all at once, so that none waits behind other work.
+    """
+    with ExitStack() as stack:
+        ends = dict(stack.enter_context(_for_a_drain(layout, args, node)) for node in nodes)
+        for pause in (False, True) if is_move else (False,):
+            _ask_to_drain(ends, pause=pause)
+            is_forced = pause and args.force
+            for client, until in ends.items():
+                why = f"{client.credential.node} runs on, as it still has"
+                drain(client, args.timeout, why, is_move=pause, is_forced=is_forced, until=until)
+        yield {client.credential.node: client for client in ends}
+
+
+@contextmanager
+def _for_a_drain(
+    layout: Layout, args: argparse.Namespace, node: str
+) -> Iterator[tuple[Client, Until]]:
+    """A client, and until when it should drain. A failure ends that drain at once."""
     is_here = locks.is_running(layout, node)
     with operator(args, node) as client:
         before = client.inspect()
-        until: Literal["closed"] | None = None if before.is_moving is None else "closed"
+        until: Until = None if before.awaits_upgrade else "closed"
         try:
-            complaint, is_forced = f"{node} runs on, as it still has", is_move and args.force
-            drain(
-                client, args.timeout, complaint, is_move=is_move, is_forced=is_forced, until=until
-            )
-            yield client
+            yield client, until
         except BaseException:
             if not is_here or locks.is_running(layout, node):
                 is_wanted = before.draining or exists(layout.hold(node, "drained"))
-                with suppress(EntlinkError):  # A node that has yet to be upgraded has one drain.
+                with suppress(EntlinkError):
                     client.drain(is_wanted and not until, until=until)
             raise
+
+
+def _ask_to_drain(ends: Mapping[Client, Until], *, pause: bool) -> None:
+    for client, until in ends.items():
+        client.drain(pause=pause, until=until)
+    if pause and any(link.open_orders for client in ends for link in client.inspect().links):
+        time.sleep(leaving.PAUSE_TAKES_S)
 
 
 def end(layout: Layout, node: str, timeout_s: float) -> None:

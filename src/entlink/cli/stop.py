@@ -16,7 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = steering.own_layout(args)
-    life = upkeep.life_in(layout, network := load_network(layout), args.node)
+    life = upkeep.life_of(layout, network := load_network(layout), args.node)
     with steering.alone(layout, args), steering.drained(layout, args):
         upkeep.keep_hold(layout, args.node, "stopped", life)
         steering.end(layout, args.node, args.timeout)

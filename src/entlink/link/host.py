@@ -41,8 +41,8 @@ class Host:
     draining: bool = False
     pauses: bool = False
     """Whether its drain holds measured orders back too, as it does before a move."""
-    note_move: Callable[[bool], None] = lambda _: None
-    """Keeps, for the next start, whether the node is drained until it has moved."""
+    note_move: Callable[[bool], str | None] = lambda _: None
+    """Keep for the next start whether the node is drained for a move. Returns why it could not."""
     end_kept_drain: Callable[[], str | None] = lambda: None
     """Have the next start admit orders. Returns why it could not."""
     is_alive: Callable[[str], bool | None] = lambda _: None

@@ -125,7 +125,9 @@ def unfit_destinations(
     """Why these hosts could not run their parts. Each gets a moment to report the latest edit."""
     board, deadline_s = Board(layout, network), time.monotonic() + _REPORT_WITHIN_S
     while True:
-        reports = rules.current_reports(network, notices := board.notices())
+        if (notices := board.notices()).head != network.revision and (latest := board.latest()):
+            network = latest.network
+        reports = rules.current_reports(network, notices)
         found = (
             (host, rules.unfitness(network, notices, reports.get(host), [part]))
             for part, host in hosts.items()

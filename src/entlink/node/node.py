@@ -188,7 +188,7 @@ class Node(metaclass=Slotted):
         self._host.is_alive = is_alive
 
     def use_kept_drains(
-        self, end_kept_drain: Callable[[], str | None], note_move: Callable[[bool], None]
+        self, end_kept_drain: Callable[[], str | None], note_move: Callable[[bool], str | None]
     ) -> None:
         """Only the node's own host can save a drain for the next start, or end that."""
         self._host.end_kept_drain, self._host.note_move = end_kept_drain, note_move

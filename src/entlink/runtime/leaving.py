@@ -17,9 +17,8 @@ PAUSE_TAKES_S = 0.5
 
 def is_drained(report: Report, *, is_move: bool) -> bool:
     """Whether the node takes on nothing more that it could lose."""
-    shows_pause = report.is_moving is not None  # A node of 0.4.0 pauses, but does not say so.
     return report.draining and not (
-        is_move and shows_pause and any(not end.is_paused for end in report.links)
+        is_move and not report.awaits_upgrade and any(not end.is_paused for end in report.links)
     )
 
 

@@ -94,7 +94,7 @@ def drain(
     peer: str | None = None,
     drains: int | None = None,
     removals: int = 0,
-    until: Literal["closed", "moved"] | None = None,
+    until: Literal["closed", "restarted", "moved"] | None = None,
 ) -> Steps[None]:
     """For operators: make the node refuse new orders, or stop refusing them.
 

@@ -13,6 +13,7 @@ from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
+from entlink.wire import header
 from entlink.wire.channel import Pace
 from entlink.wire.client_messages import (
     Drain,
@@ -128,28 +129,29 @@ class Console:
     ) -> Ok | Error:
         wishes = self.drain_wishes
         is_judge = wishes.is_judge_of(connection)
+        answer: Ok | Error = Ok(request.ref)
         if is_judge and request.until == "closed":
             wishes.bind(connection, request)
-        elif is_judge and request.until == "moved":
-            self._set_moving(request.draining, now)
+        elif is_judge and request.until:
+            wishes.set_moving(request.draining, now)
+            if request.until == "moved" and (why := self._host.note_move(request.draining)):
+                why = f"a restart could undo this, as the disk fails: {why}"
+                answer = Error("invalid", why, request.ref)
         elif is_judge and wishes.is_latest(connection, request, arrived):
             if not request.draining and (why := self._host.end_kept_drain()):
                 why = f"the drain is kept across restarts, and {why}"
                 return Error("invalid", why, request.ref)
             wishes.add(connection, request, arrived)
             if wishes.is_moving and not request.draining:
-                self._set_moving(False, now)
+                wishes.set_moving(False, now)
+                self._host.note_move(False)
         elif is_judge and wishes.plain_state != state_of(request):
             return Error("busy", _OVERTAKEN, request.ref)
         self.follow_drain(now)
         for link in self._links:
             link.end.far_holds.ask_again()
             self._links.stirred[link] = None
-        return Ok(request.ref)
-
-    def _set_moving(self, is_moving: bool, now: int) -> None:
-        self._host.note_move(is_moving)
-        self.drain_wishes.set_moving(is_moving, now)
+        return answer
 
     def follow_drain(self, now: int) -> None:
         """Carry out the latest wish, which another worker may have heard."""
@@ -202,6 +204,7 @@ class Console:
             [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
             edits=self._edits() if request.fresh else None,
             is_moving=self.drain_wishes.is_moving,
+            wire_version=header.VERSION,
         )
 
     def _edits(self) -> Edits:

@@ -16,9 +16,10 @@ from msgspec import Struct
 from entlink.runtime.config.etcd import Etcd, Put
 from entlink.runtime.config.hosts_keys import HostsKeys, RetiredSeal
 from entlink.runtime.config.layout import Hold, Layout
-from entlink.runtime.config.network import Network, Revision
+from entlink.runtime.config.network import Arrival, Network, Revision
 from entlink.runtime.config.network_file import encode_network, parse_network
 from entlink.runtime.errors import NetworkError
+from entlink.wire.client_messages.reports import UNSTATED_WIRE_VERSION
 
 T = TypeVar("T")
 
@@ -86,12 +87,13 @@ class HostReport(Struct, omit_defaults=True):
     """The parts, its own or its wards, for which it lacks a secret that its version names."""
     awaits: dict[str, int] = {}
     """Those that lack only what has been added since their export, each with its first version."""
-    reads_marks: bool = False
-    """A host that runs 0.4.0 sees no marks, and can read nothing with a second seal."""
+    wire_version: int = UNSTATED_WIRE_VERSION
     disk_trouble: str = ""
     """Why its disk could take no further part."""
     holds: dict[str, tuple[Hold, ...]] = {}
     """Its nodes that an operator keeps drained or stopped."""
+    incarnations: dict[str, int] = {}
+    """Those of its nodes that have moved, to which the `holds` belong."""
     missing: list[str] = []
     """The hosts that are silent or lack a lease, once its nodes have all been asked about them."""
     silent: list[str] = []
@@ -100,6 +102,11 @@ class HostReport(Struct, omit_defaults=True):
     """By node, the missing hosts' links whose whole history its running process has."""
     trial: Trial | None = None
     trouble: str = ""
+
+    @property
+    def awaits_upgrade(self) -> bool:
+        """A host of 0.4.0 sees no marks, and can read nothing with a second seal."""
+        return self.wire_version == UNSTATED_WIRE_VERSION
 
 
 class Notices(NamedTuple):
@@ -125,8 +132,15 @@ class Notices(NamedTuple):
     def left_behind(self) -> set[str]:
         """The hosts that run on with 0.4.0, while others have been upgraded."""
         running = self.leased & self.reports.keys()
-        old = {host for host in running if not self.reports[host].reads_marks}
+        old = {host for host in running if self.reports[host].awaits_upgrade}
         return old if old != running else set()
+
+    def holds_of(self, network: Network, node: str) -> tuple[Hold, ...]:
+        """A node has those that it came with, until its host reports on this incarnation."""
+        report, number = self.reports.get(network.nodes[node].host), network.incarnations.get(node)
+        if report and (report.awaits_upgrade or report.incarnations.get(node) == number):
+            return report.holds.get(node, ())
+        return network.arrivals.get(node, Arrival()).holds
 
     def has_seen(self, host: str) -> bool:
         return host in self.reports or host in self.shut_out

@@ -4,6 +4,7 @@ Only this module uses the client library, and only once a request is made. No no
 """
 
 import ssl
+import time
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -22,6 +23,9 @@ T = TypeVar("T")
 DEFAULT_PORT = 2379
 _NO_CHECK_TIME = 0x200000
 """OpenSSL's flag. A host's clock may be wrong, so dates do not count under a given authority."""
+
+_failed_at_s: dict[str, float] = {}
+"""By URL, when each member last failed any client of this process."""
 
 
 class EtcdDown(NetworkError):
@@ -89,12 +93,12 @@ class Etcd:
         from etcd3gw.exceptions import Etcd3Exception
 
         troubles = []
-        for url, client in list(self._members):
+        for url, client in sorted(self._members, key=lambda each: _failed_at_s.get(each[0], 0)):
             try:
                 return request(client)
             except (Etcd3Exception, OSError, ValueError, KeyError) as error:
                 troubles.append(f"{url}: {_cause(error)}")
-                self._members.append(self._members.pop(0))
+                _failed_at_s[url] = time.monotonic()
         raise EtcdDown(f"etcd does not answer ({'; '.join(sorted(troubles))})")
 
 

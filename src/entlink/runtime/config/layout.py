@@ -124,10 +124,6 @@ class Layout:
         """While this file exists, the node stays so across restarts."""
         return self.directory / "holds" / f"{node}.{state}"
 
-    def move_hold(self, node: str) -> Path:
-        """It names the incarnation that was drained for a move, and starts drained again."""
-        return self.directory / "holds" / f"{node}.moving"
-
     def holds(self) -> list[Path]:
         return matching(self.directory, "holds/[!.]*")
 
@@ -169,6 +165,13 @@ class Layout:
     def loan(self, node: str, link: str) -> Path:
         """It exists while that link's other end has yet to copy some of the node's archive."""
         return self.run / f"{node}.{link}.loan"
+
+    def move_note(self, node: str, life: bytes) -> Path:
+        """While it exists, the node starts drained for a move. It needs no room on the disk."""
+        return self.run / f"{node}.{life.decode().replace(' ', '-')}.moving"
+
+    def move_notes(self, node: str) -> list[Path]:
+        return matching(self.run, f"{node}.*.moving")
 
     def last_host(self, node: str) -> Path:
         """It names the host that the node had when it last started from this folder."""

@@ -44,14 +44,14 @@ def are_hosts_upgraded(network: Network, board: Board) -> bool:
     """
     notices = board.notices()
     known = notices.reports.keys() & network.hosts.keys()
-    have_left = [notices.reports[host].reads_marks for host in known & notices.leased or known]
+    have_left = [not notices.reports[at].awaits_upgrade for at in known & notices.leased or known]
     return all(have_left) or (any(have_left) and bool(network.secret_marks))
 
 
 def upgraded_nodes(layout: Layout, network: Network) -> set[str]:
     """Those whose hosts have told etcd that they have left 0.4.0."""
     reports = Board(layout, network).notices().reports if network.takeover else {}
-    hosts = {host for host, report in reports.items() if report.reads_marks}
+    hosts = {host for host, report in reports.items() if not report.awaits_upgrade}
     return {name for name, node in network.nodes.items() if node.host in hosts}
 
 
@@ -143,9 +143,9 @@ def _try_to_publish(
 def _carry_holds(network: Network, before: Network, notices: Notices) -> None:
     """A node that is kept drained or stopped stays so on its new host."""
     for name in network.nodes.keys() & before.nodes.keys():
-        report = notices.reports.get(host := before.nodes[name].host)
-        if report and report.holds.get(name) and network.nodes[name].host != host:
-            network.arrivals[name] = Arrival(holds=report.holds[name])
+        has_moved = network.nodes[name].host != before.nodes[name].host
+        if has_moved and (holds := notices.holds_of(before, name)):
+            network.arrivals[name] = Arrival(holds=holds)
 
 
 def rebased(draft: Network, base: Network, latest: Network) -> Network:

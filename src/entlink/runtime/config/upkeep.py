@@ -104,18 +104,15 @@ def _with_removed(network: Network, fresh: Keyring) -> dict[str, tuple[bytes, ..
     return {key: each for key, each in derived.items() if each} | fresh.shared
 
 
-def life_of(network: Network, node: str) -> bytes:
+def life_of(layout: Layout, network: Network, node: str) -> bytes:
     """It changes when the node moves, and when a new node gets its name. A hold has it."""
-    operator = network.nodes[node].applications.get(OPERATOR) if node in network.nodes else None
-    return f"{network.incarnation(node).number} {operator.since if operator else 0}".encode()
-
-
-def life_in(layout: Layout, network: Network, node: str) -> bytes:
-    """The same, also without etcd. A new node's operator then has a new generation."""
     if network.takeover:
-        return life_of(network, node)
-    operator = generations.load_for(layout, node).spans.get(OPERATOR, generations.Span())
-    return f"{network.incarnation(node).number} {operator.generation}".encode()
+        apps = network.nodes[node].applications if node in network.nodes else {}
+        birth = apps[OPERATOR].since if OPERATOR in apps else 0
+    else:
+        spans = generations.load_for(layout, node).spans
+        birth = spans[OPERATOR].generation if OPERATOR in spans else 0
+    return f"{network.incarnation(node).number} {birth}".encode()
 
 
 def keep_hold(layout: Layout, node: str, state: Hold, life: bytes) -> None:
@@ -133,8 +130,7 @@ def tidy_up(layout: Layout, network: Network) -> None:
     with suppress(NetworkError, OSError):
         drop_stale_holds(layout, network)
         for hold in layout.holds() if layout.is_exported else ():
-            life = hold.read_bytes()
-            if life[:1].isdigit() and life != life_in(layout, network, hold.stem):
+            if hold.read_bytes() not in (b"", life_of(layout, network, hold.stem)):
                 files.remove([hold])
 
 

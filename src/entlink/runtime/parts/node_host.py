@@ -10,7 +10,7 @@ from entlink.model.machine import Machine
 from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.node import Node, Output
-from entlink.runtime.config import files
+from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.keyring import hosts_of_links
 from entlink.runtime.config.layout import Layout
@@ -22,10 +22,10 @@ from entlink.runtime.io.loop import Loop
 from entlink.runtime.io.syncer import Syncer
 from entlink.runtime.io.udp import UdpPort
 from entlink.runtime.linux import now_ns
-from entlink.runtime.parts import disk_swap
+from entlink.runtime.parts import disk_swap, move_notes
 from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.parts.name_book import NameBook
-from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings, stay_of
+from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
 from entlink.runtime.parts.slow_disk import SlowDisk
 from entlink.runtime.workers.count import wanted_workers
 from entlink.storage.interface import DiskError
@@ -172,18 +172,14 @@ class NodeHost:
             return f"the node cannot remove {error.filename}: {error.strerror}"
         return None
 
-    def _note_move(self, is_moving: bool) -> None:
-        """A node must be able to leave a disk that is full, or whose syncs hang.
-
-        With take-over, a node does not start with files from before its move.
-        """
-        hold = self._layout.move_hold(self._settings.name)
-        with suppress(OSError):
-            if is_moving and not self._settings.network.takeover:
-                hold.parent.mkdir(exist_ok=True)
-                hold.write_bytes(stay_of(self._settings.network, self._settings.name))
-            else:
-                hold.unlink()
+    def _note_move(self, is_moving: bool) -> str | None:
+        layout, name = self._layout, self._settings.name
+        try:
+            life = upkeep.life_of(layout, self._settings.network, name) if is_moving else None
+            move_notes.keep(layout, name, life)
+        except (OSError, NetworkError) as error:
+            return str(error)
+        return None
 
     def _note_loan(self, link: str, is_open: bool) -> None:
         note = self._layout.loan(self._settings.name, link)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from entlink.model.config import NodeConfig, Start
-from entlink.runtime.config import generations
+from entlink.runtime.config import generations, upkeep
 from entlink.runtime.config.addresses import Endpoint, is_loopback
 from entlink.runtime.config.incarnations import check_is_current
 from entlink.runtime.config.keyring import Keyring, Locate, node_config
@@ -95,12 +95,6 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
     drained = exists(layout.hold(name, "drained"))
-    moving = False
-    with suppress(OSError):
-        moving = layout.move_hold(name).read_bytes() == stay_of(network, name)
+    moving = exists(layout.move_note(name, upkeep.life_of(layout, network, name)))
     at_start = (old.cpus, old.workers, old.baton, old.start) if old else ()
     return NodeSettings(name, network, keyring, numbers, address, tls, drained, moving, *at_start)
-
-
-def stay_of(network: Network, node: str) -> bytes:
-    return f"incarnation {network.incarnation(node).number}".encode()

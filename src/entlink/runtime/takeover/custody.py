@@ -83,6 +83,11 @@ class Custody:
             if node in nodes and nodes[node].host == self._host
         }
 
+    def incarnations(self) -> dict[str, int]:
+        network = self.version.network
+        own = (name for name, node in network.nodes.items() if node.host == self._host)
+        return {node: network.incarnations[node] for node in own if node in network.incarnations}
+
     def _save(self, version: Version) -> None:
         """A host whose disk is full can still start with the version that it has."""
         paths = self._layout.network_file, self._layout.version(version.revision.number)
@@ -99,7 +104,8 @@ class Custody:
         before = (self.version if self.is_confirmed else versions.last_taken_on(layout)).network
         upkeep.drop_stale_holds(layout, network)
         for node in filter(network.nodes.__contains__, network.parts_on(self._host)):
-            if (life := upkeep.life_of(network, node)) != upkeep.life_of(before, node):
+            life = upkeep.life_of(layout, network, node)
+            if life != upkeep.life_of(layout, before, node):
                 holds = network.arrivals.get(node, Arrival()).holds
                 others = (layout.hold(node, hold) for hold in HOLDS if hold not in holds)
                 files.remove(path for path in others if not _was_made_in(life, path))

@@ -84,7 +84,7 @@ class Returns:
         self._call_off(network, self._leaving.keys() - waiting.keys())
         idle = {n: _of_all_links(report) for n, report in waiting.items() if self._is_idle(report)}
         self._inspect(
-            network, waiting.keys() - idle.keys(), lambda client: client.drain(until="moved")
+            network, waiting.keys() - idle.keys(), lambda client: client.drain(until="restarted")
         )
         self._ready = network.revision, rules.returning(network, idle)
 
@@ -121,7 +121,7 @@ class Returns:
 
     def _undo(self, network: Network, node: str) -> bool:
         return bool(
-            self._inspect(network, [node], lambda client: client.drain(False, until="moved"))
+            self._inspect(network, [node], lambda client: client.drain(False, until="restarted"))
         )
 
     def _inspect(

@@ -39,13 +39,22 @@ def unfitness(
     """Why a host could not run these parts, by its current report. No part goes to such a host."""
     if report is None:
         return "is down or lacks this version"
-    if not report.reads_marks and notices.left_behind:
+    if report.awaits_upgrade and notices.left_behind:
         return "has missed an upgrade"
+    if (behind := notices.left_behind) and any(_works_only_with(network, n, behind) for n in parts):
+        return "runs a later release than the neighbours' hosts"
     if lacking := {*report.lacks}.intersection(parts):
         places = network.parts
         if any(_lacks_more(report, notices.reports.get(places[n].host), n) for n in lacking):
             return "lacks the secrets"
     return report.disk_trouble or None
+
+
+def _works_only_with(network: Network, part: str, hosts: set[str]) -> bool:
+    """Whether the other nodes of the part's links are all on these hosts."""
+    own = (ends_of(n) for n, link in network.links.items() if part in (*ends_of(n), link.station))
+    others = {network.nodes[end].host for ends in own for end in ends if end != part}
+    return bool(others) and others <= hosts
 
 
 def _lacks_more(report: HostReport, present: HostReport | None, part: str) -> bool:
@@ -130,10 +139,9 @@ def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set
 def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Network:
     after = _with_hosts_swapped(network, parts)
     for node in filter(network.nodes.__contains__, parts):
-        report = notices.reports.get(lost := network.nodes[node].host)
         after.arrivals[node] = Arrival(
-            taken_from=lost,
-            holds=report.holds.get(node, ()) if report else (),
+            taken_from=network.nodes[node].host,
+            holds=notices.holds_of(network, node),
             revived_before=network.arrivals.get(node, Arrival()).revived,
         )
     return after

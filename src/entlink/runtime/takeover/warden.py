@@ -30,6 +30,7 @@ from entlink.runtime.takeover.room import Room
 from entlink.runtime.takeover.timers import Timers
 from entlink.runtime.takeover.upgrades import Upgrades
 from entlink.runtime.takeover.witnesses import Witnesses
+from entlink.wire import header
 
 POLL_S = 0.25
 HURRIED_POLL_S = 0.05
@@ -207,9 +208,10 @@ class Warden:
             secrets=custody.secrets,
             lacks=custody.lacks,
             awaits=custody.awaits,
-            reads_marks=True,
+            wire_version=header.VERSION,
             disk_trouble=self._room.trouble,
             holds=custody.holds(),
+            incarnations=custody.incarnations(),
             missing=missing if witnesses.have_all_answered else [],
             silent=[host for host in missing if self._probes.has_been_silent(host)],
             whole=rules.testimony(self._network, notices, witnesses.missing, witnesses.whole),

@@ -9,6 +9,8 @@ from entlink.model.orders import Cause, Reason, Terms
 from entlink.model.physics import Measurements
 from entlink.wire.client_messages.events import BaseEvent, LinkState, Status
 
+UNSTATED_WIRE_VERSION = 4
+"""Nodes and hosts of 0.4.0 do not report theirs."""
 WAIT_EDGES_MS = (2, 5, 10, 20, 35, 50, 75, 100, 125, 150, 200, 500, 1000, 5000)
 WAIT_BUCKETS = (*map(str, WAIT_EDGES_MS), "+Inf")
 
@@ -152,8 +154,14 @@ class Report(BaseEvent):
     workers: int = 1
     edits: Edits | None = None
     """Only a `fresh` report has them."""
-    is_moving: bool | None = None
-    """Whether it is drained until it has moved. A node that knows no `until` leaves this out."""
+    is_moving: bool = False
+    """Whether it is drained until it has moved."""
+    wire_version: int = UNSTATED_WIRE_VERSION
+
+    @property
+    def awaits_upgrade(self) -> bool:
+        """A node of 0.4.0 has only a plain drain, and reports no pause, copy or edit."""
+        return self.wire_version == UNSTATED_WIRE_VERSION
 
 
 class Usage(BaseEvent):

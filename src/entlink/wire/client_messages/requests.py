@@ -317,8 +317,8 @@ class Drain(_Question, omit_defaults=True):
     """The link's count of drains and reversals, with this one. A late request then does nothing."""
     removals: Annotated[int, Meta(ge=0, le=1 << 30)] = 0
     """With `drains`: the removals of the link that came before, and so do not undo it."""
-    until: Literal["closed", "moved"] | None = None
-    """A drain of its own, which ends with this connection, or once the node has moved."""
+    until: Literal["closed", "restarted", "moved"] | None = None
+    """A drain of its own, which ends with this connection, this process, or the node's move."""
 
 
 Request = (

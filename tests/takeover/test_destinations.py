@@ -1,13 +1,14 @@
-"""Where the rules for standbys still fall short. Each is a known issue."""
+"""What a move or a take-over demands of the host that a node goes to, and what it brings along."""
 
 import copy
+
+import pytest
 
 from entlink.cli import steering
 from entlink.runtime.config.network import Arrival
 from entlink.runtime.takeover import rules
 from tests.support.cluster import CHAIN
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.sites import SPARE
 from tests.takeover.test_rules import notices_without, planned
 
@@ -16,13 +17,14 @@ def after_moving(before, name):
     after = copy.deepcopy(before)
     after.revision, node = before.revision.next(), after.nodes[name]
     node.host, node.standby = node.standby, node.host
+    after.incarnations[name] = 1
     return after
 
 
-@fails_if("in_the_drain", "the standby is checked only before the drain")
+@pytest.mark.parametrize("in_the_drain", [False, True])
 def test_no_node_moves_to_a_standby_that_etcd_shows_lost(site, monkeypatch, in_the_drain):
     def lose_standby():
-        site.kill(SPARE)
+        site.kill(*site.running.keys() & {SPARE})
         site.lapse(SPARE)
 
     def eventful_drain(*args, **options):
@@ -37,23 +39,25 @@ def test_no_node_moves_to_a_standby_that_etcd_shows_lost(site, monkeypatch, in_t
     assert command(site.first, "move", "c") == 2
 
 
-@fails_if("is_unreported", "the holds come from a report that is older than the node's arrival")
+@pytest.mark.parametrize("is_unreported", [False, True])
 def test_a_node_stays_drained_if_the_host_that_it_has_moved_to_is_lost(is_unreported):
     moved = after_moving(before := planned(CHAIN), "c")
     moved.arrivals["c"] = Arrival(holds=("drained",))
     notices = notices_without(moved, lost := moved.nodes["c"].host)
+    notices.reports[lost].wire_version = 5
     if is_unreported:
         notices.reports[lost].revision = before.revision
     else:
+        notices.reports[lost].incarnations = {"c": 1}
+        assert not notices.holds_of(moved, "c"), "the drain was undone there"
         notices.reports[lost].holds = {"c": ("drained",)}
     assert rules.after_take_over(moved, notices, ["c"]).arrivals["c"].holds == ("drained",)
 
 
-@fails_if("is_ahead", "only a standby that is behind the other hosts is refused")
+@pytest.mark.parametrize("is_ahead", [False, True])
 def test_a_standby_is_fit_only_with_the_release_of_the_nodes_neighbours(is_ahead):
     notices = notices_without(network := planned(CHAIN))
     standby = notices.reports[network.nodes["c"].standby]
     for report in notices.reports.values():
-        report.reads_marks = report is standby or not is_ahead
-        report.release = "0.5.0" if report.reads_marks else "0.4.0"
+        report.wire_version = 5 if report is standby or not is_ahead else 4
     assert bool(rules.unfitness(network, notices, standby, ["c"])) == is_ahead

@@ -1,0 +1,116 @@
+"""`entlink move` keeps its nodes drained until they have gone, and sees their history copied."""
+
+import errno
+import threading
+
+import pytest
+
+from entlink.cli import copies, steering
+from entlink.runtime.config import files
+from entlink.runtime.config.board import Board
+from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts import locks, move_notes
+from tests.runtime.test_moves import NEW, OLD, OTHER, client, make_hosts
+from tests.support.cluster import FAST, eventually
+from tests.support.commands import await_link, command
+from tests.support.sites import SPARE, A, B, C
+from tests.takeover.test_lost_hosts import finished_order, state_of
+
+__all__ = ["make_hosts"]
+
+
+@pytest.mark.parametrize("disk", ["sound", "failing", "hanging"])
+def test_the_note_of_a_move_is_empty_and_counts_only_once_it_is_synced(tmp_path, monkeypatch, disk):
+    def flush(folders):
+        if disk == "failing":
+            raise OSError(errno.EIO, "it fails")
+        if disk == "hanging":
+            is_over.wait()
+        synced.extend(path.read_bytes() for folder in folders for path in folder.iterdir())
+
+    layout, synced, is_over = Layout(tmp_path), [], threading.Event()
+    layout.run.mkdir()
+    monkeypatch.setattr(files, "flush", flush)
+    monkeypatch.setattr(move_notes, "SYNC_WITHIN_S", 0 if disk == "hanging" else None)
+    if disk == "sound":
+        move_notes.keep(layout, "a", b"0 0")
+        assert synced == [b""]
+    else:
+        with pytest.raises(OSError, match="it fails" if disk == "failing" else "a sync takes"):
+            move_notes.keep(layout, "a", b"0 0")
+    is_over.set()
+
+
+def test_a_node_that_cannot_keep_its_drain_moves_only_by_force(make_hosts, capsys):
+    hosts = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD)
+    hosts.layout(OLD).move_note("b", b"9 9").mkdir()  # It cannot be removed as a file.
+    assert command(hosts.first, "move", "b", "--to", NEW) == 2
+    assert "b cannot keep its drain" in capsys.readouterr().err
+    assert load_network(hosts.first).nodes["b"].host == OLD
+    with client(hosts.layout(OLD), "b", "operator") as operator:
+        eventually(lambda: not operator.inspect().draining)
+        assert command(hosts.first, "move", "b", "--to", NEW, "--force") == 0
+        assert operator.inspect().is_moving
+
+
+@pytest.mark.parametrize("restarts", [None, "node", "host"])
+def test_a_node_stays_drained_while_etcd_holds_its_move_up(site, monkeypatch, restarts):
+    def time_out(*_):
+        raise EtcdDown("etcd does not answer")
+
+    monkeypatch.setattr(Board, "append", time_out)
+    assert command(site.first, "move", "c") == 2
+    if restarts == "host":
+        site.kill(C)
+        site.start(C)
+    elif restarts:
+        site.running[C].kill("c")
+        site.running[C].start("c")
+    assert eventually(lambda: site.report("c")).draining
+
+
+@pytest.mark.parametrize("together", [False, True])
+def test_no_nodes_orders_stand_still_while_another_node_drains(site, monkeypatch, together):
+    def watched_drain(operator, *args, **options):
+        if operator.credential.node == "c" and not options["is_move"]:
+            was_paused.append(eventually(lambda: site.report("a")).links[0].is_paused)
+        return drain(operator, *args, **options)
+
+    drain, was_paused = steering.drain, []
+    monkeypatch.setattr(steering, "drain", watched_drain)
+    if not together:
+        assert command(site.first, "move", "a") == 0
+        eventually(lambda: (report := site.report("a")) and not report.draining)
+        eventually(lambda: not locks.is_running(site.layout(A), "a"))
+        await_link(site.first, "a", "b")
+    assert command(site.first, "move", *("ac" if together else "c")) == 0
+    assert was_paused == [False]
+
+
+@pytest.mark.parametrize("is_copied", [True, False])
+def test_a_move_succeeds_only_once_the_node_has_its_links_orders(
+    site, monkeypatch, capsys, is_copied
+):
+    await_link(site.first, "b", "c")
+    if not is_copied:
+        (disk := site.layout(SPARE).node_disk("c")).parent.mkdir(exist_ok=True)
+        disk.touch()  # The node cannot start.
+        monkeypatch.setattr(copies, "LEAST_PATIENCE_S", 1)
+    words = ("move", "c") if is_copied else ("move", "c", "--now", "--timeout", 0)
+    said = site.said(capsys, *words, status=0 if is_copied else 2)
+    assert ("the move is made, but c has not copied b:c" in said) != is_copied
+    assert site.report("b").links[1].copied_by == (1 if is_copied else None)
+
+
+def test_a_removed_links_orders_come_back_with_either_of_its_former_disks(make_site):
+    site = make_site({("a", "b"): FAST, ("a", "c"): FAST, ("b", "c"): FAST})
+    await_link(site.first, "a", "b")
+    earlier = finished_order(site, "a", "b")
+    assert command(site.first, "link", "remove", "a:b") == 0
+    site.lose(A, B)
+    site.start(A)
+    eventually(lambda: command(site.first, "move", "a") == 0)
+    for node in "ab":
+        eventually(lambda node=node: state_of(site, node, earlier) == "fulfilled")
