@@ -408,7 +408,11 @@ def _plan(
         # Such pairs are too old to test, so a memory that is full of them would hide a noisy link.
         keeps_warm &= worth != EASY and source.rate_beside(0) * cutoff_ns <= link.qubits
     recipe = Recipe(life_ns, margin_ns, grace_ns, batch, patience_ns, fresh_ns, keeps_warm)
-    if terms.fresh:  # The set begins once the devices have heard that the station has emptied them.
+    # Halves that are too old to be bound keep their qubits for the margin, and can fill the memory.
+    refill_ns = _slow_filling_ns(source, at_once) + 4 / source.rate_beside(0) + delays.peer_ns
+    left_ns = terms.deadline_ns - arming_ns - closing_ns
+    is_blocked = refill_ns < min(margin_ns, left_ns) and left_ns < 2 * margin_ns + refill_ns
+    if terms.fresh or is_blocked:  # It begins once the station has had the devices emptied.
         recipe, opening_ns = replace(recipe, empties=True), arming_ns + delays.herald.usual_ns
     miss = hand_over.mean_excess(margin_ns) * near_end * life_ns / usable_ns
     # That counts sets near their end. If a life is few hand-overs long, a usual set is at risk too.
