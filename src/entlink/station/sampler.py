@@ -106,6 +106,14 @@ class Sampler:
         """The earlier run's tests are known to be no older than this."""
         self.meter.trusted_at = max(self.meter.trusted_at, min(tested_at, now))
 
+    def note_return(self, end: int, now: int) -> None:
+        """An end has a new session. Its absence says nothing of slow messages or held qubits."""
+        is_lost = self._pairs is not None and end not in self._bits
+        if is_lost or (self._is_unanswered and self._slack_ns > self._look_ns):
+            self._sample, self.due_at = None, self._after(0, now)
+            self._slack_ns, self._is_unanswered = 0, False
+            self._activity, self._free_rate = 1.0, math.inf
+
     def note_storing(self, now: int) -> None:
         """Pairs are stored again, so a link that vouches for nothing can be tested at once."""
         is_waiting = self._sample is None and self._pairs is None and self.due_at < NEVER

@@ -230,6 +230,7 @@ class Station:
         for stamp in list(self._open):
             self._finish(stamp, now)
         self._health, self.serve_at = None, now
+        self._sampler.note_return(end, now)
         if end == LEAD:  # Both its nodes may have come back with old disks.
             self.channels[LEAD].send(self._stored.totals(self._run, are_stored=True))
             self.channels[LEAD].send(self._measured.totals(self._run))
