@@ -38,6 +38,35 @@ class _LagSamples:
         """Quick pings must not hide a slow reader, so they wait half as long as it has been so."""
         return min((now - self.slow_since) // 2, _LONGEST_DISTRUST_NS)
 
+    def guess(self, round_trip_ns: int, now: int) -> None:
+        """Before the first hand-over, each ping replaces all that earlier ones showed.
+
+        Pairs go one way, and their time limit loses the other to doubt about the clock.
+        """
+        self.taking = Samples(round_trip_ns)
+        self.taking.add(round_trip_ns, now)
+        self._assume_overstay(round_trip_ns, 3 * round_trip_ns)
+
+    def correct(self, round_trip_ns: int, is_first: bool, now: int) -> None:
+        """Once hand-overs have been timed, a ping has only to show that a slow spell is over."""
+        taking_ns, overstay = int(round_trip_ns * ONE_WAY), self.overstay.delay
+        if is_quicker := 3 * taking_ns < self.taking.delay.slow_ns:
+            # It starts afresh, but one more slow hand-over will be the second.
+            self.taking = Samples(max(self.last_ns, taking_ns))
+        elif is_first and taking_ns > 3 * self.taking.delay.slow_ns:
+            self.taking = Samples(taking_ns)  # Its earlier clients were nearer.
+        # No ping shows how long it keeps qubits. The next release will, or it wears off.
+        if is_quicker and overstay.slow_ns > 3 * round_trip_ns:
+            self.overstay = Samples(overstay.usual_ns, overstay.slow_ns, overstay.slow_ns)
+            self.overstay.delay = overstay
+        elif taking_ns < overstay.slow_ns or self.overstay.at < 0:
+            self._assume_overstay(round_trip_ns, max(overstay.slow_ns // 2, 3 * round_trip_ns))
+        self.taking.add(taking_ns, now)
+
+    def _assume_overstay(self, usual_ns: int, slow_ns: int) -> None:
+        self.overstay = Samples(slow_ns)
+        self.overstay.delay = Delay(coarse(usual_ns), coarse(slow_ns))
+
 
 @dataclass(slots=True)
 class _Pinging:
@@ -170,26 +199,10 @@ class Lags:
         """A ping of one of the application's connections has taken so long."""
         if round_trip_ns > _QUICK_NS or app in self._apps:
             state = self._apps.setdefault(app, _LagSamples())
-            # Pairs go one way, and their time limit loses the other to doubt about the clock.
-            # Once hand-overs have been timed, a ping has only to show that a slow spell is over.
-            taking_ns = int(round_trip_ns * (ONE_WAY if state.last_ns else 1))
-            overstay = state.overstay.delay
-            if is_quicker := 3 * taking_ns < state.taking.delay.slow_ns or state.taking.at < 0:
-                # It starts afresh, but one more slow hand-over will be the second.
-                state.taking = Samples(max(state.last_ns, taking_ns))
-            elif is_first and taking_ns > 3 * state.taking.delay.slow_ns:
-                state.taking = Samples(taking_ns)  # Its earlier clients were nearer.
-            # No ping shows how long it keeps qubits. The next release will, or it wears off.
-            if is_quicker and overstay.slow_ns > 3 * round_trip_ns:
-                state.overstay = Samples(overstay.usual_ns, overstay.slow_ns, overstay.slow_ns)
-                state.overstay.delay = overstay
-            elif taking_ns < overstay.slow_ns or state.overstay.at < 0:
-                slow_ns = max(overstay.slow_ns // 2, 3 * round_trip_ns)
-                state.overstay = Samples(slow_ns)
-                state.overstay.delay = Delay(coarse(round_trip_ns), coarse(slow_ns))
-            if not state.last_ns:  # Pings must not outnumber the first hand-overs.
-                state.taking = Samples(taking_ns)
-            state.taking.add(taking_ns, now)
+            if state.last_ns:
+                state.correct(round_trip_ns, is_first, now)
+            else:
+                state.guess(round_trip_ns, now)
             before = self.by_app.get(app)
             self._publish(app, state)
             if self.by_app[app] != before:
