@@ -248,6 +248,11 @@ static PyObject *usual_rtt_ns(Channel *self, void *Py_UNUSED(closure)) {
     return PyLong_FromLongLong(session_usual_rtt_ns(&self->session));
 }
 
+static PyObject *may_be_slow(Channel *self, void *Py_UNUSED(closure)) {
+    const Session *s = &self->session;
+    return PyBool_FromLong(s->slow_since != NEVER && 2 * session_usual_rtt_ns(s) < SPELL_NS);
+}
+
 static PyObject *round_trips(Channel *self, void *Py_UNUSED(closure)) {
     const Session *s = &self->session;
     Py_ssize_t count = s->samples < ROUND_TRIPS ? (Py_ssize_t)s->samples : ROUND_TRIPS;
@@ -346,6 +351,7 @@ static PyMemberDef members[] = {
 static PyGetSetDef properties[] = {
     PROPERTY("patience_ns", patience_ns),
     PROPERTY("usual_rtt_ns", usual_rtt_ns),
+    PROPERTY("may_be_slow", may_be_slow),
     PROPERTY("round_trips", round_trips),
     PROPERTY("backlog", backlog),
     {0},

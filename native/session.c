@@ -10,6 +10,8 @@
 /* Drift spoils a round-trip sample that the peer held for longer. */
 #define MAX_SAMPLE_HOLD_NS (100 * MS)
 #define MAX_JITTER_NS (3 * MS)
+/* Two clocks drift apart by less than a hold divided by this. */
+#define HOLDS_A_DRIFT 2048
 
 /* A frame has these, of 8 bytes each, then a byte that asks for a prompt answer. */
 enum { STAMP, ECHO_STAMP, ECHO_RECEIPT, NEWEST, SEEN, ACKED, OFFSET, FIELDS };
@@ -41,7 +43,7 @@ void session_end(Session *s) {
     buffer_free(&s->inbound.early);
     *s = (Session){.seen = 1};
     s->prompt_since = s->retry_at = NEVER;
-    s->wake_at = s->silent_since = NEVER;
+    s->wake_at = s->silent_since = s->slow_since = NEVER;
 }
 
 void session_begin(Session *s, Settings settings, Stamps greeting, Ns now) {
@@ -54,7 +56,8 @@ void session_begin(Session *s, Settings settings, Stamps greeting, Ns now) {
     sample_clock(s, greeting, now);
 }
 
-/* The median of the last few, without those of a slow spell that has ended. */
+/* The median of the last few, without those of a slow spell that has ended. It would lag
+ * behind a spell that has just begun, so that counts by itself. */
 Ns session_usual_rtt_ns(const Session *s) {
     Ns sorted[ROUND_TRIPS];
     int count = 0;
@@ -65,7 +68,21 @@ Ns session_usual_rtt_ns(const Session *s) {
         for (; at && sorted[at - 1] > sample; at--) sorted[at] = sorted[at - 1];
         sorted[at] = sample;
     }
-    return count ? most(sorted[(count - 1) / 2], s->rtt_ns) : s->rtt_ns;
+    return most(count ? sorted[(count - 1) / 2] : 0, most(s->rtt_ns, s->spell_ns));
+}
+
+/* Any datagram shows so slow a trip, however old its echo. One may be a pause of either process,
+ * so a spell needs another that began after the first had ended. */
+static void follow_spell(Session *s, Stamps stamps, Ns now) {
+    Ns trip_ns = minus(round_trip_ns(stamps, now), held_ns(stamps) / HOLDS_A_DRIFT);
+    if (trip_ns <= SPELL_NS) {
+        s->slow_since = NEVER;
+        s->spell_ns = 0;
+    } else if (stamps.echo_stamp >= s->slow_since) {
+        s->spell_ns = least(trip_ns, s->spell_ns ? s->spell_ns + s->spell_ns / 8 : SECOND);
+    } else {
+        s->slow_since = least(s->slow_since, now);
+    }
 }
 
 bool session_send(Session *s, const void *message, uint32_t size, Pace pace) {
@@ -140,6 +157,7 @@ Receipt session_receive(Session *s, uint64_t number, const uint8_t *frame, size_
     s->newest = number;
     s->heard_stamp = stamps.stamp;
     s->heard_at = now;
+    follow_spell(s, stamps, now);
     outbound_acknowledge(&s->outbound, field[ACKED], field[NEWEST], field[SEEN]);
     if (field[NEWEST] > s->answered_number) answered(s, field[NEWEST], stamps, now);
     s->silent_since = answer_owed_at(s, now);

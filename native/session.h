@@ -13,6 +13,7 @@
 /* A channel ends a session that has more than this unacknowledged. */
 #define MAX_BACKLOG_BYTES (32 << 20)
 #define ROUND_TRIPS 7
+#define SPELL_NS (20 * MS)
 /* What comes before the segment in a frame, which is the sealed part of a datagram. */
 #define FRAME_BYTES 57
 
@@ -56,6 +57,7 @@ typedef struct {
     Ns rtt_ns; /* near the quickest of the recent round trips */
     Ns round_trips[ROUND_TRIPS];
     uint64_t samples;
+    Ns slow_since, spell_ns; /* since when trips have been slow, and the last if it is no pause */
 
     Inbound inbound;
     Outbound outbound;

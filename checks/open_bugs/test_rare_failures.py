@@ -20,7 +20,6 @@ pytestmark = [pytest.mark.timeout(0), pytest.mark.xfail(raises=AssertionError, s
 LIVES_AT_ONCE = 6
 """A mix's life takes up to 10 s, and dozens may pass before one fails."""
 SEEDS = {
-    "no order is judged between epochs": (400038458, "turmoil", False),
     "a first order gets a pair with too little time left": (600039414, "hosts", True),
     "withdrawn secrets cut off heralds": (9111077, "removal", False),
     "a restarted link's tests take over a second": (91500692, "turmoil", True),

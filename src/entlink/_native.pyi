@@ -179,6 +179,9 @@ class SealedStream:
     def usual_rtt_ns(self) -> int:
         """What to plan with, where `rtt_ns` is nearer the quickest."""
     @property
+    def may_be_slow(self) -> bool:
+        """Whether the last trip was far slower than usual. The next shows if that was a pause."""
+    @property
     def round_trips(self) -> bytes:
         """The last few round trips in no particular order, as an `array` of type `q` has them."""
 

@@ -79,10 +79,14 @@ def test_slow_hand_overs_seldom_refuse_or_fail_an_order_of_many_heralds():
 
 
 def test_slower_ones_with_no_pause_break_no_promise():
-    cluster, ends = many_heralds(SLOWER)
-    assert ends.count("fulfilled") >= 14  # The mean is 23, and luck moves it by 2.
-    assert sum(end.startswith("failed") for end in ends) <= 4
-    audited(cluster)
+    counts = []
+    for seed in range(1, 6):
+        cluster, ends = many_heralds(SLOWER, seed=seed)
+        counts.append(ends.count("fulfilled"))
+        assert sum(end.startswith("failed") for end in ends) <= 4
+        audited(cluster)
+    _, second_worst, median, *_ = sorted(counts)  # One life in twenty has a long run of refusals.
+    assert second_worst >= 14 and median >= 21
 
 
 @pytest.mark.xfail(

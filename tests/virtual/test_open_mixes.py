@@ -10,8 +10,6 @@ from tests.virtual.test_workloads import Run, traffic
 
 SEEDS = {
     50953: "a standing order misses periods the first time that another application reads late",
-    261996: "a slow reader's own tight orders fail more often than stated",
-    9100125: "a slow reader's own tight orders fail more often than stated, beside long holds",
 }
 
 
@@ -28,7 +26,7 @@ def test_a_mix_with_unruly_applications_keeps_its_promises(seed):
         assert violations_of(seed, unruly=True, life=life) == []
 
 
-@pytest.mark.parametrize("seed", [261427, 261924])
+@pytest.mark.parametrize("seed", [261427, 261924, 261996, 9100125])
 def test_a_mix_that_once_failed_keeps_its_promises(seed):
     assert violations_of(seed, unruly=True) == []
 

@@ -65,9 +65,6 @@ def test_a_stored_order_s_chance_counts_every_trip_before_it_is_armed(
     assert likelihood(orders) > 0.01 and fulfilled(orders) >= 10
 
 
-@pytest.mark.xfail(
-    reason="an idle link seldom times its messages", raises=AssertionError, strict=True
-)
 def test_the_first_orders_on_a_link_that_turned_slow_while_idle_are_told_the_truth():
     cluster, orders = Cluster([FAST]), []
     cluster.run(1)

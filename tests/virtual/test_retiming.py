@@ -1,11 +1,15 @@
-"""A lead that refuses an order for its delays measures them again."""
+"""A lead measures its delays again when they may have changed."""
 
+import pytest
+
+from benchmarks.policy.lines import play
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.node.lags import Lags
-from tests.support.virtual import link
+from tests.support.virtual import link, run_to_end
+from tests.virtual.test_true_chances import fulfilled
 
 
 def test_it_does_so_only_after_the_refusal_has_been_read(monkeypatch):
@@ -19,3 +23,38 @@ def test_it_does_so_only_after_the_refusal_has_been_read(monkeypatch):
     assert order.declined.cause == "delay" and not pinged_at
     cluster.run(0.01)
     assert len(pinged_at) == 2
+
+
+@pytest.mark.parametrize("target", ["a:b", "b>a"])
+def test_a_slow_request_on_an_idle_link_is_warning_enough(target):
+    for seed in range(8):
+        cluster = Cluster([link(qubits=4, success_prob=5e-4, decay_ms=300)], seed=seed)
+        cluster.run(14)
+        cluster.inject("delay", target, for_s=30, value=54)
+        cluster.run(1.5)
+        order = cluster.app("b").order("a", Terms("keep", 1, 0.9, 160, hold_ms=1))
+        run_to_end(cluster, order)
+        assert not order.chance or order.outcome.fulfilled
+
+
+def test_a_request_that_met_a_pause_is_not_taken_for_a_slow_spell():
+    cluster = Cluster([link(decay_ms=200)])
+    cluster.run(14)
+    cluster.inject("pause", "a", for_s=0.05)
+    order = cluster.app("b").order("a", Terms("keep", 1, 0.9, 160, hold_ms=1))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+def test_a_quick_ping_undoes_a_slow_one_from_before_the_first_hand_over():
+    cluster = Cluster([link()])
+    lags, now = Lags({}, cluster.nodes["a"].node.links.get("a:b").end.host.load), cluster.loop.now
+    lags.believe("in a crowd", 20 * MS, True, now)
+    for app in "in a crowd", "alone":
+        lags.believe(app, MS, False, now + 100 * MS)
+    assert lags.by_app["in a crowd"] == lags.by_app["alone"]
+
+
+@pytest.mark.parametrize(("mix", "app", "least"), [(261996, "app4", 300), (9100125, "app1", 520)])
+def test_stale_halves_keep_no_slow_reader_s_tight_order_waiting(mix, app, least):
+    admitted = [order for order in play(mix, unruly=True)[2][app] if order.chance]
+    assert len(admitted) >= least and fulfilled(admitted) > 0.98 * len(admitted)

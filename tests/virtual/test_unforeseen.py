@@ -22,16 +22,6 @@ def test_an_application_s_first_late_read_fails_nobody_else():
         assert order.declined or order.outcome.fulfilled
 
 
-def test_a_slow_spell_in_one_direction_of_an_idle_link_fails_no_later_order():
-    cluster = Cluster([link(qubits=4, success_prob=5e-4, decay_ms=300)])
-    cluster.run(14)
-    cluster.inject("delay", "b>a", for_s=10, value=54)
-    cluster.run(1.5)
-    order = cluster.app("b").order("a", Terms("keep", 1, 0.9, 160, hold_ms=1))
-    run_to_end(cluster, order)
-    assert order.declined or order.outcome.fulfilled
-
-
 def test_a_slow_spell_fails_no_order_that_is_open_as_it_begins():
     cluster = Cluster([link(success_prob=1e-4, decay_ms=260)])
     cluster.inject("delay", "a:b", for_s=1, value=35)

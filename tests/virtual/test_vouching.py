@@ -319,15 +319,15 @@ def test_a_key_order_waits_for_no_warm_memory_after_a_reboot():
     assert run_seed(9300313, "turmoil").failures == []
 
 
-@pytest.mark.xfail(reason="no order is judged between epochs", raises=AssertionError, strict=True)
-def test_a_link_refuses_no_order_just_as_its_tests_clear_it():
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_a_link_refuses_no_order_just_as_its_tests_clear_it(node, peer):
     cluster = metro_link(1)
     cluster.inject("power_cut_station", "a:b", 0.3)
     cluster.inject("kill", "*", 0.3)
     cluster.run(0.5)
     orders = []
     for _ in range(1000):
-        orders.append(cluster.app("a").order("b", Terms("keep", 21, 0.25, 200, together=True)))
+        orders.append(cluster.app(node).order(peer, Terms("keep", 21, 0.25, 200, together=True)))
         cluster.run(0.001)
     assert {order.declined.reason for order in orders[:-9]} == {Reason.TOO_FEW_QUBITS}
 

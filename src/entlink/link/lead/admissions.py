@@ -33,6 +33,7 @@ from entlink.wire.station_messages import Herald
 
 _SLOW_NS = 20 * MS
 _PREPARE_WITHIN_NS = 850 * MS
+_LOOK_AGAIN_NS = 2 * MS
 _UNUSED_NS = 5 * SECOND
 _log = logging.getLogger("entlink.policy")
 _UNPLANNABLE = Quote(0.0, Reason.CATCHING_UP, retry_after_ms=1000.0)
@@ -51,18 +52,20 @@ class Admissions:
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._in_line: dict[str, Request] = {}
+        self._unjudged: dict[str, tuple[Request, int]] = {}  # each with the end of its wait
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
         self.timings.restart()
         self._waiting.clear()
         self._in_line.clear()
+        self._unjudged.clear()
 
     def take(self, request: Request, now: int) -> None:
         ticket = request.ticket
         if self._waiting and any(r.ticket.name == ticket.name for r in self._waiting.values()):
             return
-        if ticket.name in self._in_line:
+        if ticket.name in self._in_line or ticket.name in self._unjudged:
             return
         line, flow = self._end.host.line, flow_of(ticket.name)
         must_wait = line.must_wait(flow, ticket.weight, now)
@@ -101,7 +104,7 @@ class Admissions:
         is_late: bool,
         now: int,
     ) -> None:
-        """A new session asks again. A new epoch may have taken the order for unanswered."""
+        """A new session asks again. In a new epoch, the work so far is void."""
         end, ticket = self._end, request.ticket
         if self._in_line.get(ticket.name) is not request:
             return
@@ -112,8 +115,7 @@ class Admissions:
                 return
             self._answer(ticket, limits.bounded(work.quote), now)
         elif epoch is not self._epochs.current:
-            quote = troubles.objection(end, ticket.terms, now) or refusal(Reason.CATCHING_UP)
-            self._answer(ticket, quote, now)
+            self._answer(ticket, self._trouble(ticket, now) or refusal(Reason.CATCHING_UP), now)
         elif is_late or (work and end.clock.at_least(now) - work.not_before > _PREPARE_WITHIN_NS):
             self._answer(ticket, kept_waiting(ticket.terms), now)
         elif not (work and (step := self._guarded(ticket, work, now, next, work.steps, None))):
@@ -123,13 +125,30 @@ class Admissions:
         else:
             self._put_off(request, work, now)
             return
-        if ticket.name not in self.reservations.jobs and origin_of(ticket.name) == end.config.peer:
-            end.peer.probe()  # The follower no longer repeats its request, if this is lost.
+        self._back_up_answer(ticket.name)
 
-    def _take(self, request: Request, now: int, job: Job | None = None) -> None:
-        ticket = request.ticket
-        if quote := self._objection(request, now):
+    def _back_up_answer(self, name: str) -> None:
+        """The follower no longer repeats a request that has waited, if its answer is lost."""
+        if name not in self.reservations.jobs and origin_of(name) == self._end.config.peer:
+            self._end.peer.probe()
+
+    def _take_again(self, name: str, now: int) -> None:
+        if name in self._unjudged:
+            request, until = self._unjudged.pop(name)
+            self._take(request, now, None, until)
+            self._back_up_answer(name)
+
+    def _take(self, request: Request, now: int, job: Job | None = None, until: int = 0) -> None:
+        """An order waits while the link is about to learn its fidelity or its delays."""
+        ticket, epochs = request.ticket, self._epochs
+        is_unsure = epochs.is_changing_loss() or (epochs.active and self.timings.are_in_doubt())
+        if is_unsure and now < (until := until or self._last_call(request, now)):
+            self._unjudged[ticket.name] = request, until
+            self._end.alarms[self._take_again, ticket.name] = min(now + _LOOK_AGAIN_NS, until)
+        elif quote := self._objection(request, now):
             self._answer(ticket, quote, now)
+        elif is_unsure:
+            self._answer(ticket, replace(refusal(Reason.OVERLOADED), cause=Cause.DELAY), now)
         else:
             job = job or self._job(ticket, request.deadline, now, request.stands_for)
             self._judge(request, job, now)
@@ -162,12 +181,17 @@ class Admissions:
         self.policy.stop_warming(unused_ns, self._end.clock.at_least(now))
         self._follow_warmth(warmth)
 
+    def _trouble(self, ticket: Ticket, now: int) -> Quote | None:
+        """A new fidelity is no trouble of the link, but no order is judged until its epoch."""
+        quote = troubles.objection(self._end, ticket.terms, now)
+        return quote or (refusal(Reason.CATCHING_UP) if self._epochs.is_changing_loss() else None)
+
     def _objection(self, request: Request, now: int) -> Quote | None:
         """The refusals that need no look at the schedule."""
         end, ticket = self._end, request.ticket
         flow, book = flow_of(ticket.name), end.book
         is_unready = request.clock != end.clock.name or not self.reservations.are_restored(now)
-        if quote := troubles.objection(end, ticket.terms, now):
+        if quote := self._trouble(ticket, now):
             return quote
         reason = Reason.CATCHING_UP if is_unready else None
         if reason is None and request.holder is not None:
@@ -223,12 +247,9 @@ class Admissions:
             wait = self.policy.lobby.waits.get(job)
             if job not in self._waiting:
                 self.policy.remove(job, link_now)
-            elif (
-                quote := troubles.objection(end, self._waiting[job].ticket.terms, now)
-            ) or not wait:
+            elif not wait or self._trouble(self._waiting[job].ticket, now):
                 self.policy.remove(job, link_now)
-                ticket = self._waiting.pop(job).ticket
-                self._answer(ticket, quote or refusal(Reason.CATCHING_UP), now)
+                self._take(self._waiting.pop(job), now)
             elif has_room or wait.judge_at <= link_now:
                 self._judge(self._waiting.pop(job), job, now)
             if job not in self._waiting and origin_of(job.flow) == end.config.peer:

@@ -137,8 +137,9 @@ class Epochs:
 
     def is_changing_loss(self) -> bool:
         """Whether nothing but a new fidelity loss keeps the epoch from being equipped."""
-        *sessions, findings = self._generations()
-        return self._served[:2] == tuple(sessions) and 0 < self._served[2] != findings
+        if not 0 < self._served[2] != self.findings.generation:
+            return False
+        return self._served[:2] == self._generations()[:2] and not self.is_equipped()
 
     def stamp(self) -> int:
         assert self.active

@@ -151,8 +151,8 @@ class Lead(metaclass=Slotted):
     def trouble(self) -> Reason | None:
         if (theirs := self._epochs.follower.trouble) not in NO_FAULT:
             return theirs
-        if not self._epochs.is_equipped():
-            return Reason.LINK_NOISY if self._epochs.is_changing_loss() else Reason.LINK_DOWN
+        if not (self._epochs.is_equipped() or self._epochs.is_changing_loss()):
+            return Reason.LINK_DOWN
         return theirs if self._findings.health.lit else Reason.LINK_DARK
 
     @property

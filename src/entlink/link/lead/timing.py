@@ -97,6 +97,14 @@ class Timings:
         )
         return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
 
+    def are_in_doubt(self) -> bool:
+        """Whether messages may have turned slow unseen. If so, this has them timed again."""
+        channels = self._end.peer, self._end.hardware.station
+        if in_doubt := channels[0].may_be_slow or channels[1].may_be_slow:
+            for channel in channels:
+                channel.probe()
+        return in_doubt
+
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
         if now >= self._retime_at:
