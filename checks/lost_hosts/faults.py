@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from random import Random
+from tempfile import TemporaryDirectory
 
 from checks.independent.recorder.network import command
 from checks.independent.recorder.record import Record
@@ -15,7 +16,7 @@ from .site import MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers, send
 KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
 KINDS += "parts", "parts", "workers", "etcd"
 KINDS += "host_and_member", "host_in_edit", "host_in_rotation"
-KINDS += "host_in_node_drain", "host_in_link_drain", "host_in_move"
+KINDS += "host_in_node_drain", "host_in_link_drain", "host_in_move", "start_without_etcd"
 CUTS = ("host_without_etcd",)
 _CUT_FROM = {"cut": ("etcd", "hosts", "clients"), "cut but for clients": ("etcd", "hosts")}
 
@@ -248,6 +249,31 @@ class Faults:
                 time.sleep(pause_s)
                 send(pids, signal.SIGCONT)
             time.sleep(self._rng.uniform(0, 1.5))
+
+    def _start_without_etcd(self, node: str, _: str) -> None:
+        """A host waits with files from before an edit, and starts once it has its latest ones."""
+
+        def start_with(copy: Path) -> None:
+            self._site.kill(host)
+            shutil.rmtree(folder / "versions")
+            shutil.copytree(copy, folder / "versions")
+            shutil.copy(max(copy.glob("*.json")), folder / "network.json")
+            self._site.start(host)
+
+        host, folder = self._site.hosts()[node], self._site.folder(node)
+        with TemporaryDirectory() as copies:
+            old = shutil.copytree(folder / "versions", Path(copies, "old"))
+            for workers in "12":
+                self._site.insist("workers", workers, node)
+            latest = shutil.copytree(folder / "versions", Path(copies, "latest"))
+            for member in MEMBERS:
+                self._lose_machine(member)
+            start_with(old)
+            runs = comes_true(lambda: bool(self._site.processes(node)), 8)
+            self._record.observe("H11 a restored host waits for etcd", not runs, host)
+            start_with(latest)
+            runs = comes_true(lambda: bool(self._site.processes(node)))
+            self._record.observe("H12 a host restarts without etcd", runs, host)
 
     def _etcd(self, *_: str) -> None:
         before = self._site.hosts()

@@ -24,8 +24,7 @@ def test_a_host_is_taken_over_although_its_neighbour_has_restarted_cleanly(site,
     assert state_of(site, "c", earlier) == "fulfilled"
 
 
-@pytest.mark.xfail(strict=True, reason="a new supervisor cannot tell whether its disks are old")
-def test_a_host_is_taken_over_although_its_neighbours_host_has_restarted_cleanly(site):
+def test_a_neighbour_whose_host_has_restarted_vouches_for_nothing(site):
     def report():
         return site.board.notices().reports[B]
 
@@ -34,8 +33,8 @@ def test_a_host_is_taken_over_although_its_neighbours_host_has_restarted_cleanly
     site.running.pop(B).close()
     site.start(B)
     site.lapse(C)
-    eventually(lambda: report().missing == [C] or site.latest.nodes["c"].host == SPARE)
-    assert report().whole.get("b") or site.latest.nodes["c"].host == SPARE
+    eventually(lambda: report().missing == [C])
+    assert not report().whole.get("b")
 
 
 def test_a_neighbour_whose_disk_is_from_an_earlier_stop_vouches_for_nothing(site):

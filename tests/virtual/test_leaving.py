@@ -187,3 +187,38 @@ def test_a_planned_stop_waits_until_the_holder_hears_that_its_order_is_complete(
     cluster.inject("restart", "a", for_s=4)
     cluster.run(6)
     assert order.outcome.fulfilled
+
+
+def states_at_both_ends(cluster, orders):
+    operators = map(cluster.operator, "ab")
+    return {at.ask(wire.LookUp, order=order.name).state for at in operators for order in orders}
+
+
+@pytest.mark.parametrize(("gone", "back"), [("a", ""), ("ab", "a"), ("ab", "b"), ("ab", "ab")])
+def test_any_one_disk_brings_a_removed_links_records_back_to_both_ends(gone, back):
+    cluster = Cluster([link()])
+    orders = finish_orders(cluster, "a", "b")
+    remove(cluster)
+    for action, nodes in ("move", gone), ("move_back", back):
+        for node in nodes:
+            cluster.inject(action, node, for_s=0.01)
+        cluster.run(10)
+    assert states_at_both_ends(cluster, orders) == {"fulfilled"}
+    days = {"first_day": 0, "last_day": 10**6, "hourly": False}
+    assert cluster.operator("a").ask(wire.GetUsage, peer="b", **days).page
+
+
+@either_end
+def test_a_move_back_makes_up_for_a_disk_that_was_lost_during_the_copy(node, peer, monkeypatch):
+    monkeypatch.setattr(deferral, "BOUNDS", deferral.CopyBounds(2, 1, 10 * SECOND))
+    cluster = Cluster([link()])
+    orders = finish_orders(cluster, "a", "b")
+    emptied(cluster, node, "move")
+    later = cluster.app("a").order("b", key(20, 3000))
+    cluster.run_until(lambda: later.is_over)
+    cluster.run(0.5)
+    assert cluster.inspect(node).links[0].is_copying_archive
+    for action, victim in ("wipe", peer), ("move_back", node):
+        cluster.inject(action, victim, for_s=0.01)
+        cluster.run(5)
+    assert states_at_both_ends(cluster, [*orders, later]) == {"fulfilled"}

@@ -13,30 +13,6 @@ from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
 from tests.virtual.test_leaving import remove
 from tests.virtual.test_usage import checkpointed, restart
 
-ON_FORMER_DISKS = "only the former disks have a removed link's records"
-
-
-def removed_and_taken_over(nodes):
-    cluster = Cluster([link()])
-    orders = finish_orders(cluster, "a", "b")
-    remove(cluster)
-    for node in nodes:
-        cluster.inject("move", node, for_s=0.01)
-    cluster.run(10)
-    return cluster.operator("a"), orders
-
-
-@fails_if("both_ends", ON_FORMER_DISKS)
-def test_a_removed_links_orders_outlast_a_take_over(both_ends):
-    operator, orders = removed_and_taken_over("ab" if both_ends else "a")
-    assert {operator.ask(wire.LookUp, order=order.name).state for order in orders} == {"fulfilled"}
-
-
-@fails_if("both_ends", ON_FORMER_DISKS)
-def test_a_removed_links_usage_outlasts_a_take_over(both_ends):
-    operator, _ = removed_and_taken_over("ab" if both_ends else "a")
-    assert operator.ask(wire.GetUsage, peer="b", first_day=0, last_day=10**6, hourly=False).page
-
 
 @fails_if("has_expired", "the history that counted the order no longer has it")
 def test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back(has_expired):
