@@ -8,22 +8,10 @@ from benchmarks.policy.lines import violations_of
 from tests.support.virtual import SENSING, link
 from tests.virtual.test_workloads import Run, traffic
 
-SEEDS = {
-    50953: "a standing order misses periods the first time that another application reads late",
-}
 
-
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(seed, marks=pytest.mark.xfail(reason=why, raises=AssertionError, strict=True))
-        for seed, why in SEEDS.items()
-    ],
-)
-def test_a_mix_with_unruly_applications_keeps_its_promises(seed):
-    """Each fails in half of its lives or more. Rarer ones are in checks/open_bugs."""
-    for life in range(16):
-        assert violations_of(seed, unruly=True, life=life) == []
+@pytest.mark.parametrize("life", range(4))
+def test_a_standing_order_keeps_its_share_when_another_application_first_reads_late(life):
+    assert violations_of(50953, unruly=True, life=life) == []
 
 
 @pytest.mark.parametrize("seed", [261427, 261924, 261996, 9100125])

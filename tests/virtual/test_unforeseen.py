@@ -3,23 +3,16 @@
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from tests.support.virtual import link, run_to_end
-from tests.virtual.test_lines import LINK, keep
+from tests.virtual.test_first_late_reads import fails_behind_a_late_reader
+from tests.virtual.test_lines import keep
 
 pytestmark = pytest.mark.xfail(raises=AssertionError, strict=True)
 
 
 def test_an_application_s_first_late_read_fails_nobody_else():
-    for seed in range(24):  # Half of the lives fail.
-        cluster = Cluster([LINK], ["late", "prompt"], seed=seed)
-        cluster.app("b", "late").habits = Habits(brink=1)
-        cluster.app("a", "late").order("b", keep(16, 300, together=True))
-        cluster.run(0.09)
-        order = cluster.app("a", "prompt").order("b", keep(8, 240, together=True))
-        run_to_end(cluster, order)
-        assert order.declined or order.outcome.fulfilled
+    assert not any(map(fails_behind_a_late_reader, range(400)))
 
 
 def test_a_slow_spell_fails_no_order_that_is_open_as_it_begins():

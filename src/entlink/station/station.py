@@ -47,6 +47,8 @@ _MOST_UNACKNOWLEDGED_NS = 8 * MS
 """A herald that has time to spare may go unacknowledged for this long, which saves a wake-up."""
 _MOST_LAG_NS = 10 * MS
 """Ends that have lately been late get up to so much longer, as a repeat wakes three processes."""
+_LEAST_HAND_OVER_NS, _LEFT_IN_HAND_OVERS = 20 * MS, 8
+"""A hand-over may take an eighth of another order's time, and always outlasts a usual stall."""
 
 _DECODER = msgspec.msgpack.Decoder(ToStation)
 
@@ -112,7 +114,7 @@ class Station:
         )
         self.serve_at = 0
         """When to call `serve`, unless the optics first have a trigger, a batch or a change."""
-        self._link = config.link
+        self._link, self._qubits = config.link, config.calibration.qubits
         self._optics = optics
         self._meter = RateMeter(config.calibration, config.phase_ns)
         self._read_meter_at = NEVER
@@ -415,6 +417,22 @@ class Station:
                 channel.probe()
         return NEVER
 
+    def _affordable_ns(self, first: _Open, now: int) -> int:
+        """How long the grant's hand-over may last, if other applications are not to pay for it.
+
+        Pairs that wait for a late reader keep their qubits from the orders behind.
+        """
+        arm, left_ns = first.arm, NEVER
+        for other in self._open.values():
+            if other.arm.owners != arm.owners:
+                slot = other.arm.slot
+                due = slot.cadence.turn(other.period, now).closes if slot.cadence else slot.expires
+                left_ns = min(left_ns, due - now) if due > now else left_ns
+        recipe = arm.slot.recipe
+        taken = recipe.batch if arm.slot.cadence else min(len(arm.grant.bells), self._qubits)
+        spare_ns = left_ns * self._qubits // (taken * _LEFT_IN_HAND_OVERS)
+        return max(spare_ns, _LEAST_HAND_OVER_NS + recipe.margin_ns)
+
     def _bind(
         self, first: _Open, pairs: list[tuple[int, int]], spare: int, turn: Turn | None, now: int
     ) -> None:
@@ -422,6 +440,8 @@ class Station:
         resets = dict(pairs)
         halves, reset = [*resets], min(resets.values())  # The timers may differ.
         limit = min(halves[0] + recipe.life_ns, reset - recipe.grace_ns, now + HANDOVER_LIMIT_NS)
+        if len(self._open) > 1 and limit > now + _LEAST_HAND_OVER_NS:
+            limit = min(limit, now + self._affordable_ns(first, now))
         settings = None
         if handicap := recipe.handicap:
             settings = self._optics.settings(halves)

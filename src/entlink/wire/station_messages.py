@@ -21,6 +21,8 @@ class Arm(Struct, frozen=True, array_like=True, tag=1):
     opened: int = 0
     """Its order's, by which the station counts its pairs."""
     hold_ns: int = NEVER
+    owners: int = 0
+    """A checksum of the names of its order's two applications."""
 
 
 class Withdraw(Struct, frozen=True, array_like=True, tag=2):

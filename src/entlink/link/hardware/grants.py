@@ -8,6 +8,7 @@ the herald alone. It serves only the grants that it has seen made, in the sessio
 
 from bisect import bisect_left
 from dataclasses import dataclass
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -132,7 +133,8 @@ class Grants(metaclass=Slotted):
             self._is_rule_unsent = False
             self._hardware.device.acknowledge()  # That datagram carries the rule.
         record = queued.order.record
-        about = self._fidelity_loss, record.opened, record.ticket.terms.hold_ns
+        owners = crc32(f"{queued.order.flow}>{record.ticket.receiver}".encode())
+        about = self._fidelity_loss, record.opened, record.ticket.terms.hold_ns, owners
         arm = Arm(queued.grant, queued.slot, *about)
         self._hardware.station.send(arm, self._hardware.arm_pace)
         return queued.slot
