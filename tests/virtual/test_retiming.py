@@ -8,7 +8,7 @@ from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.node.lags import Lags
-from tests.support.virtual import link, run_to_end
+from tests.support.virtual import delivered, link, run_to_end
 from tests.virtual.test_true_chances import fulfilled
 
 
@@ -58,3 +58,34 @@ def test_a_quick_ping_undoes_a_slow_one_from_before_the_first_hand_over():
 def test_stale_halves_keep_no_slow_reader_s_tight_order_waiting(mix, app, least):
     admitted = [order for order in play(mix, unruly=True)[2][app] if order.chance]
     assert len(admitted) >= least and fulfilled(admitted) > 0.98 * len(admitted)
+
+
+@pytest.mark.parametrize("delay_ms", [0, 3, 10, 30])
+def test_a_standing_order_on_a_link_that_has_just_turned_slow_gets_its_share(delay_ms):
+    cluster = Cluster([link(decay_ms=300)], seed=1)
+    cluster.run(3)
+    cluster.inject("delay", "a:b", for_s=100, value=delay_ms)
+    order = cluster.app("a").order("b", Terms.standing(8, 0.9, 100, 50))
+    run_to_end(cluster, order)
+    assert order.chance or (delay_ms and order.declined.cause == "delay")
+    both = set(delivered(cluster, "a")) & set(delivered(cluster, "b"))
+    assert len(both) / 400 >= (order.chance or 0) - 0.08
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_a_crowd_s_slow_pings_cost_no_order_after_it_has_passed(node, peer, monkeypatch):
+    believe, is_crowded, terms = Lags.believe, True, Terms("keep", 8, 0.9, 200, True, 5)
+
+    def slowed(lags, app, ns, *more):
+        believe(lags, app, ns + 60 * MS * is_crowded, *more)
+
+    monkeypatch.setattr(Lags, "believe", slowed)
+    cluster = Cluster([link()], timing=Timing(stream=Span(MS // 2, MS // 2)))
+    cluster.run(0.1)
+    early = cluster.app(node).order(peer, terms)
+    cluster.run(0.2)
+    assert early.declined.cause == "delay"
+    is_crowded = False
+    cluster.run(0.7)
+    orders = [cluster.app(node).order(peer, terms) for _ in range(4)]
+    assert run_to_end(cluster, *orders) == ["fulfilled"] * 4

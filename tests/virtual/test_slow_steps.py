@@ -101,3 +101,17 @@ def test_a_defect_in_a_step_of_planning_refuses_that_order_for_now(monkeypatch, 
     run_to_end(cluster, order)
     assert (order.declined.reason, order.declined.retry_after_ms) == (Reason.CATCHING_UP, 1000)
     assert planning_faults.pop().exc_info[0] is ZeroDivisionError
+
+
+def test_no_order_is_judged_before_every_restored_standing_order_is_worked_out(monkeypatch):
+    monkeypatch.setattr("entlink.policy.standing._REVIEWED_AT_ONCE", 2)
+    cluster = Cluster([link()], seed=1)
+    for _ in range(7):
+        cluster.app("a").order("b", Terms.standing(1, 0.8, 1000, 100))
+        cluster.run(0.1)
+    cluster.inject("kill", "a", 0.1)
+    cluster.run(1)
+    order = cluster.app("a").order("b", Terms("keep", 1, 0.8, 1000))
+    cluster.run_until(lambda: order.chance, 1)
+    standing = cluster.nodes["a"].node.links.get("a:b").lead._policy.standing
+    assert len(standing.bookings) == 7 and not standing.is_stale

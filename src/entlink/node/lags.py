@@ -137,10 +137,10 @@ class Lags:
     def retime(self, app: str, now: int) -> None:
         if (state := self._apps.get(app)) and now >= state.retime_at:
             state.retime_at = now + max(state.distrust_ns(now), _FIRST_PAUSE_NS)
+            # Before the first hand-over, only further pings can undo a slow one.
+            pause_ns = _LAST_OPENING_PAUSE_NS if state.last_ns else _FIRST_PAUSE_NS
             for connection in self._connections.get(app, {}).values():
-                self._pinging[connection] = _Pinging(
-                    now, pause_ns=_LAST_OPENING_PAUSE_NS, best_ns=NEVER
-                )
+                self._pinging[connection] = _Pinging(now, pause_ns=pause_ns, best_ns=NEVER)
                 connection.ping(now)
 
     def ponged(self, connection: ClientConnection, reading: int, now: int) -> None:

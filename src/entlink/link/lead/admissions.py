@@ -118,7 +118,7 @@ class Admissions:
             self._answer(ticket, self._trouble(ticket, now) or refusal(Reason.CATCHING_UP), now)
         elif is_late or (work and end.clock.at_least(now) - work.not_before > _PREPARE_WITHIN_NS):
             self._answer(ticket, kept_waiting(ticket.terms), now)
-        elif not (work and (step := self._guarded(ticket, work, now, next, work.steps, None))):
+        elif not (work and (step := self._guarded(ticket, now, next, work.steps, None))):
             self._take(request, now, work)
         elif step is _UNPLANNABLE:
             self._answer(ticket, _UNPLANNABLE, now)
@@ -141,7 +141,8 @@ class Admissions:
     def _take(self, request: Request, now: int, job: Job | None = None, until: int = 0) -> None:
         """An order waits while the link is about to learn its fidelity or its delays."""
         ticket, epochs = request.ticket, self._epochs
-        is_unsure = epochs.is_changing_loss() or (epochs.active and self.timings.are_in_doubt())
+        is_unsure = not job and epochs.active and self.timings.are_in_doubt(ticket.terms, now)
+        is_unsure = is_unsure or epochs.is_changing_loss()
         if is_unsure and now < (until := until or self._last_call(request, now)):
             self._unjudged[ticket.name] = request, until
             self._end.alarms[self._take_again, ticket.name] = min(now + _LOOK_AGAIN_NS, until)
@@ -149,6 +150,8 @@ class Admissions:
             self._answer(ticket, quote, now)
         elif is_unsure:
             self._answer(ticket, replace(refusal(Reason.OVERLOADED), cause=Cause.DELAY), now)
+        elif self.reservations.need_review and self._guarded(ticket, now, self.reservations.review):
+            self._put_off(request, None, now, self._last_call(request, now))
         else:
             job = job or self._job(ticket, request.deadline, now, request.stands_for)
             self._judge(request, job, now)
@@ -215,7 +218,7 @@ class Admissions:
         link_now = end.clock.at_least(now)
         warmth = self.policy.warmth
         judge = self.policy.quote if request.holder is None else self.policy.admit
-        quote = self._guarded(ticket, job, now, judge, job, link_now)
+        quote = self._guarded(ticket, now, judge, job, link_now)
         self._follow_warmth(warmth)
         if quote is None:
             self._waiting[job] = request
@@ -308,7 +311,7 @@ class Admissions:
             self._answer(ticket, limits.bounded(quote), now)
 
     def _guarded(
-        self, ticket: Ticket, job: Job, now: int, step: Callable[..., _Result], *args: object
+        self, ticket: Ticket, now: int, step: Callable[..., _Result], *args: object
     ) -> _Result | Quote:
         """A defect in planning one order refuses that order, and the policy is rebuilt."""
         try:

@@ -49,6 +49,8 @@ class Reservations:
         self.policy = policies.create(end.host.policy, end.config.calibration, end.host.reserve)
         self.timings = Timings(end)
         self.jobs: dict[str, Job] = {}
+        self.need_review = False
+        """Whether the restored standing orders' figures may still leave out each other."""
         self._end = end
         self._epochs = epochs
         self._expire = expire
@@ -78,6 +80,13 @@ class Reservations:
             self._restore_all(now)
         put_off = self._pacing.put_off
         return not (put_off and any(o.standing and o.name not in self.jobs for o in put_off))
+
+    def review(self) -> bool:
+        """Work out some of the standing orders' figures. Returns whether others are still stale."""
+        standing, self.need_review = self.policy.standing, False  # A defect is not met twice.
+        standing.review()
+        self.need_review = standing.is_stale
+        return self.need_review
 
     def admitted(self, order: LinkOrder, job: Job) -> None:
         assert order.record.reservation == job.reservation is not None
@@ -221,7 +230,7 @@ class Reservations:
         end = self._end
         if not self._epochs.is_equipped():
             return
-        self._is_restored = True
+        self._is_restored = self.need_review = True
         for order in sorted(filter(_needs_pairs, end.book.open.values()), key=_opened):
             if (place := _reservation(order).place) is Place.VACATED and order.stored:
                 self._vacated.add(order)

@@ -7,7 +7,7 @@ from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, RoundTrips, coarse, slower
 from entlink.model.names import app_of, flow_of, origin_of
-from entlink.model.orders import Cause
+from entlink.model.orders import Cause, Terms
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import FollowerTiming, Retime
@@ -16,6 +16,8 @@ from entlink.wire.records import Ticket
 _QUICK, _NONE = Lag(), Delay()
 _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
+_SURVEY_NS = 24 * MS
+"""Probes replace all of a channel's samples in this time."""
 _WAITS_PER_SYNC = 8
 _AFTER_A_REFUSAL_NS = 6 * MS
 """Probes wait so long, or they would count the work of the refusal itself as a delay."""
@@ -28,7 +30,7 @@ class Timings:
     def __init__(self, end: End) -> None:
         self._end = end
         self._follower = FollowerTiming()
-        self._heard_at = -NEVER
+        self._heard_at = self._survey_ends = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
         self._grace_ns = self._retime_at = 0
         self._to_peer, self._to_station = RoundTrips(), RoundTrips()
@@ -97,13 +99,22 @@ class Timings:
         )
         return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
 
-    def are_in_doubt(self) -> bool:
+    def are_in_doubt(self, terms: Terms, now: int) -> bool:
         """Whether messages may have turned slow unseen. If so, this has them timed again."""
-        channels = self._end.peer, self._end.hardware.station
-        if in_doubt := channels[0].may_be_slow or channels[1].may_be_slow:
-            for channel in channels:
-                channel.probe()
+        peer, station, _ = self._end.channels
+        in_doubt = peer.may_be_slow or station.may_be_slow
+        if terms.periods and (terms.start_ms is None or terms.start_ns > SECOND):
+            in_doubt |= self._is_surveying(min(peer.heard_at, station.heard_at), now)
+        if in_doubt:
+            peer.probe()
+            station.probe()
         return in_doubt
+
+    def _is_surveying(self, heard_at: int, now: int) -> bool:
+        """A standing order's share is promised for long, so an idle link first times its trips."""
+        if now - max(self._end.herald_delays.at, self._survey_ends) > MEMORY_NS:
+            self._survey_ends = now + _SURVEY_NS
+        return heard_at < self._survey_ends
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
