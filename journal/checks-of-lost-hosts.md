@@ -23,3 +23,9 @@ The judge excuses only an answer within 1 ms of a single stall's end, and each o
 same for a lost spare and a dead or emptied etcd, with and without `--json`, in the first folder and in a host's.
 
 While the first of etcd's members hangs, each command waits for it several times. Two phases of a rotation and their exports took over two minutes.
+
+## After the new rule for starts without etcd
+
+Seed 71 ran every fault but the cuts at 2c3789b9. One of 1,532 group calls broke G1: its refusal came 12.4 ms late. The application had
+recorded two stalls in a row, of 36 and 9 ms, which together cover the deadline and the answer. The judge excuses only a single stall, and
+was left as it is. Nothing else broke. The new fault `start_without_etcd` then ran twice in seed 72, with workers, and broke nothing.

@@ -47,7 +47,8 @@ def test_a_node_that_cannot_keep_its_drain_moves_only_by_force(make_hosts, capsy
     hosts = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD)
     hosts.layout(OLD).move_note("b", b"9 9").mkdir()  # It cannot be removed as a file.
     assert command(hosts.first, "move", "b", "--to", NEW) == 2
-    assert "b cannot keep its drain" in capsys.readouterr().err
+    said = capsys.readouterr()
+    assert "b cannot keep its drain" in said.err and "stays drained" not in said.out
     assert load_network(hosts.first).nodes["b"].host == OLD
     with client(hosts.layout(OLD), "b", "operator") as operator:
         eventually(lambda: not operator.inspect().draining)

@@ -152,7 +152,8 @@ def _drained_until_moved(
             _release_successor(clients[node], network.incarnation(node).number)
         for node in [*held] if is_refused or not may_be_in_etcd else []:
             with suppress(EntlinkError):
-                clients[node].drain(False, until="moved")
+                with suppress(InvalidRequest):  # Its disk fails, but the drain has ended.
+                    clients[node].drain(False, until="moved")
                 held.remove(node)
         for node in held:
             print(
