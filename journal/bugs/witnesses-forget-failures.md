@@ -15,7 +15,7 @@ A receiver still repeats at most 1,024 failures when it connects, because a node
 let a flood of cancels fail every older order at the next plain restart of both nodes.
 
 **The trade.** A range also covers the fulfilled orders within it, and two old disks make stamps repeat. After over 4,096 failures and two old disks, the nodes can thus stop an order that had not failed,
-if it is open at a restart of both. Its saved pairs stay usable.
+if it is open at a restart of both. Its saved pairs stay usable. The second half has since been [mended](old-range-stops-a-new-order.md).
 
 **What failed.** At first a new client could take such an order over, and its short cursor counted as proof of a failure. An independent test so turned a fulfilled order into a failed one.
 A range shows only that an order is over. The nodes now treat it as after two restores, and say `unconfirmed`, which is true in both runs.

@@ -68,20 +68,36 @@ def test_an_order_among_merged_failures_survives_a_restart_of_both_nodes():
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 
+def test_a_range_of_a_lost_history_stops_no_order_of_the_next():
+    cluster = Cluster([link()], seed=1)
+    fail_others(cluster)
+    disks = copy_disks(cluster)
+    for _ in range(4):
+        cluster.inject("kill", "b", for_s=0.1)
+        cluster.run(1)
+    fail_others(cluster)
+    restart(cluster, disks)
+    cluster.run(1)
+    order = acknowledged(cluster, "a", "b", key(3000))
+    cluster.run(0.1)
+    restart(cluster, copy_disks(cluster))
+    assert run_to_end(cluster, order) == ["fulfilled"]
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_the_table_has_each_failure_until_its_deadline_and_no_open_order(seed):
     rng, table = random.Random(seed), failed_orders.FailedOrders()
     still_open, deadlines = [], {}
     for stamp in range(200):
         now = stamp * SECOND // 3
-        still_open.append(stamp)
+        still_open.append((0, stamp))
         if len(still_open) > 5:
             failed, for_ns = still_open.pop(rng.randrange(6)), rng.randrange(20 * SECOND)
             deadlines[failed] = now + for_ns
             table.add([((failed, failed), Reason.CANCELLED, for_ns)], now)
         table.add(table.merged(still_open, now), now)
-        assert all(table.reason_for(each, now) for each, at in deadlines.items() if at >= now)
-        assert not any(table.reason_for(each, now) for each in still_open)
+        assert all(table.is_over(each, now) for each, at in deadlines.items() if at >= now)
+        assert not any(table.is_over(each, now) for each in still_open)
         assert len(table.listed(now)) <= len(still_open) + 1
     table.add([], now + 21 * SECOND)
     assert table.listed(0) == []

@@ -11,7 +11,7 @@ from entlink.link import stages
 from entlink.link.history import deadlines
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
-from entlink.model.failed_orders import FailedOrders, Failures
+from entlink.model.failed_orders import FailedOrders, Failures, Opening
 from entlink.model.orders import Reason
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Channel
@@ -31,6 +31,11 @@ def has_periods_left(order: LinkOrder, now: int) -> bool:
     return now < order.expires - last_starts_ns
 
 
+def _opening(record: Record) -> Opening:
+    """Each history has its own part of the usage, so that names it."""
+    return record.part, record.opened
+
+
 class OldDisks:
     def __init__(
         self, replica: Replica, station: Channel, cancel: Callable[[LinkOrder, Reason, int], None]
@@ -43,15 +48,15 @@ class OldDisks:
 
     def bear_witness(self, order: LinkOrder, now: int) -> None:
         """The lead remembers a failure and tells the station, once its verdict is safe."""
-        opened, terms = order.record.opened, order.record.ticket.terms
+        opened, terms = _opening(order.record), order.record.ticket.terms
         verdict = self._replica.safe_verdict(order)
         if not (terms.is_resumable and verdict and verdict.state == "failed" and verdict.reason):
             return
         left_ns = max(min(deadlines.passed_at(order) - now, terms.deadline_ns), 0)
-        if not self._failed.reason_for(opened, now + left_ns):
+        if not self._failed.is_over(opened, now + left_ns):
             for_ns = left_ns + int(_SPARE_PART * terms.deadline_ns) + _SPARE_NS
             self._remember([((opened, opened), verdict.reason, for_ns)], now)
-            still_open = (each.record.opened for each in self._replica.book.open.values())
+            still_open = (_opening(each.record) for each in self._replica.book.open.values())
             if ranges := self._failed.merged(still_open, now):
                 self._remember(ranges, now)
 
@@ -86,11 +91,11 @@ class OldDisks:
         """Stop an order that runs, if it has failed before or may have ended in any way."""
         record = order.record
         if record.both_ends_restarted and not record.ended:
-            is_resumable = record.ticket.terms.is_resumable
-            if is_resumable and (reason := self._failed.reason_for(record.opened, now)):
-                if reason is Reason.HISTORY_LOST:  # A range covers fulfilled orders too.
+            if record.ticket.terms.is_resumable and self._failed.is_over(_opening(record), now):
+                reason = self._failed.reason_for(_opening(record), now)
+                if reason is None:  # It may have been fulfilled.
                     self._replica.note(order, Notes(restored=BOTH_SIDES))
-                self._cancel(order, reason, now)
+                self._cancel(order, reason or Reason.HISTORY_LOST, now)
             elif stages.trust_in(record) is stages.Trust.RESTORED:
                 self._cancel(order, Reason.HISTORY_LOST, now)
 

@@ -151,7 +151,7 @@ class CatchUp:
 
     def _begin(self, theirs: Summary) -> None:
         book, marks, self._theirs = self._book, theirs.marks, theirs
-        if _descends(marks, book.marks) and not _may_have_more(self._mine, theirs):
+        if _descends(marks, book.marks) and not _may_have_filed_more(self._mine, theirs):
             self._sent_from = self._sent_through = marks.filed_through
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
@@ -235,7 +235,8 @@ class CatchUp:
             return
         after, opened_after = min(lacks.filed_after, gap_after), book.marks.forgotten_through
         self._note(replace(lacks, filed_after=after, opened_after=opened_after))
-        expired_through = self._expired_through() if _may_have_more(self._theirs, self._mine) else 0
+        is_whole_archive = _may_have_filed_more(self._theirs, self._mine)
+        expired_through = self._expired_through() if is_whole_archive else 0
         for entry in filed:
             if entry.record.opened <= expired_through and not book.has(entry.name):
                 continue
@@ -243,13 +244,17 @@ class CatchUp:
                 self._brought_back.add(entry.name)
             self._usage.compare(entry.record, is_open=False)
             kept = self.left.give_way(entry.record)
-            if self._gives_way_to(entry.record) and (
-                entry.name in book.open or book.filed(entry.name) != entry
-            ):
+            if self._gives_way_to(entry.record) and self._is_news(entry):
                 self._save(entry)
             self._keep(kept)
         if book.marks.filed_through < filed[-1].position:
             self._save(Marks(0, filed[-1].position, 0))
+
+    def _is_news(self, theirs: OrderArchived) -> bool:
+        mine = self._book.filed(theirs.name)
+        if mine and mine.position > theirs.position:
+            return not _adds_nothing(theirs.record, mine.record)
+        return theirs.name in self._book.open or mine != theirs
 
     def _take_open(self, known: list[OrderOpened]) -> None:
         book = self._book
@@ -398,6 +403,12 @@ def _may_have_more(end: Summary, other: Summary) -> bool:
     """Whether `end` may have orders that `other` lost, as that may descend from an older copy."""
     is_old = end.restarted and (end.is_restored or not other.restarted)
     return is_old and not _is_one_history(end.marks, other.marks)
+
+
+def _may_have_filed_more(end: Summary, other: Summary) -> bool:
+    """Positions in a later history do not show how much of an earlier one an end has."""
+    is_earlier = _descends(other.marks, end.marks) and not _is_one_history(end.marks, other.marks)
+    return is_earlier or _may_have_more(end, other)
 
 
 def _is_one_history(marks: Marks, other: Marks) -> bool:
