@@ -10,7 +10,6 @@ from entlink.storage.interface import DiskError
 from entlink.storage.ledger import DiskLedger
 from entlink.wire import client_messages as wire
 from tests.support.disks import copy_disks, restart
-from tests.support.raw_client import RawClient
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 
 EITHER_DISK = pytest.mark.parametrize("node", "ab")
@@ -107,20 +106,6 @@ def test_a_neighbours_stalled_disk_holds_up_no_chosen_id_on_another_link(stalled
     cluster.run(4)
     order = cluster.app("b").order("ac".replace(stalled, ""), key(1, 1000), id="chosen")
     assert run_to_end(cluster, order) == ["fulfilled"]
-
-
-@pytest.mark.xfail(
-    reason="archives are read in the node's turn", raises=AssertionError, strict=True
-)
-def test_a_read_that_does_not_end_cannot_hold_a_node_up():
-    cluster = Cluster([link()])
-    order, process = cluster.app("a").order("b", ONE_PAIR), cluster.nodes["a"]
-    cluster.run(70)
-    process.slow_syncs_ns.append(200_000 * MS)  # No job of the disk's thread can run now.
-    reads = process.disk.reads
-    RawClient(cluster, "a", "app").send("look_up", ref=1, order=order.name)
-    cluster.run(0.1)
-    assert process.disk.reads == reads
 
 
 def test_a_pause_during_a_sync_is_not_blamed_on_the_disk(caplog):

@@ -291,7 +291,7 @@ def _link_state(
             return "other_release", f"{node} runs another release, and cannot be asked"
         if isinstance(reading, NoAnswer):
             return "down", f"{node} does not answer"
-        if reading.disk_trouble:
+        if reading.disk_trouble and (report is None or report.state == "down"):
             return "down", f"{node}'s disk is full, failing or too slow"
         if report is None:
             return "down", f"{node} has not loaded this link: reload it"

@@ -19,6 +19,7 @@ from entlink.storage.disk import (
     read_patiently,
 )
 from entlink.storage.interface import DiskError
+from entlink.storage.reads import BoundedReads, read_file
 from entlink.storage.stub import STUB, declared_version
 from entlink.system.paths import exists, matching
 
@@ -46,15 +47,6 @@ def _failure(doing: str, path: Path | str, error: OSError) -> DiskError:
 
 def _open_private(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-
-
-def _read_fully(fd: int, offset: int, size: int) -> bytes:
-    """One call may return less than the file has, and never returns over 2 GiB."""
-    parts = []
-    while size > 0 and (part := os.pread(fd, size, offset)):
-        parts.append(part)
-        offset, size = offset + len(part), size - len(part)
-    return b"".join(parts)
 
 
 def _is_at(path: Path, opened: os.stat_result, least_size: int = 0) -> bool:
@@ -133,6 +125,7 @@ class Directory:
         self._path = path
         self._open_files: set[RealFile] = set()
         self._lock: int | None = None
+        self._reads, self._read = BoundedReads(), read_file
         try:
             if not path.is_dir():
                 _make_durably(path)
@@ -152,6 +145,15 @@ class Directory:
         """A forked process that keeps this descriptor holds the lock too."""
         assert self._lock is not None
         return self._lock
+
+    @property
+    def complaint(self) -> str | None:
+        stuck = self._reads.stuck
+        return f"the disk is too slow: a read of {stuck[0]} has not ended" if stuck else None
+
+    def bound_reads(self) -> None:
+        """Call once the node has started, for which it must wait however long that takes."""
+        self._read = self._reads.read
 
     def names(self) -> list[str]:
         try:
@@ -173,11 +175,7 @@ class Directory:
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         path = f"{self._path}/{name}"
         try:
-            fd = os.open(path, os.O_RDONLY)
-            try:
-                return _read_fully(fd, offset, os.fstat(fd).st_size if size is None else size)
-            finally:
-                os.close(fd)
+            return self._read(path, offset, size)
         except FileNotFoundError:
             return b""
         except OSError as error:

@@ -48,6 +48,10 @@ class File(Protocol):
 
 
 class Disk(Protocol):
+    @property
+    def complaint(self) -> str | None:
+        """It names a read that has not ended, if there is one."""
+
     def names(self) -> list[str]: ...
 
     def open(self, name: str) -> File:

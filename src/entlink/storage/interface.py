@@ -93,6 +93,10 @@ class Ledger(Protocol):
     def has_unreadable_entries(self) -> bool:
         """Whether a catch-up is waiting for any that `keep_house` may yet read."""
 
+    @property
+    def complaint(self) -> str | None:
+        """It names a read that has not ended, if there is one."""
+
     def check_log(self) -> bool:
         """Read the log again, but not during a checkpoint. Returns whether it is intact."""
 

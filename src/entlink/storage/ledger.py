@@ -179,6 +179,10 @@ class DiskLedger(metaclass=Slotted):
     def has_unreadable_entries(self) -> bool:
         return self._archive.has_unreadable_entries
 
+    @property
+    def complaint(self) -> str | None:
+        return self._disk.complaint
+
     def check_log(self) -> bool:
         try:
             if not (self._logs.current.is_in_place and self._logs.current.is_intact()):

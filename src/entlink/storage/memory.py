@@ -19,6 +19,8 @@ class PowerCut(Exception):
 class MemoryDisk:
     """Implements `Disk`. After `crash`, `restore` or `wipe`, open a new `DiskLedger` on it."""
 
+    complaint = None
+
     def __init__(self) -> None:
         self.full = False
         """While set, every write raises `DiskError`."""
@@ -133,6 +135,8 @@ class MemoryDisk:
 
 class MemoryFolder:
     """Implements `Disk` for those files of a disk whose names start with `prefix`."""
+
+    complaint = None
 
     def __init__(self, disk: MemoryDisk, prefix: str) -> None:
         self._disk, self._prefix = disk, prefix

@@ -195,7 +195,7 @@ class Console:
             (now - self._started_at) / SECOND,
             len(self._clients.connections),
             self._host.draining,
-            self._host.log.complaint,
+            self._host.log.complaint or self._host.log.ledger.complaint,
             {"syncs": self._host.log.syncs, **self._starts},
             reports_of(self._links.present),
             self._run,

@@ -61,6 +61,7 @@ class NodeHost:
             self._node = self._open_node(config)
         except (DiskError, OSError) as error:
             raise NetworkError(str(error)) from error
+        self._disk.bound_reads()
         if is_restored:
             self._node.note_restored(self._remove_mark)
         self._node.links.inherit(settings.baton.last)
