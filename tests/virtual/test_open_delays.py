@@ -2,6 +2,7 @@
 
 from random import Random
 
+import pytest
 from msgspec.structs import replace
 
 from entlink.lab.audit.promises.chances import tail
@@ -15,13 +16,14 @@ from tests.virtual.test_full_machine import LINKS, modest_and_flood, offer, shar
 from tests.virtual.test_groups import assert_true_chances
 
 
-@fails_if("timers_are_late", "a late node greets an absent peer only every 4 s")
-def test_a_link_serves_within_a_second_of_a_cut_in_which_an_end_restarted(timers_are_late):
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("timers_are_late", [False, True])
+def test_a_link_serves_within_a_second_of_a_cut_in_which_an_end_restarted(timers_are_late, node):
     timing = Timing(timer_lateness=Span(3 * MS, 3 * MS)) if timers_are_late else Timing()
     for cut_s in range(20, 24):
         cluster = Cluster([link()], timing=timing)
         cluster.inject("cut", "a:b", for_s=cut_s)
-        cluster.inject("kill", "a", for_s=0.1)
+        cluster.inject("kill", node, for_s=0.1)
         cluster.run(cut_s + 1)
         assert run_to_end(cluster, cluster.app("a").order("b", key(1))) == ["fulfilled"]
 

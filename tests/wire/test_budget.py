@@ -51,6 +51,17 @@ def test_greetings_to_an_absent_end_give_way_to_a_little_lateness():
     assert network.run(SECOND, until=lambda: network.dialer.channel.agreed) < 10 * MS
 
 
+def test_a_newcomers_greetings_do_not():
+    network = Network()
+    for end in network.dialer, network.listener:
+        end.channel.budget, end.cut = budget_after(2, 2, 2), True
+    network.listener.channel.greet_as_newcomer()
+    network.run(9 * SECOND)
+    network.dialer.cut = network.listener.cut = False
+    network.run(600 * MS)
+    assert network.dialer.channel.agreed
+
+
 @pytest.mark.parametrize("has_session", [True, False])
 def test_a_late_process_seldom_repeats_and_still_gets_through(has_session):
     network = Network().connect() if has_session else Network()

@@ -78,6 +78,7 @@ class End(metaclass=Slotted):
             random_bytes=random_bytes,
             parties=config.parties.with_peer,
         )
+        self.peer.greet_as_newcomer()
         self.hardware = Hardware(self.link, node, config, random_bytes)
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
@@ -207,6 +208,8 @@ class End(metaclass=Slotted):
         messages = channel.receive(greeting, now)
         if channel.session != session:
             self.follow_sessions(now)
+            for each in self.channels:
+                each.hurry_greetings()
         self.receive(channel, messages, now)
 
     def receive(self, channel: Channel, messages: list[Any], now: int) -> None:

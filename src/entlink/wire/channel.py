@@ -185,6 +185,15 @@ class Channel(SealedStream, metaclass=Slotted):
             self._greet_at = self.wake_at = 0
         return is_due or is_unasked
 
+    def greet_as_newcomer(self) -> None:
+        """Until the first session, greetings stay frequent on a crowded machine too."""
+        self._handshake.is_newcomer = True
+
+    def hurry_greetings(self) -> None:
+        """A cut may have ended, so greetings that a crowded machine has put off go now."""
+        if self.budget.crowded_for and self._handshake.hurry():
+            self._greet_at = self.wake_at = 0
+
     def name_own_clock(self, name: int) -> None:
         """For a listener whose readings others keep, to tell them when those no longer compare."""
         self._handshake.clock_name = name

@@ -48,7 +48,7 @@ from entlink.wire.header import (
 
 FIRST_RETRY_NS = 20 * MS
 
-_CROWDED_RETRY_NS = 2000 * MS
+_CROWDED_RETRY_NS, _NEWCOMERS_RETRY_NS = 2000 * MS, 500 * MS
 _CHALLENGE_BYTES = 16
 _PROOF_BYTES = 8
 _MAC_BYTES = 16
@@ -100,6 +100,8 @@ class Handshake:
         """For a dialer: the secret under which the listener last confirmed the session."""
         self.clock_name = self.calibration_name = self.run_name = 0
         self.parties: Parties = UNMOVED
+        self.is_newcomer = False
+        """Whether the other end counts on this one to say that it has started."""
         self._name = name.encode()
         self._header = HEADER.pack(channel_prefix(name), GREETING_NUMBER)
         self._random_bytes = random_bytes
@@ -112,6 +114,12 @@ class Handshake:
 
     def use(self, secrets: tuple[bytes, ...]) -> None:
         self.secrets = secrets
+
+    def hurry(self) -> bool:
+        """Returns whether it had backed off from greeting."""
+        if has_backed_off := self.wake_at != NEVER and self._retry_ns == MAX_RETRY_NS:
+            self._start_greeting()
+        return has_backed_off
 
     def send_key(self, secret: bytes, challenges: bytes, generation: int) -> bytes:
         return self._derive(secret, b"key %d of %b" % (generation, self._own_role), challenges)
@@ -172,7 +180,8 @@ class Handshake:
         """An end that has long been absent will greet this one when it starts."""
         pause_ns = budget.pause_ns
         if self._retry_ns == MAX_RETRY_NS and budget.crowded_for:
-            pause_ns = max(budget.idle_pause_ns, _CROWDED_RETRY_NS)
+            rest_ns = max(budget.idle_pause_ns, _CROWDED_RETRY_NS)
+            pause_ns = max(pause_ns, _NEWCOMERS_RETRY_NS) if self.is_newcomer else rest_ns
         self.wake_at = now + max(self._retry_ns, pause_ns)
         self._retry_ns = min(2 * self._retry_ns, MAX_RETRY_NS)
 
@@ -193,6 +202,7 @@ class Handshake:
 
     def _adopt(self, secret: bytes, challenges: bytes, greeting: Greeting) -> Agreement:
         self._enter(challenges)
+        self.is_newcomer = False
         return Agreement(secret, challenges, greeting)
 
     def _mac(self, secret: bytes, role: bytes, signed: bytes) -> bytes:

@@ -299,6 +299,7 @@ class StationHost(metaclass=Slotted):
             rig.inherit(legacy)
         for channel in rig.channels:
             self._by_channel[channel.id], channel.budget = link, self._budget
+            channel.greet_as_newcomer()
         self._stirred[link] = None
 
     def _close(self, link: _Link, now: int) -> None:
