@@ -12,6 +12,11 @@ their deadlines had pairs that came after the loop. After 2,305 failures 1,024 w
 
 **Not chosen.** A client that gave the pairs up as it closed would [lose a backlog](deadline-discards-backlog.md) again.
 
-**What is left.** The node keeps that word in memory. Each restart can so leave up to 256 such orders for the retention time, of the 1,024 that an application may have open.
+**After a restart.** The node kept that word in memory, so four restarts could leave 1,024 such orders. It is now in the record, as `Notes.given_up_by`, which costs each record 7 bytes.
+A first version noted only the seat's generation. But a holder and a later reader count their generations apart, so the holder's word could have passed for the reader's.
+`test_nor_do_they_after_their_nodes_restarts` in tests/virtual/test_open_lock_outs.py shows the fix.
+
+**The limit.** The library of 0.4.0 never says `last`. In one run its program has finished with the order, and in the other it has ended before saving, and will resume.
+The node gets the same bytes in both, and must keep the pairs in the second. Any bounded node so refuses that application in the end, as 0.4.0's does.
 
 **Tests.** `test_late_pairs_make_room_only_if_their_last_client_has_allowed_it` in tests/virtual/test_slow_readers.py, and `test_a_closing_client_leaves_late_pairs_only_after_a_whole_loop` in tests/client/test_sure_outcomes.py.

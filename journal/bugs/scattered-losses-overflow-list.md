@@ -15,3 +15,7 @@
 **Test.** `test_pairs_that_clients_lose_here_and_there_overflow_no_list` in tests/virtual/test_lost_runs.py.
 
 **What is left.** Pairs that were committed before the first scattered loss are beyond any window, and so are those of a reader that is silent for seconds. Only the client could bound their runs, by giving up good pairs, as it once did.
+
+**An attempt at that.** Only a window of 300 pairs for every order keeps any first report within 150 runs. We tried it in the virtual cluster.
+An order of 50,000 pairs that takes 2.5 s then failed at its deadline of 60 s. A client that reads 400 pairs before it acknowledges, as the protocol allows, stood still.
+Until its first `ack`, that client looks just like one that will call every other pair lost. So the list's hard bound is 512, and 150 holds only for losses that the link can see coming.

@@ -49,14 +49,26 @@ def test_the_late_pairs_of_a_client_that_closes_lock_nobody_out(cluster, is_of_0
     assert run_to_end(cluster, cluster.app("a").order("b", key(10))) == ["fulfilled"]
 
 
-@fails_if("restarts", "a node keeps a closing client's word only in memory")
+@pytest.mark.parametrize("restarts", ["", "a", "ab"])
 def test_nor_do_they_after_their_nodes_restarts(cluster, restarts):
     for number in range(PLACES):
         leave_late_pairs(cluster, str(number), last=True)
-        if restarts:
-            cluster.inject("kill", "a", for_s=0.1)
+        for node in restarts:
+            cluster.inject("kill", node, for_s=0.1)
         cluster.run(5)
     assert run_to_end(cluster, cluster.app("a").order("b", key(10))) == ["fulfilled"]
+
+
+def test_a_later_reader_withdraws_that_word(cluster):
+    leave_late_pairs(cluster, "0", last=True)
+    heir = RawClient(cluster, "a", "app", "heir")
+    heir.answer_pings()
+    heir.send("resume", order="a/app/0", peer="b", through=4, take_over=True, claim=1)
+    cluster.run(0.1)
+    assert len(pair_ids(heir)) == 6
+    heir.close()
+    leave_late_pairs(cluster, "1", last=True)
+    assert not cluster.operator("a").ask(wire.LookUp, order="a/app/0").lost
 
 
 @fails_if("is_of_0_4_0", "that library names the link on which it last used the ID")

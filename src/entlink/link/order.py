@@ -95,8 +95,6 @@ class LinkOrder(Struct, eq=False):
     """When a client of this end last stopped reading the order."""
     claimed_at: int = 0
     """When the last take-over that this process granted was made, at the latest."""
-    given_up_by: str | None = None
-    """This client has said that its unacknowledged pairs may be given up for room."""
     quiet_since: int | None = None
     """When housekeeping first found that the order had ended."""
 

@@ -156,6 +156,8 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """By side: where its application may have pairs that count as lost or unacknowledged."""
     receiver_generation: int = 0
     """That of the application which has accepted the order."""
+    given_up_by: tuple[tuple[int, str], tuple[int, str]] = ((0, ""), (0, ""))
+    """By side: a generation of `seats`, and a client that lets its last pairs go for room."""
 
     @classmethod
     def of_voids(cls, side: int, through: int, doubt: Span) -> "Notes":

@@ -371,6 +371,10 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
         receiver_generation=max(one.receiver_generation, other.receiver_generation),
+        given_up_by=(
+            max(one.given_up_by[0], other.given_up_by[0]),
+            max(one.given_up_by[1], other.given_up_by[1]),
+        ),
     )
 
 

@@ -21,7 +21,8 @@ from entlink.model.time import MAX_DRIFT, MS
 from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
 from entlink.node.service import handover
-from entlink.node.service.readers import Readers, is_called_off
+from entlink.node.service.prospects import is_called_off
+from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Ack, Choose
 from entlink.wire.peer_messages import Chosen

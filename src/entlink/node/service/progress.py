@@ -12,7 +12,7 @@ from entlink.node.service import losses, statements
 from entlink.node.service.readers import Readers
 from entlink.wire.channel import Pace
 from entlink.wire.client_messages import Ack, Resume
-from entlink.wire.records import RECEIVER, AckCursor, Acked
+from entlink.wire.records import RECEIVER, AckCursor, Acked, Notes
 
 
 class Progress:
@@ -42,7 +42,7 @@ class Progress:
         if ack.settled > (known := order.cursor.through):
             return order  # Old disks have lost runs that the client no longer lists.
         if type(ack) is Ack and ack.last and through == ack.through:
-            order.given_up_by = connection.client
+            self._note_last_word(order, connection.client, through)
         if through <= known and not _makes_room(order, through, ack):
             return order
         for_good = False
@@ -69,10 +69,18 @@ class Progress:
         self._steps.acknowledged(order, now)
         return order
 
+    def _note_last_word(self, order: LinkOrder, client: str, through: int) -> None:
+        is_open, record = order.name in self._end.book.open, order.record
+        may_leave_any = is_open and (through < record.committed or not record.ended)
+        if may_leave_any and client == order.seat.client and not _may_give_up(order):
+            word, none = (order.record.notes.seats[order.side].generation, client), (0, "")
+            by = (none, word) if order.side == RECEIVER else (word, none)
+            self._end.replica.note(order, Notes(given_up_by=by))
+
     def give_up(self, order: LinkOrder, now: int) -> None:
         """Report the unacknowledged pairs lost, if the order's last client has allowed that."""
         end, record, start = self._end, order.record, order.cursor.through
-        if order.given_up_by == order.seat.client and record.verdict and end.replica.is_safe(order):
+        if _may_give_up(order) and record.verdict and end.replica.is_safe(order):
             rest = statements.named(end.link, record, Lost(start, record.committed - start, "", ""))
             lost = union(order.cursor.lost, [rest])[-1:]
             losses.note_reported(end, order, order.seat.client, lost, is_unanswered=False)
@@ -111,6 +119,10 @@ class Progress:
         completes = not self._end.leads and through >= pairs
         unheard = record.committed - order.cursor.through
         return Pace.URGENT if completes or unheard > WINDOW // 4 else Pace.LATER
+
+
+def _may_give_up(order: LinkOrder) -> bool:
+    return order.record.notes.given_up_by[order.side][1] == order.seat.client != ""
 
 
 def _makes_room(order: LinkOrder, through: int, ack: Ack | Resume) -> bool:

@@ -10,13 +10,19 @@ from entlink.link.history.replica import SERVING
 from entlink.link.order import LinkOrder
 from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import Lost, Reason
-from entlink.model.refusals import GIVEN_UP, kept_waiting, refusal
+from entlink.model.refusals import kept_waiting, refusal
 from entlink.model.runs import Runs, covers
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER
 from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
 from entlink.node.service import handover, losses, statements
+from entlink.node.service.prospects import (
+    is_accepted,
+    is_called_off,
+    reason_to_give_up,
+    why_given_up,
+)
 from entlink.node.service.status import outcome, status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
@@ -26,7 +32,6 @@ from entlink.wire.records import (
     REQUESTER,
     Decided,
     Notes,
-    Record,
     RecordedVerdict,
     Seat,
 )
@@ -294,10 +299,10 @@ class Readers(metaclass=Slotted):
         record, replica, connection = order.record, self._end.replica, reader.connection
         if record.opened > replica.safe_stamp or not replica.is_safely_settled(order):
             return False
-        given_up = (order.side == REQUESTER and _why_given_up(order)) or None
+        given_up = (order.side == REQUESTER and why_given_up(order)) or None
         if replica.is_alone and order.side == REQUESTER and record.opened > replica.shared_stamp:
             given_up = given_up or Reason.NO_SUCH_LINK  # The other disk may never have had it.
-        if given_up or not _is_accepted(record):  # The client may have missed that refusal.
+        if given_up or not is_accepted(record):  # The client may have missed that refusal.
             order.deviate()
             if not (record.ended and replica.is_safe(order)):
                 alarm = self._give_up_on_receiver, order
@@ -333,7 +338,7 @@ class Readers(metaclass=Slotted):
         """A restart may have undone the receiver's refusal, so this end fails the order."""
         reader, record = self._readers.get(order.name), order.record
         is_unanswered = order.side == REQUESTER and reader and not reader.announced
-        if is_unanswered and not (record.ended or _is_accepted(record)):
+        if is_unanswered and not (record.ended or is_accepted(record)):
             self._end.cancel(order, troubles.of_link(self._end, now) or Reason.NOT_ACCEPTING, now)
 
     def _refuse(
@@ -455,7 +460,7 @@ class Readers(metaclass=Slotted):
             event = client.Ended(order.name, state, reason, record.committed)
         elif record.verdict and record.verdict.state != "unconfirmed" and not record.failure:
             return  # The holder has spoken, as only it can for a sealed order.
-        elif reason := record.failure or _reason_to_give_up(order):
+        elif reason := record.failure or reason_to_give_up(order):
             event = client.Ended(order.name, "failed", reason, record.committed)
         elif stages.is_complete(order):
             event = client.Complete(order.name, record.committed)
@@ -471,30 +476,6 @@ class Readers(metaclass=Slotted):
             reader.connection.incoming.discard(name)
 
 
-def is_called_off(end: End, order: LinkOrder) -> bool:
-    """Whether the order is a leg whose set has been sent, but can no longer be chosen."""
-    record = order.record
-    if record.ticket.terms.round is None:
-        return False
-    hold = end.qubits.sent_set(order)
-    if hold is None or record.notes.cancelled:
-        return True
-    return hold.is_orphaned or hold.is_outdated or hold.clock != end.clock.name
-
-
-def _why_given_up(order: LinkOrder) -> Reason | None:
-    if order.cancelled in GIVEN_UP:
-        return order.cancelled
-    return order.record.failure if order.record.failure in GIVEN_UP else None
-
-
-def _is_accepted(record: Record) -> bool:
-    """A lost disk can take the acceptance with it. A stored pair that was surely made shows it."""
-    if record.receiver_bases is not None:
-        return True
-    return record.ticket.terms.mode == "keep" and any(not c.in_doubt for c in record.commits)
-
-
 def _say_whether_more_may_follow(order: LinkOrder, reader: _Reader, more: bool) -> None:
     """While a link is down, a failed order stays open for longer than a client would guess."""
     if more != reader.more:
@@ -505,10 +486,3 @@ def _say_whether_more_may_follow(order: LinkOrder, reader: _Reader, more: bool) 
 def _void(order: LinkOrder, reader: _Reader) -> client.Void:
     in_doubt = losses.in_doubt(order, reader.void)
     return client.Void(order.name, reader.void, reader.settled, reader.more, in_doubt=in_doubt)
-
-
-def _reason_to_give_up(order: LinkOrder) -> Reason | None:
-    """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
-    if order.is_spoilt:
-        return Reason.HANDOVER_MISSED
-    return None if stages.is_complete(order) else order.cancelled

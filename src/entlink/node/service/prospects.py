@@ -1,0 +1,39 @@
+"""Whether an order can still come to anything, as far as its readers are to be told."""
+
+from entlink.link import stages
+from entlink.link.end import End
+from entlink.link.order import LinkOrder
+from entlink.model.orders import Reason
+from entlink.model.refusals import GIVEN_UP
+from entlink.wire.records import Record
+
+
+def is_called_off(end: End, order: LinkOrder) -> bool:
+    """Whether the order is a leg whose set has been sent, but can no longer be chosen."""
+    record = order.record
+    if record.ticket.terms.round is None:
+        return False
+    hold = end.qubits.sent_set(order)
+    if hold is None or record.notes.cancelled:
+        return True
+    return hold.is_orphaned or hold.is_outdated or hold.clock != end.clock.name
+
+
+def why_given_up(order: LinkOrder) -> Reason | None:
+    if order.cancelled in GIVEN_UP:
+        return order.cancelled
+    return order.record.failure if order.record.failure in GIVEN_UP else None
+
+
+def is_accepted(record: Record) -> bool:
+    """A lost disk can take the acceptance with it. A stored pair that was surely made shows it."""
+    if record.receiver_bases is not None:
+        return True
+    return record.ticket.terms.mode == "keep" and any(not c.in_doubt for c in record.commits)
+
+
+def reason_to_give_up(order: LinkOrder) -> Reason | None:
+    """Why the holder of a sealed order need wait no longer. Its verdict makes it so."""
+    if order.is_spoilt:
+        return Reason.HANDOVER_MISSED
+    return None if stages.is_complete(order) else order.cancelled
