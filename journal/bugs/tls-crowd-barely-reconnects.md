@@ -25,6 +25,9 @@ after 4, 12 and 8 s. In turn with the last two, the old code took 25 s and over 
 applications' own halves of the handshakes, 3 ms each, compete with the node. The third cause was not looked for again.
 Later, on nine cores that were mostly idle, all were back after 7, 7 and 8 s, counted from half a second after the kill.
 
+**The third cause, looked for again.** Ten runs on three cores counted every client's lost connections, until at least 25 s after the wait for their return had ended. No client that was back lost its connection.
+The node shared those cores with the 30 programs, and in six runs only 1,300 to 2,300 were back after 30 s. One of those runs was followed further, and had all back 10 s later.
+
 **A wrong guess.** An Ed25519 certificate in place of P-256 changed nothing. The time goes into the key exchange, because this machine's OpenSSL
 configuration prefers P-384, for which OpenSSL 3.0 has no fast code. The node leaves that choice to its machine.
 

@@ -73,6 +73,11 @@ def test_an_unwatched_lead_leaves_the_follower_to_speak():
     assert (overview.health, overview.links[0].state, overview.unwatched) == ("ok", "busy", ["a"])
 
 
+def test_a_link_that_serves_beside_a_stuck_read_is_not_down():
+    (link,) = assess(PAIR, both("idle", "idle", disk_trouble="a read has not ended")).links
+    assert link.state == "idle"
+
+
 def test_a_link_that_a_node_has_not_loaded_is_down():
     (link,) = assess(PAIR, both("idle", "idle") | {"b": report("b")}).links
     assert link.state == "down" and "reload" in link.why

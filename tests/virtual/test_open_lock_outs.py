@@ -91,7 +91,7 @@ def test_scattered_losses_in_a_backlog_overflow_no_list(are_many):
     assert 0 < len(listed) <= runs.MAX_LISTED
 
 
-@fails_if("are_unlike", "a link has one memory, which is warm for one lifetime")
+@pytest.mark.parametrize("are_unlike", [False, True])
 def test_two_applications_that_need_a_warm_memory_both_get_it(are_unlike):
     cluster, orders = Cluster([link(success_prob=1e-4, decay_ms=1500)], ("app", "other")), []
     for app, min_fidelity in [("app", 0.93), ("other", 0.8 if are_unlike else 0.93)] * 10:
