@@ -12,7 +12,7 @@ their deadlines had pairs that came after the loop. After 2,305 failures 1,024 w
 
 **Not chosen.** A client that gave the pairs up as it closed would [lose a backlog](deadline-discards-backlog.md) again.
 
-**After a restart.** The node kept that word in memory, so four restarts could leave 1,024 such orders. It is now in the record, as `Notes.given_up_by`, which costs each record 7 bytes.
+**After a restart.** The node kept that word in memory, so four restarts could leave 1,024 such orders. It is now in the record, as `Notes.given_up_by`, which costs every other record one byte.
 A first version noted only the seat's generation. But a holder and a later reader count their generations apart, so the holder's word could have passed for the reader's.
 `test_nor_do_they_after_their_nodes_restarts` in tests/virtual/test_open_lock_outs.py shows the fix.
 

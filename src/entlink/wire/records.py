@@ -156,7 +156,7 @@ class Notes(Struct, frozen=True, array_like=True, omit_defaults=True):
     """By side: where its application may have pairs that count as lost or unacknowledged."""
     receiver_generation: int = 0
     """That of the application which has accepted the order."""
-    given_up_by: tuple[tuple[int, str], tuple[int, str]] = ((0, ""), (0, ""))
+    given_up_by: tuple[tuple[int, str], ...] = ()
     """By side: a generation of `seats`, and a client that lets its last pairs go for room."""
 
     @classmethod

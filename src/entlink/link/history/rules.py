@@ -3,6 +3,8 @@
 Everything here is a pure function of its arguments, and applying a fact twice changes nothing.
 """
 
+from itertools import zip_longest
+
 from msgspec.structs import replace
 
 from entlink.model.limits import MAX_RECORDED_LOST_RUNS, WINDOW
@@ -371,9 +373,8 @@ def _join_notes(one: Notes, other: Notes) -> Notes:
         disputed=max(one.disputed, other.disputed),
         in_doubt=_join_doubts(one.in_doubt, other.in_doubt),
         receiver_generation=max(one.receiver_generation, other.receiver_generation),
-        given_up_by=(
-            max(one.given_up_by[0], other.given_up_by[0]),
-            max(one.given_up_by[1], other.given_up_by[1]),
+        given_up_by=tuple(
+            map(max, zip_longest(one.given_up_by, other.given_up_by, fillvalue=(0, "")))
         ),
     )
 

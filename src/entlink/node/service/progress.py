@@ -122,7 +122,8 @@ class Progress:
 
 
 def _may_give_up(order: LinkOrder) -> bool:
-    return order.record.notes.given_up_by[order.side][1] == order.seat.client != ""
+    words = order.record.notes.given_up_by
+    return bool(words) and words[order.side][1] == order.seat.client != ""
 
 
 def _makes_room(order: LinkOrder, through: int, ack: Ack | Resume) -> bool:
