@@ -2,9 +2,6 @@
 
 Model-run testing raised these. None has a script or a test yet. Each is from reading the code, unless it says that it was seen.
 
-**Shares**
-- Seen at times: a follower's flood of quotes cost a modest application 10 to 60% of its orders.
-
 **Clients**
 
 **Standing orders**

@@ -82,6 +82,22 @@ def test_a_flow_pays_for_its_time_and_no_other_does(monkeypatch):
     assert 10 <= len(judged) <= 20 and causes.count("cpu") == 200 - len(judged)
 
 
+def test_a_flood_of_quotes_that_each_take_a_millisecond_gets_little_of_the_lead(monkeypatch):
+    cluster = Cluster([link()], ("app", "heavy"), seed=1)
+    judged, quote = [], Admission.quote
+    monkeypatch.setattr(Admission, "quote", lambda *given: judged.append(1) or quote(*given))
+    cluster.nodes["a"].node.use_stopwatch(lambda: len(judged) * MS)
+    heavy, orders = RawClient(cluster, "b", "heavy"), []
+    for step in range(400):
+        for ref in range(10 * step, 10 * step + 10):
+            heavy.send("get_quote", ref=ref, peer="a", terms=terms())
+        if step % 20 == 0:
+            orders.append(cluster.app("a").order("b", ONE_PAIR))
+        cluster.run(0.01)
+    assert set(run_to_end(cluster, *orders)) == {"fulfilled"}
+    assert 500 < len(judged) < 1600
+
+
 def test_a_flow_that_has_the_node_to_itself_need_not_rest(monkeypatch):
     cluster = Cluster([link()], ("heavy",), seed=1)
     lead, judged, quote = cluster.nodes["a"].node, [], Admission.quote

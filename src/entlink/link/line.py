@@ -136,10 +136,16 @@ class Line(metaclass=Slotted):
             )
             self._expires_at = min(self._expires_at, max(until, now + MS))
 
-    def charge(self, flow: str, began_cpu_ns: int, now: int) -> None:
-        """A flow rests after slow steps, unless it has the node to itself."""
-        if (took_ns := self.cpu_ns() - began_cpu_ns) > _SLOW_NS:
-            self._load.note_long_step(took_ns, now)
+    def charge(self, flow: str, began_cpu_ns: int, now: int, is_quote: bool = False) -> None:
+        """A flow rests after slow steps, unless it has the node to itself.
+
+        Nothing else limits quotes, so even fairly quick ones count, and count double.
+        """
+        if (took_ns := self.cpu_ns() - began_cpu_ns) > (_MISLEADING_NS if is_quote else _SLOW_NS):
+            if took_ns > _SLOW_NS:
+                self._load.note_long_step(took_ns, now)
+            else:
+                took_ns *= 2
             self.has_run_long = took_ns > _STALE_NS
             owing, allowance = self._allowances.items(), self._allowances.get(flow, Allowance())
             self._allowances = {name: a for name, a in owing if a.ready_at > now - CREDIT_NS}
@@ -204,7 +210,7 @@ class Line(metaclass=Slotted):
                     self.flows[flow] = waiting
                 self._served = flow
                 judge(request, False, now)
-                self.charge(flow, began_ns, now)
+                self.charge(flow, began_ns, now, request.holder is None)
                 self.has_run_long |= self.cpu_ns() - began_ns > _MISLEADING_NS
                 return link
         return ""
