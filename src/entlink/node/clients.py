@@ -11,6 +11,7 @@ from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
+from entlink.model.names import flow_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.slotted import Slotted
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
@@ -47,6 +48,17 @@ def places_of(connection: ClientConnection, *, reserves: bool = False) -> int:
     """For how many more orders its `max_open` has room."""
     most = connection.acceptance.max_open if connection.acceptance else 0
     return max(most - len(connection.incoming) - connection.incoming_elsewhere(reserves), 0)
+
+
+def _may_compete(connection: ClientConnection, order: str) -> bool:
+    """Once senders have kept another out, the last place is for one that has no place."""
+    if not connection.incoming:
+        connection.is_contested = False
+    elif (free := places_of(connection)) <= 1:
+        if flow_of(order) in map(flow_of, connection.incoming):
+            return not connection.is_contested
+        connection.is_contested |= not free
+    return True
 
 
 class Clients(metaclass=Slotted):
@@ -210,7 +222,8 @@ class Clients(metaclass=Slotted):
         """The connection that would take a new order, or why none would."""
         candidates = self.accepting(app, order)
         for connection in candidates:
-            if has_room_for(connection, terms, reserves=reserves):
+            has_room = has_room_for(connection, terms, reserves=reserves)
+            if _may_compete(connection, order) and has_room:
                 return connection
         if any(self.unread_accepts):
             return Reason.LINK_DOWN
