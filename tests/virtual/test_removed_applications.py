@@ -46,13 +46,15 @@ def test_removed_applications_leave_no_rows_behind():
     ids=["standing", "measured"],
 )
 def test_their_orders_give_up_their_part_of_the_link(node, terms):
-    cluster = Cluster([link()], ["app", "old"], seed=1)
+    cluster = Cluster([link()], ["app", "old", "third"], seed=1)
 
     def refusal():
         return cluster.app("a").ask(wire.GetQuote, peer="b", terms=terms).quote.reason
 
     orders = [cluster.app("a", "old").order("b", terms) for _ in range(3)]
-    cluster.run(2)
+    cluster.run(1)
+    cluster.app("a", "third").order("b", terms)  # It takes what one application must leave.
+    cluster.run(1)
     assert refusal() is not None
     cluster.reload(node, without=["old"])
     cluster.run(6)
