@@ -22,3 +22,9 @@ Floods can keep patient orders waiting for nearly their whole deadline, so a mod
 now have up to 32 queued orders, while the link has under 160. Beside five floods, three applications with 8 orders a second got 76% of them, and now get all. One with 20 a second went from 59% to 81%.
 
 A limit of 24 gave that one only 65%. It did better in mix 9306, which lasts only 2 s and is still an expected failure: its modest application got 15 of 38 orders, where it gets about 8 now and got about 9 before.
+
+## The wait was the cause
+
+More places only treated the symptom: with an equal part of all 128, and 48 for a modest flow, mix 9306 reached 0.37. Where places are short, a modest flow's order now takes the rank of the most urgent flow's orders,
+if those behind can afford it. Over eight seeds, mix 9306 rose from 0.20 to 0.99, and an application with 25 orders a second from 0.69 to 1.00. On real processes, one got 161 of 161 orders, where it got 143.
+The extra places are gone. A flood of urgent sets beside them gets a tenth less. A restart puts such an order back at its deadline.

@@ -106,15 +106,17 @@ def test_named_and_ordinary_sets_get_in_beside_a_dense_standing_order(cluster):
     assert periods_of(audited(cluster), standing[0]).served >= 150 * standing[0].chance
 
 
-@pytest.mark.xfail(strict=True, reason="a named start cannot wait until the turns can afford it")
-def test_named_starts_get_in_beside_a_flood_of_short_standing_orders(cluster):
+CANNOT_WAIT = pytest.mark.xfail(strict=True, reason="even one such order keeps a third of them out")
+
+
+@pytest.mark.parametrize("least", [0.5, pytest.param(0.8, marks=CANNOT_WAIT)])
+def test_named_starts_get_in_beside_a_flood_of_short_standing_orders(cluster, least):
     sets = paced(cluster, "app", named(8, 200), 0.5, until_s=8)
     paced(cluster, "rival", Terms.standing(2, 0.8, 200, 10), 0.13, 1.1, 8)
     cluster.run(9)
-    assert share_fulfilled(sets) > 0.8
+    assert share_fulfilled(sets) > least
 
 
-@pytest.mark.xfail(strict=True, reason="a set is charged for what bookings get while it sleeps")
 def test_a_tight_pair_named_far_ahead_gets_in_beside_a_flood_of_keys(cluster):
     sets = paced(cluster, "app", Terms("keep", 1, 0.85, 960, True, 10, start_ms=900), 0.5)
     paced(cluster, "rival", key(200, 6000), 0.13, 1.1)
@@ -122,7 +124,6 @@ def test_a_tight_pair_named_far_ahead_gets_in_beside_a_flood_of_keys(cluster):
     assert share_fulfilled(sets) > 0.8
 
 
-@pytest.mark.xfail(strict=True, reason="a booked set cannot afford to meet the first turns")
 def test_standing_orders_that_start_soon_get_in_beside_sparse_named_starts(cluster):
     paced(cluster, "app", named(4, 120), 0.5)
     terms = replace(Terms.standing(4, 0.8, 200, 5, deadline_ms=5000), start_ms=300)

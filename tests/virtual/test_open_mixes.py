@@ -45,7 +45,6 @@ def test_modest_applications_have_enough_places_while_floods_make_the_queue_slow
     assert run.share_fulfilled("modest") > 0.93
 
 
-@pytest.mark.xfail(reason="it runs out of places", raises=AssertionError, strict=True)
 def test_a_busier_one_has_enough_in_the_first_seconds_of_the_floods():
     scenario, timing, *_ = mixes.draw(9306)
     for life in range(2):

@@ -212,3 +212,22 @@ def test_it_still_gets_those_that_it_was_promised_but_is_not_promised_those_in_u
     run = Run([Request(0, "hoard", urgent), Request(17.5, "hoard", urgent), *requests], 18)
     first, second = run.orders("hoard")
     assert (str(first.outcome), second.declined.cause) == ("fulfilled", "share")
+
+
+def test_a_flood_that_always_comes_first_gets_little_more_than_the_other():
+    turns = ("first", 0), ("second", 0.001)
+    run = Run([Request(n / 25 + s, app, SENSING) for n in range(500) for app, s in turns], 21)
+    assert run.fulfilled("first") < 0.58 * run.fulfilled()
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_a_sender_that_floods_leaves_another_a_place_at_their_receiver(node, peer):
+    cluster, orders = Cluster([link(success_prob=1e-4)], ["app", "flood"]), []
+    receiver = cluster.app(peer)
+    receiver.post(lambda: receiver.session.accept(["*/*"], receiver.now(), max_open=4))
+    for step in range(1, 300):
+        cluster.run(0.02)
+        cluster.app(node, "flood").order(peer, key(50, 20_000), receiver="app")
+        if step % 20 == 0:
+            orders.append(cluster.app(node).order(peer, Terms("keep", 1, 0.8, 500, hold_ms=5)))
+    assert set(run_to_end(cluster, *orders[2:])) == {"fulfilled"}

@@ -38,6 +38,7 @@ from entlink.policy.plans import (
 )
 from entlink.policy.room import (
     blame_timed_sets,
+    leaves_gaps,
     leaves_room,
     nearly_fits,
     needs_room,
@@ -261,11 +262,9 @@ class Admission(Schedule):
         return spare_qubits(self, self._shares, job)
 
     def _has_no_place(self, job: Job) -> bool:
-        is_crowded = len(self._shares.seated) + 1 > PLACES * (1 - self.reserve)
-        if not is_crowded or has_place(PLACES, job.flow, self._shares.seated, self.reserve):
-            return False
-        is_queued = not (job.terms.periods or is_booking(job.terms))
-        return not (is_queued and self._shares.has_extra_place(job, PLACES))
+        seated = self._shares.seated
+        is_crowded = len(seated) + 1 > PLACES * (1 - self.reserve)
+        return is_crowded and not has_place(PLACES, job.flow, seated, self.reserve)
 
     def _take(self, job: Job, flow: Flow, judgement: Judgement, now: int) -> None:
         self._shares.seat(job, flow)
@@ -410,9 +409,25 @@ class Admission(Schedule):
     def _place(
         self, job: Job, plan: Plan, flow: Flow, keep: float, now: int
     ) -> tuple[Entry, list[Change]]:
-        """The job goes by its deadline if the jobs behind can afford that, and otherwise last."""
+        """The job goes by its deadline if the jobs behind can afford that, and otherwise last.
+
+        Floods keep a patient job waiting until its deadline, and it takes a place all that time.
+        So where places are short, a modest flow's brief job goes as early as the most urgent ones.
+        """
         queue, own_ns = self.queue, plan.alone.time[0]
         kept = max(keep, self.reserve) if own_ns > self.reserve * (job.deadline - now) else keep
+        if (
+            queue.entries
+            and len(self._shares.seated) >= PLACES * (1 - self.reserve)
+            and self._shares.is_modest(flow)
+        ):
+            rank = now + self._shares.shortest_ns
+            if now + own_ns < rank < job.deadline and job.starts is None:
+                entry = queue.forecast(job, plan, rank, kept, now)
+                if (
+                    changes := queue.passing(entry, keep, self._shares.is_light(flow), now)
+                ) is not None:
+                    return entry, changes
         entry = queue.forecast(job, plan, job.deadline, kept, now)
         if not queue.entries or queue.entries[-1].rank <= entry.rank:
             return entry, []
@@ -431,6 +446,8 @@ class Admission(Schedule):
         if refusal:
             return standing_admission.StandingRuling(refusal)
         ruling = standing_admission.judge(self, job, now)
+        if ruling.booking and not leaves_gaps(self, self._shares, ruling.booking):
+            return standing_admission.refuse(self, job, ruling.quote.chance, Cause.SHARE, now)
         return standing_admission.leaving_periods(ruling, job, self._shares.flows.values())
 
     def _admit_standing(self, job: Job, now: int) -> Quote:

@@ -17,8 +17,9 @@ from entlink.policy.job import Job
 ROUND_NS = SECOND
 """An instalment is for this much of a line, and gaps put a booking at most so far ahead."""
 MAX_BATCH_NS = 3 * SECOND
-_QUIET_NS, _SOON_NS = MAX_BATCH_NS + 200 * MS, 500 * MS
-"""However slow its line, a booking that has had no pair for so long is owed one so soon."""
+_QUIET_NS, SOON_NS = MAX_BATCH_NS + 200 * MS, 500 * MS
+"""However slow its line, a booking that has had no pair for so long is owed one so soon.
+No instalment is due sooner."""
 _NEARLY_DUE_NS = 20 * MS
 """Without this, a booking that the gaps keep just on its line would be reviewed all the time."""
 _TRICKLE = 1 / 6
@@ -219,13 +220,13 @@ class Bookings:
         for job, line in due:
             quiet_at = line.heard_at + max(self._quiet_ns, round_ns)
             pairs = math.ceil((now + round_ns - line.counted) * line.pace)
-            is_trickle = quiet_at <= now + _SOON_NS or line.pace * round_ns < 1
+            is_trickle = quiet_at <= now + SOON_NS or line.pace * round_ns < 1
             pairs = 1 if is_trickle else max(min(pairs, job.remaining), 1)
             line.through = line.counted + pairs / line.pace
             rank = max(line.through, now) + line.slack_ns
             if pairs == 1:
-                rank = min(rank, max(quiet_at, now) + _SOON_NS)
-            rank = min(max(rank, now + _SOON_NS), job.deadline)
+                rank = min(rank, max(quiet_at, now) + SOON_NS)
+            rank = min(max(rank, now + SOON_NS), job.deadline)
             job.rank, job.stream_weight, job.owed_until = int(rank), 0, job.made + pairs
         return [job for job, _ in due]
 
@@ -252,7 +253,7 @@ class Bookings:
             line_ns = min(until - line.slack_ns, job.deadline) - since
             mean += max(line_ns, 0) * line.pace / rate
             if line.pace and line.attended:
-                quiet_at = max(line.heard_at + max(self._quiet_ns, round_ns), now) + _SOON_NS
+                quiet_at = max(line.heard_at + max(self._quiet_ns, round_ns), now) + SOON_NS
                 first = min(first, max(since, now) + round_ns + line.slack_ns, quiet_at)
                 mean += (quiet_at < until and line_ns * line.pace < 1) / rate
             pair_ns = max(pair_ns, 1 / rate)

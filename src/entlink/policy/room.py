@@ -16,12 +16,14 @@ from entlink.policy.plans import BRIEF_HOLD_NS, NARROW, TIGHT, Plan
 from entlink.policy.schedule import Schedule
 from entlink.policy.service import Holds
 from entlink.policy.shares import Flow, Room, Shares, holds_too_many
+from entlink.policy.standing import Booking
 
 _WARMTH_GAINS = 3
 """An order nearly fits if an empty memory gives it at most this many times its allowed risk."""
 _LEFT_TO_HOLDS = 0.1
 """Others' holds may use this part of an order's allowed risk. The rest is for the queue."""
 _DRY_ODDS = 10
+_PHASES = 4
 _SELDOM = 0.1
 _OUTLASTS_ITS_GAP = 0.05
 """An order is taken to need a gap that is too short for it only so often."""
@@ -59,6 +61,26 @@ def leaves_room(schedule: Schedule, shares: Shares, room: Room, entry: Entry, no
                 return False
         holds = queue.holds(now + entry.start_ns + entry.time[0], len(queue.entries))
         return all(_fits(schedule, shares, flow, holds, now) for flow in examples)
+
+
+def leaves_gaps(schedule: Schedule, shares: Shares, new: Booking) -> bool:
+    """Whether modest flows' orders would fit between the turns, if a flow had this one more.
+
+    A flow's first standing order need not leave that, nor need those that fit in the reserve.
+    """
+    standing, flow, cadence = schedule.standing, new.job.flow, new.cadence
+    own = sum([each.part for job, each in standing.bookings.items() if job.flow == flow])
+    if not own or own + new.part <= schedule.reserve:
+        return True
+    times = [cadence.starts + cadence.period_ns * n // _PHASES for n in range(_PHASES)]
+    for other in shares.tightest_beside(flow):
+        terms = other.job.terms
+        if plan := _plan_alone(schedule, other.job):
+            limit = terms.deadline_ns - terms.start_ns - terms.verdict_margin_ns - plan.closing_ns
+            turns = (standing.interruptions([plan], at, new) for at in times)
+            if any(each.risk(*plan.alone.time, limit) > 1 - terms.confidence for each in turns):
+                return False
+    return True
 
 
 def shuts_out_ns(schedule: Schedule, shares: Shares, entry: Entry, flow: Flow, now: int) -> float:

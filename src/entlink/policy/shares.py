@@ -33,7 +33,6 @@ _HOARDING = 0.25
 """A flow that holds qubits for more of the time than this is in the way, however few they are."""
 _MOST_SHUT = 0.05
 """Orders that are sure to keep out those of other flows get at most this part of the time."""
-_MOST_EXTRA_PLACES = 0.25
 _MAX_FLOWS = 16_384
 _Amount = TypeVar("_Amount", int, float)
 
@@ -266,13 +265,6 @@ class Shares(metaclass=Slotted):
             if not flow.queued and self._in_the_way and self._in_the_way[0] is flow:
                 self._in_the_way = flow, min(self._in_the_way[1], now + flow.plan.kept_ns)
 
-    def has_extra_place(self, job: Job, places: int) -> bool:
-        """Floods make a queue slow, so a flow within its share needs more places to get that."""
-        flow, extra = self.flows.get(job.flow), places * min(self._reserve, _MOST_EXTRA_PLACES)
-        if flow is None or not flow.asked <= self.share < math.inf:
-            return False
-        return flow.queued < extra and len(self.seated) < places + extra
-
     def may_have_offers(self, flow: Flow, now: int) -> bool:
         """A flow over its share gets few counter-offers, which keeps a flood cheap to refuse."""
         if self.is_modest(flow):
@@ -339,7 +331,9 @@ class Shares(metaclass=Slotted):
         A hoarder does so for those that hold for far less long. So no two wait for each other.
         The flow asks for a hold of `unpaid_ns` too, for which it would be charged later.
         """
-        is_over = not self.is_modest(flow) and any(_has_less(o, flow) for o in self._least)
+        is_over = not self.is_modest(flow) and any(
+            _has_less(o, flow, not self.is_modest(o)) for o in self._least
+        )
         if not (is_over or flow.holding + unpaid_ns / MEMORY_NS > _HOARDING):
             return None
         had, kept_ns = flow.had + flow.grain, flow.plan.kept_ns / 2
@@ -399,22 +393,30 @@ class Shares(metaclass=Slotted):
     def hardest_to_fit(self) -> list[Flow]:
         """Of the flows that have had less than the level, those whose orders need most room."""
         if self._examples is None:
-            under, examples = self._under_the_level(), list[Flow]()
-            tightest = sorted(
-                under, key=lambda f: f.job.terms.deadline_ns - 2 * f.plan.alone.time[0]
-            )
-            widest = sorted(under, key=lambda f: -f.plan.pairs * f.plan.is_set)
-            for ranked in tightest, widest:
-                needy = (f for f in ranked[:16] if f in examples or self._needs_room(f.job))
-                examples += islice(needy, 2)
-            examples += [flow for flow in under if flow is self._kept_out]
+            under = self._under_the_level()
+            examples = self._neediest(under) + [flow for flow in under if flow is self._kept_out]
             self._examples = list(dict.fromkeys(examples))
         return self._examples
 
+    def tightest_beside(self, name: str) -> list[Flow]:
+        """Of the other modest flows, those whose orders need most room."""
+        return self._neediest([f for n, f in self.flows.items() if n != name and self.is_modest(f)])
 
-def _has_less(other: Flow, flow: Flow) -> bool:
-    """Whether the other flow asks for less or gets less, by more than luck can explain."""
+    def _neediest(self, flows: list[Flow]) -> list[Flow]:
+        tightest = sorted(flows, key=lambda f: f.job.terms.deadline_ns - 2 * f.plan.alone.time[0])
+        widest, examples = sorted(flows, key=lambda f: -f.plan.pairs * f.plan.is_set), list[Flow]()
+        for ranked in tightest, widest:
+            needy = (f for f in ranked[:16] if f in examples or self._needs_room(f.job))
+            examples += islice(needy, 2)
+        return list(dict.fromkeys(examples))
+
+
+def _has_less(other: Flow, flow: Flow, both_flood: bool) -> bool:
+    """Whether the other flow asks for less or gets less, by more than luck can explain.
+
+    What two floods get is up to the link, so a smaller difference in that is evened out.
+    """
     asked_noise = math.sqrt((other.asked * other.grain + flow.asked * flow.grain) / 2)
     had_noise = math.sqrt((other.had * other.grain + flow.had * flow.grain) / 2)
     asks_less = other.asked + _SIGMAS * asked_noise < flow.asked and other.had < flow.had
-    return asks_less or other.had + _SIGMAS * had_noise < flow.had
+    return asks_less or other.had + (1 if both_flood else _SIGMAS) * had_noise < flow.had

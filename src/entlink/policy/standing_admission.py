@@ -92,7 +92,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     most = most_for(terms, schedule.room_for(job))
     rhythm = rhythm_for(schedule.link, schedule.rate, terms, job.delays, most)
     if (share := promise(rhythm.risk, terms)) < terms.confidence or rhythm.part > most:
-        return _refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
+        return refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
 
     if job.starts is not None and job.starts < now + rhythm.plan.arming_ns + rhythm.lead_ns:
         return StandingRuling(Quote(0.0, Reason.OVERLOADED, cause=Cause.DELAY))
@@ -108,11 +108,11 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     others = trial.others
     share = promise(new.risk, terms)
     if share < terms.confidence or any(other.risk > limit for other, limit in others.items()):
-        return _refuse(schedule, job, share, Cause.QUEUE, now)
+        return refuse(schedule, job, share, Cause.QUEUE, now)
     staying = [other.part for other in others if other.job in standing.bookings]
     part, lasts_ns = new.part + sum(staying) - standing.part, new.cadence.ends - now
     if part > most + 1e-6 or not leaves_the_reserve(schedule, job, part, lasts_ns, now):
-        return _refuse(schedule, job, share, Cause.RESERVE, now)
+        return refuse(schedule, job, share, Cause.RESERVE, now)
     if holds := queue.holds(now, len(queue.entries)):
         new.spent = new.cost([], holds, holds[-1][0], math.inf, now)
     for entry in queue.entries:  # Pairs one by one keep qubits for as long as they come.
@@ -122,7 +122,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
     if new.spent:
         share = promise(new.risk + new.spent / new.cadence.periods, terms)
         if share < terms.confidence:
-            return _refuse(schedule, job, share, Cause.QUBITS, now)
+            return refuse(schedule, job, share, Cause.QUBITS, now)
 
     soonest, cause = new.cadence, Cause.DELAY
     latest = job.deadline - _CLOCKS_APART * (soonest.ends - soonest.starts) - terms.period_grace_ns
@@ -133,7 +133,7 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         if (changes := interrupting(queue, new, now)) is not None:
             return StandingRuling(Quote(share), new, changes, trial)
         cause = Cause.QUEUE
-    return _refuse(schedule, job, share, cause, now)
+    return refuse(schedule, job, share, cause, now)
 
 
 def leaving_periods(ruling: StandingRuling, job: Job, flows: Iterable[Flow]) -> StandingRuling:
@@ -193,17 +193,17 @@ def _cause_of_too_few(schedule: Schedule, job: Job) -> Cause:
     return Cause.CPU if job.delays.is_cpu_short else Cause.DELAY
 
 
-def _refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> StandingRuling:
+def refuse(schedule: Schedule, job: Job, share: float, cause: Cause, now: int) -> StandingRuling:
     """Only the room that bookings leave is sure enough for an offer."""
     retry_ms = _RETRY_MS
-    if cause is Cause.RESERVE:
+    if is_over_share := cause in (Cause.RESERVE, Cause.SHARE):
         retry_ms = max(schedule.soonest_end_ns(now) / MS, retry_ms)
     if not schedule.standing.bookings and cause not in (Cause.QUEUE, Cause.QUBITS):
         parts = (n / 64 for n in range(math.floor(schedule.room_for(job) * 64), 0, -1))
         for_ns = job.terms.period_ns * (job.terms.periods or 0) + NEWCOMER_WAITS_NS
         most = next((p for p in parts if leaves_the_reserve(schedule, job, p, for_ns, now)), 0.0)
         job.search = _search(schedule.link, schedule.rate, job.terms, job.delays, most)
-    reason = Reason.OVER_SHARE if cause is Cause.RESERVE else Reason.OVERLOADED
+    reason = Reason.OVER_SHARE if is_over_share else Reason.OVERLOADED
     return StandingRuling(Quote(share, reason, float(math.ceil(retry_ms)), cause=cause))
 
 

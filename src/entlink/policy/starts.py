@@ -14,6 +14,7 @@ from entlink.model.orders import MAX_START_MS, Terms
 from entlink.model.physics import Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS
+from entlink.policy.bookings import SOON_NS
 from entlink.policy.duration import NOTHING, Cumulants, plus, quantile, risk
 from entlink.policy.entries import Entry, Risk
 from entlink.policy.interruptions import waste_to_measuring
@@ -29,6 +30,7 @@ _STRATA = (0.85, 0.3), (0.55, 0.3), (0.3, 0.2), (0.13, 0.12), (0.045, 0.06), (0.
 """Six points stand for a random time. Each has the chance of a longer time, and its own weight."""
 _NEGLIGIBLE = 1e-5
 _LEAST_ALLOWANCE, _ALLOWANCE = 0.001, 0.02
+_MOST_SPARE = 0.025
 _GAPS_TRIED = 3
 _FORGIVENESS = 3
 """A cancelled leg's charge grows with the part of its sleep that was over, raised to this power."""
@@ -53,7 +55,16 @@ def start_ns(link: Calibration, terms: Terms) -> int:
 
 
 def allowance(entry: Entry) -> float:
-    """The risk that later orders may add to a timed set. A group pays it on every link."""
+    """The risk that later orders may add to a timed set, which has no other way to make room.
+
+    A leg allows little, as its group pays that on every link.
+    """
+    terms = entry.job.terms
+    spare = min((1 - terms.confidence) / 2, _MOST_SPARE) * (terms.round is None)
+    return max(_slight_risk(entry), spare)
+
+
+def _slight_risk(entry: Entry) -> float:
     return _LEAST_ALLOWANCE + _ALLOWANCE * min(entry.risk, 1 - entry.risk)
 
 
@@ -211,7 +222,7 @@ def is_spoilt_by(queue: "Queue", entry: Entry, plan: Plan, starts: int | None) -
     chance = 1.0  # This is the chance that the job still holds its qubits at the set's start.
     if plan.is_set and starts is None:
         chance = min(plan.kept_ns / plan.alone.time[0] / 2, 1)
-    return harm * chance > allowance(entry)
+    return harm * chance > _slight_risk(entry)
 
 
 def _start(job: Job) -> int:
@@ -316,6 +327,17 @@ def _late(plan: Plan, work: Work, limit: float) -> float:
     return late if plan.recipe.empties else max(late, work.gathering.risk(limit, 0, math.inf))
 
 
+def _left_at_waking(
+    queue: "Queue", entry: Entry, in_front: Sequence[Entry], claim: Cumulants, now: int
+) -> Cumulants:
+    """Instalments that go before the set are queued well ahead, and are served while it sleeps."""
+    served_from = max(now + _sum(in_front)[0], entry.rank - SOON_NS)
+    if (idle_ns := (_wakes(entry) - served_from) * queue.standing.free) <= 0:
+        return claim
+    mean, variance, third = _at_least(claim, idle_ns)
+    return max(mean - idle_ns, 0), variance, third
+
+
 def risk_after(
     queue: "Queue",
     entry: Entry,
@@ -338,6 +360,7 @@ def risk_after(
     if (is_new or entry.ungranted) and (until := queue.granted_at(entry, now)):
         least_ns, most_ns = max(least_ns, until - now), most_ns + plan.regrant_ns
         ahead = plus(ahead, (plan.regrant_ns, 0, 0))
+    claim = _left_at_waking(queue, entry, in_front, claim, now) if claim[0] else claim
     slipping = _slipping(queue.entries[behind:], _start(job))
     prompt, delayed = (
         plan.work(plan.pairs, sorted(_holds(queue, in_front, job.group, at, now) + slipping))

@@ -1,0 +1,40 @@
+# Attempts to give modest applications more
+
+Each figure is the part of the modest applications' orders that was fulfilled, as a mean of eight virtual seeds.
+The cases are the crowd of test_workloads.py on a marginal link, the thinned flood of test_excuses.py, mix 9121 with its four qubits, and two floods of groups (against no flood).
+
+| Attempt | Crowd | Thinned flood | Four qubits | Groups |
+|---|---|---|---|---|
+| None | 0.869 | 0.772 | 0.755 | 0.866 |
+| A flood must leave room even on an idle link, which sets time aside for modest flows | 0.822 | 0.753 | 0.771 | 0.866 |
+| It must always leave room for two orders | 0.869 | 0.786 | 0.778 | 0.866 |
+| Its orders give all their spare risk to those that would pass them | 0.875 | 0.772 | 0.780 | 0.866 |
+| Luck excuses 1.5 standard deviations over the share, and not 3 | 0.764 | 0.772 | 0.920 | 0.868 |
+| Luck is no excuse against a flow that clearly asks for less | 0.795 | | 0.844 | |
+| Luck excuses only one standard deviation of lasting demand | 0.865 | | 0.823 | |
+| Limited legs give all their spare risk to others | | | | 0.871 |
+| They may deny 25% of the time, and not 45% | | | | 0.873 |
+
+None was kept. They do show the cause on four qubits: four flows are each a little over their share, luck excuses them, and so they leave no room.
+But a stricter test takes the crowd's modest application for a flood. The mildest version changed nothing on 120 random mixes (0.939 against 0.940), so it would have served one case only.
+
+## Slow syncs (mix 31020)
+
+The refused orders are for four measured pairs within 100 ms, and all have the cause `disk`. The modest application is refused just as often with the link to itself.
+With `admit-all`, 66 of its 72 lone orders were fulfilled, and 532 of 616 beside one other application. Both are under the confidence of 0.95, so no rule of sharing can admit them.
+
+## The flood that always comes first
+
+Of two equal floods, the one that came 1 ms earlier got 0.645 of the link. A difference in what they had was ignored up to three standard deviations, as if it were luck.
+Between two floods it is now evened out from one. The first gets 0.556, and the link's goodput is the same. The test is in tests/virtual/test_room_for_others.py.
+
+## The search's seed 97002111
+
+One application places 25 orders at one instant, each with a deadline of 28 ms and a hold of 5 ms, on a link of one qubit with syncs of up to 8 ms. All are refused for `delay`, and no other application is in their way.
+Even one at a time, `admit-all` fulfils only 84 of 100 such orders. The audit owes all 25, because it judges each as if the others had not come, and one more lost order at 7 s keeps them from counting as one event.
+So the report is a false alarm. Counting each owed order as ahead of the next clears it, but the audit then no longer finds a link that refuses a whole flood and idles. We left the audit as it was.
+
+## What the kept changes cost
+
+With these and [the reserve](lending-the-reserve.md), 15 s of `overload`, `crowded` and `fleeting` in virtual time gave goodputs of 0.956, 0.807 and 0.682, before and after.
+On 120 random mixes, goodput stayed at 0.949, and no mix broke a promise.
