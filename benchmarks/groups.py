@@ -10,6 +10,7 @@ that it stated. A refused group counts as a failure.
 
 import argparse
 import asyncio
+import math
 import random
 import statistics
 import tempfile
@@ -68,7 +69,7 @@ class Record:
 
 async def sense(client: entlink.AsyncClient, record: Record) -> None:
     async def note(group: entlink.Group) -> None:
-        if (await client.group_outcome(group)).fulfilled:
+        if (await client.group_outcome(group, timeout_s=math.inf)).fulfilled:
             record.received.add((group.name, group.round, group.blocks[0].ids[0]))
         else:
             record.void.add((group.name, group.round))

@@ -58,7 +58,7 @@ async def sense(sensor: entlink.AsyncClient, axes: list[str]) -> list[int | None
             bits = await sensor.measure(group.blocks[0], [BASES[axis] for axis in axes])
         except (entlink.NodeBusy, entlink.NodeUnreachable):
             bits = [None] * len(axes)  # The hub may order again, so the sensor must go on.
-        if (await sensor.group_outcome(group)).fulfilled:
+        if (await sensor.group_outcome(group, timeout_s=math.inf)).fulfilled:
             return bits
 
 

@@ -51,4 +51,4 @@ The same kind of virtual load compared these options, in 12 seeds. Differences o
 | `provisional` sensors, which now wait for no turn | 577 (472) | Chosen too. In 36 more seeds they got 1,703 groups, against 1,721 with no turns. |
 
 A hub gives the remaining turns only when a turn has ended, so groups with the same first sensor still go one after the other.
-Groups that share only later sensors can block each other if the earlier ones take over a tenth of the time. So can `provisional` sensors that await an outcome between their calls.
+Groups that share only later sensors can block each other if the earlier ones take over a tenth of the time. So could `provisional` sensors that await an outcome between their calls, [until those took turns again](bugs/provisional-sensors-block-each-other.md).

@@ -6,6 +6,7 @@
 
 **Cause.** Only the receiving client knows that the set's round is undecided.
 
-**Fix.** There is none yet, and none was tried. The other client may be in another process, so the node would have to hold the results back.
+**Fix.** The handles say so by their type, which survives pickling. Any client that measures or moves such a pair looks its leg up, and waits for the outcome.
+A bare ID carries nothing, so another client's `operate` is as unguarded as the JSON protocol. The node does not hold results back, since `provisional` sensors and those that read their legs are promised theirs at once.
 
-**Test.** `test_another_client_of_a_sensor_gets_no_void_bit` is an expected failure.
+**Test.** `test_another_client_of_a_sensor_gets_no_void_bit`.

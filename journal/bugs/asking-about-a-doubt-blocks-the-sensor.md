@@ -7,6 +7,6 @@ That call had not returned 14 s after the group's deadline, and the healthy hub 
 
 **Cause.** The fix bounded only the wait inside `measure`, `operate` and programs. `group_outcome` has no time limit, and a paused hub gives no verdict.
 
-**Fix.** There is none yet, and none was tried. `group_outcome` could take a time limit, or give way to another round as those calls do.
+**Fix.** `group_outcome` waits in the same code as `measure`, and raises `RoundInDoubt` by the same limits. A task that has nothing else to do can give it a `timeout_s`.
 
-**Test.** `test_asking_for_an_overdue_outcome_keeps_no_sensor_from_another_group` is an expected failure.
+**Test.** `test_asking_for_an_overdue_outcome_keeps_no_sensor_from_another_group`.

@@ -6,7 +6,15 @@
 
 **Cause.** Its sensors call `receive_group` once for each group. A void set uses that call up, so no later round can count.
 
-**Fix.** There is none yet, and none was built. A round counts only when every sensor's call has returned, so no call can wait to learn that it counts.
-0.4.0 did wait, and so [fulfilled legs that no sensor got](../choosing-a-round.md), which was worse. A sensor must call again after a void set.
+**Why one call cannot always do.** A leg is `fulfilled` only once the sensor's call has returned (promise 3). Pause the hub just then, until its pairs are too old to deliver (promise 2). That round is void, and a later one needs another call.
+Release 0.4.0 returned the set after the verdict, and so [fulfilled legs that no sensor got](../choosing-a-round.md). Repeating the sensor's `measure` on a later set would give it bits of other pairs than it named (promise 1).
 
-**Test.** `test_one_call_of_a_sensor_lasts_until_a_round_counts` is an expected failure.
+**Fix.** Void rounds are now rare without a fault, and the example ends with an error after one.
+
+- All 16 void rounds of 454 had been chosen within 10 ms of their end. A group with rounds to spare now passes over such a round, and states its chance to match. That costs one more quote for each link, and some groups take a round longer.
+  At first every group of four rounds asked for that quote while it booked. Groups of nine pairs were then refused in 7 tries of 17, against 2 of 18 before. Only an admitted group that is nearly sure asks now. One whose rounds last a whole second is quoted behind its own legs, and so still chooses late.
+- A client whose application stays away after a void set stops accepting timed orders. The hub gets a refusal that names the link and invites no retry. The hub cannot tell that by itself, as a paused sensor and its own lateness look the same to it.
+
+The old example now ends with its result on a quiet machine. With a node that pauses for 60 ms at a time, it ends after 6 s with `over_receiver_limit`.
+
+**Test.** `test_a_group_with_rounds_to_spare_chooses_none_that_it_may_not_finish` and `test_a_hub_is_refused_while_a_sensor_stays_away_after_a_void_set`.

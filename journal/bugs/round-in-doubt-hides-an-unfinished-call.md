@@ -7,6 +7,6 @@ The round then turned out to be fulfilled. With `provisional=True`, the same cal
 
 **Cause.** `operate` awaits the round of the first results while it handles the call's own error. If no outcome comes, the doubt replaces that error.
 
-**Fix.** There is none yet, and none was tried. The error must say both that the call broke off and that its results may be void.
+**Fix.** The call raises its own error, whose `results` leave out the bits that are in doubt. Its `__cause__` is the `RoundInDoubt`, which has them.
 
-**Test.** `test_a_call_that_broke_off_is_not_reported_as_done` is an expected failure.
+**Test.** `test_a_call_that_broke_off_is_not_reported_as_done`.

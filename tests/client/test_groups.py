@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import pickle
 import runpy
 import sys
 import time
@@ -129,27 +130,49 @@ def test_asking_for_an_outcome_lets_no_void_bit_out(clients):
         ordering.result()
 
 
-@pytest.mark.xfail(reason="only one client knows the round", raises=AssertionError, strict=True)
-def test_another_client_of_a_sensor_gets_no_void_bit(clients, cluster, monkeypatch):
+@pytest.mark.parametrize("way", ["measures", "computes"])
+def test_another_client_of_a_sensor_gets_no_void_bit(clients, cluster, monkeypatch, way):
     hub, (sensor, _) = clients
     monkeypatch.setattr(Leg, "release", lambda *_: None)  # The measurement comes first.
     with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
         ordering = pool.submit(failed_group, hub)
-        bits = other.measure(sensor.receive_group(timeout_s=PATIENCE_S).blocks[0])
+        pairs = pickle.loads(pickle.dumps([*sensor.receive_group(timeout_s=PATIENCE_S).blocks[0]]))
+        if way == "measures":
+            bits = other.measure(pairs)
+        else:
+            with pytest.raises(entlink.QubitGone), other.program() as program:
+                bits = program.measure(*map(program.move, pairs))
         ordering.result()
     assert bits == [None] * 4
 
 
-@pytest.mark.xfail(reason="a void set uses up the call", raises=AssertionError, strict=True)
-def test_one_call_of_a_sensor_lasts_until_a_round_counts(clients):
-    hub, (sensor, other) = clients
+def test_another_client_of_a_sensor_gets_the_bits_of_a_round_that_counts(clients, cluster):
+    hub, (sensor, _) = clients
+    with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
+        ordering = pool.submit(once_admitted, lambda: hub.create_group(RECEIVERS[:1], **TERMS))
+        bits = other.measure(sensor.receive_group(timeout_s=PATIENCE_S).blocks[0])
+    assert None not in bits and bits == hub.measure(ordering.result().blocks[0], phi_plus=True)
+
+
+def test_a_hub_is_refused_while_a_sensor_stays_away_after_a_void_set(clients):
+    hub, (sensor, _) = clients
+
+    def answer():
+        try:
+            return type(hub.create_group(RECEIVERS[:1], **TERMS))
+        except entlink.GroupFailed:
+            return None
+        except entlink.Refused as refusal:
+            return refusal.reason, refusal.peer, refusal.quote.retry_after_ms
+
     with ThreadPoolExecutor() as pool:
         receiving = pool.submit(sensor.receive_group, timeout_s=PATIENCE_S)
         failed_group(hub)
-        pool.submit(other.receive_group, timeout_s=2)
-        with suppress(entlink.GroupFailed):
-            once_admitted(lambda: hub.create_group(RECEIVERS, **TERMS))
-    assert sensor.group_outcome(receiving.result()).fulfilled
+        sensor.release(receiving.result().blocks[0])
+        sensor.timeout_s = 0.1
+        eventually(lambda: answer() == ("over_receiver_limit", "a", None))
+        pool.submit(sensor.receive_group, timeout_s=PATIENCE_S)
+        eventually(lambda: answer() is entlink.Group)
 
 
 @pytest.fixture
@@ -199,17 +222,20 @@ def test_an_overdue_outcome_keeps_no_sensor_from_another_group(undecided):
     assert isinstance(measuring.exception(), entlink.RoundInDoubt)
 
 
-def test_a_provisional_sensor_waits_for_no_turn(clients, monkeypatch):
-    (hub, (_, sensor)), asked = clients, set()
+@pytest.mark.parametrize("provisional", [False, True])
+def test_a_provisional_sensor_waits_for_no_turn(undecided, monkeypatch, provisional):
+    """That holds once it has called again without awaiting its last round's outcome."""
+    (_, sensor, *_), asked = undecided, set()
     wrap(monkeypatch, groups, "next_chosen", lambda call, *args: asked.add(args[1]) or call(*args))
-    with ThreadPoolExecutor() as pool:
-        ordering = pool.submit(failed_group, hub)
-        sensor.receive_group(timeout_s=PATIENCE_S, provisional=True)
-        ordering.result()
-    assert asked == {False}
+    with pytest.raises(entlink.NoOrder):
+        sensor.receive_group(timeout_s=0, provisional=provisional)
+    assert asked == {not provisional}
 
 
-def test_sensors_that_await_each_outcome_serve_two_groups_at_once(clients, monkeypatch):
+@pytest.mark.parametrize("provisional", [False, True])
+def test_sensors_that_await_each_outcome_serve_two_groups_at_once(
+    clients, monkeypatch, provisional
+):
     (hub, sensors), first = clients, set()
 
     def next_chosen(original, inbox, takes_turns):
@@ -224,8 +250,8 @@ def test_sensors_that_await_each_outcome_serve_two_groups_at_once(clients, monke
         return original(inbox, takes_turns)
 
     def sense(sensor):
-        sensor.group_outcome(sensor.receive_group(timeout_s=PATIENCE_S))
-        sensor.receive_group(timeout_s=1)
+        sensor.group_outcome(sensor.receive_group(timeout_s=PATIENCE_S, provisional=provisional))
+        sensor.receive_group(timeout_s=1, provisional=provisional)
 
     wrap(monkeypatch, groups, "next_chosen", next_chosen)
     order = partial(hub.create_group, RECEIVERS, **TERMS | {"pairs": 1, "hold_ms": 1000})

@@ -5,6 +5,7 @@ from math import exp
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from entlink.client.frame import outcome_flips
 from entlink.model.names import pair_ids
@@ -128,6 +129,15 @@ class StoredBlock(Block, frozen=True):
                 self.decay_ms,
                 self.owner,
             )
+
+
+class RoundPair(StoredPair, frozen=True):
+    """A received group's pair. Its results wait for its round's outcome, in every client."""
+
+
+class RoundBlock(StoredBlock, frozen=True):
+    def __iter__(self) -> Iterator[StoredPair]:
+        return (RoundPair(*astuple(pair)) for pair in super().__iter__())
 
 
 class MeasuredBlock(Block, frozen=True):

@@ -189,8 +189,12 @@ class Session:
         return self._out.welcomed
 
     @property
+    def accepting(self) -> wire.Accept | None:
+        return self._questions.accepting
+
+    @property
     def is_accepting(self) -> bool:
-        return bool(self._questions.accepting and self._questions.accepting.senders)
+        return bool(self.accepting and self.accepting.senders)
 
     @property
     def settled(self) -> bool:

@@ -22,7 +22,7 @@ _REASONS = {
     Reason.DEADLINE: "its deadline came before both applications had all the pairs",
     Reason.HANDOVER_MISSED: "pairs were committed, but did not reach an application in time",
     Reason.CANCELLED: "an application or an operator cancelled it, or its client closed",
-    Reason.UNMATCHED: "it had its set, but its group lacked a set on another link in that round",
+    Reason.UNMATCHED: "it had its set, but its group lacked a timely set on another link",
     Reason.NODE_UNREACHABLE: "the requesting client could not reach its node",
     Reason.HISTORY_LOST: "both ends lost their record of its pairs",
     Reason.FORGOTTEN: "its client was away for longer than the nodes keep a finished order",

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from entlink.client import events
 from entlink.client.blocks import StoredBlock, StoredPair
+from entlink.client.calls.absence import Absence
 from entlink.client.calls.given_up import GivenUpQubits
 from entlink.client.connection import Connection
 from entlink.client.credential import Credential, CredentialSource
@@ -42,6 +43,7 @@ class BaseClient(ABC):
         self._leftover_legs: list[Leg] = []
         self._trusted_legs: dict[frozenset[str], Leg] = {}
         """By its pairs, each received set that the application takes to count."""
+        self._absence = Absence()
         self._accept_turn = self._accept_sent = 0
         """The turn of the last call of `accept`, and of the last that was sent."""
         self._given_up = GivenUpQubits()
@@ -127,6 +129,8 @@ class BaseClient(ABC):
         elif isinstance(event, events.OrderEvent):
             if type(event) is not events.PairsReported:
                 self._wake(event.order)
+            if type(event.order) is Leg and type(event) is events.OrderEnded:
+                self._absence.note_end(self.session, event.order, self.timeout_s, now_ns())
         elif type(event) is events.Answered and event.ref in self._answers:
             self._answers[event.ref] = event.answer
             self._wake(event.ref)

@@ -5,9 +5,12 @@ from collections.abc import Sequence
 from contextlib import closing
 from functools import partial
 
+from msgspec.structs import asdict, replace
+
+from entlink.client.blocks import RoundBlock
 from entlink.client.calls.base import BaseClient
-from entlink.client.calls.questions import look_up
-from entlink.client.calls.waiting import ASK_AGAIN_S, after, news_of_any, pause
+from entlink.client.calls.rounds import outcome_of, usual_limits
+from entlink.client.calls.waiting import after, news_of_any
 from entlink.client.errors import EntlinkError, InvalidRequest, NoOrder
 from entlink.client.groups.gathering import Gathering
 from entlink.client.groups.handing import Group, RoundFailed, hand_over, next_chosen
@@ -68,14 +71,19 @@ def receive_group(
     """
     session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     client._receives_groups = True
+    last = client._absence.last_leg
+    takes_turns = not (provisional and last and not last.is_over)
+    client._absence.end(session, now_ns())
     while True:
         _report_a_void_set(client._trusted_legs)
-        while leg := next_chosen(client._incoming, not provisional):
+        while leg := next_chosen(client._incoming, takes_turns):
             client._unless_returned(partial(_release, client, leg))
             if group := hand_over(session, [leg], None, now_ns()):
-                if not provisional:
-                    client._trusted_legs[frozenset(group.blocks[0].ids)] = leg
-                return group
+                client._absence.last_leg = leg
+                if provisional:
+                    return group
+                client._trusted_legs[frozenset(group.blocks[0].ids)] = leg
+                return replace(group, blocks=(RoundBlock(**asdict(group.blocks[0])),))
         session.ensure_open()
         legs = [order for order in client._incoming if isinstance(order, Leg)]
         if not (client._accepting or legs):
@@ -85,26 +93,20 @@ def receive_group(
         yield from news_of_any(client, [client, *legs, *client._trusted_legs.values()], give_up_at)
 
 
-def group_outcome(client: BaseClient, /, group: Group) -> Steps[Outcome]:
-    """Wait for the outcome of a received group. It is `fulfilled` if every end has its sets."""
+def group_outcome(
+    client: BaseClient, /, group: Group, *, timeout_s: float | None = None
+) -> Steps[Outcome]:
+    """Wait for the outcome of a received group. It is `fulfilled` if every end has its sets.
+
+    Raises `RoundInDoubt` after `timeout_s`. The default is the client's, or 400 ms if another round
+    needs this receiver.
+    """
     if not isinstance(group, Group):
         raise InvalidRequest(f"expected a group, not a {type(group).__name__}")
-    name = group.blocks[0].order
     if trusted := client._trusted_legs.get(frozenset(group.blocks[0].ids)):
         trusted.is_asked_about = True
-    if leg := client.session.known_order(name):
-        while leg.outcome is None:
-            client.session.ensure_open()
-            yield leg, NEVER
-        return leg.outcome
-    while True:
-        status = yield from look_up(client, name)
-        match status.state:
-            case "fulfilled" | "failed" | "unconfirmed":
-                return Outcome(status.state, status.reason, now_ns())
-            case "unknown":
-                return Outcome("unknown", Reason.FORGOTTEN, now_ns())
-        yield from pause(client, ASK_AGAIN_S)
+    limits = usual_limits(client) if timeout_s is None else (after(timeout_s), after(timeout_s))
+    return (yield from outcome_of(client, group.blocks[0].order, *limits))
 
 
 def _report_a_void_set(trusted: dict[frozenset[str], Leg]) -> None:

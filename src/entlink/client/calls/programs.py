@@ -7,7 +7,7 @@ from typing import Any, Generic, Self
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient
 from entlink.client.calls.qubits import held_pairs
-from entlink.client.calls.rounds import void_among
+from entlink.client.calls.rounds import legs_of, void_among
 from entlink.client.calls.waiting import answer_to
 from entlink.client.errors import (
     Denied,
@@ -49,6 +49,7 @@ class BaseProgram(Generic[T]):
         self._client, self._run = client, run
         self._operations: list[Operation] = []
         self._handles: dict[Qubit, None] = {}
+        self._moved: list[StoredPair] = []
         self._outputs: dict[int, list[Any]] = {}
         """It has the list that gets an operation's result, by the operation's place."""
         self._is_open = self._was_opened = False
@@ -57,7 +58,7 @@ class BaseProgram(Generic[T]):
         """Move a delivered half out of its link. With `phi_plus` at both ends, the pair is Φ+."""
         if not isinstance(pair, StoredPair):
             raise InvalidRequest(f"expected a stored pair, not a {type(pair).__name__}")
-        held_pairs(self._client, pair)
+        self._moved += held_pairs(self._client, pair)
         half_turn = CORRECTION.get(pair.bell) if phi_plus and pair.at_requester else None
         qubit = Qubit(pair.id)
         self._add(operations.MoveQubit(self._name(qubit), half_turn))
@@ -158,12 +159,12 @@ class BaseProgram(Generic[T]):
         in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
         ref = client.session.ask(wire.RunProgram, now_ns(), operations=listed)
         client._given_up.by_program[ref] = in_doubt
-        trusted = dict(client._trusted_legs)
+        legs = legs_of(client, self._moved)
         try:
             answer = yield from answer_to(client, ref, wire.ProgramResults)
             while any(client._answers.get(r, True) for r in client._given_up.spoilt_before(ref)):
                 yield None, now_ns() + MS  # Its thread has yet to say what else is gone.
-            void, doubt = yield from void_among(client, trusted, names)
+            void, doubt = yield from void_among(client, legs, names)
             in_doubt.update(void)
         except BaseException as error:
             is_rejection = error is client.session.rejection

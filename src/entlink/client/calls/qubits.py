@@ -1,13 +1,13 @@
 """The calls that act on stored qubits."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from functools import partial
 from itertools import count, takewhile
 
 from entlink.client.blocks import StoredPair
 from entlink.client.calls.base import BaseClient, Pairs
-from entlink.client.calls.rounds import void_among
+from entlink.client.calls.rounds import legs_of, void_among
 from entlink.client.calls.waiting import answer_to, patiently
 from entlink.client.codec import check
 from entlink.client.errors import EntlinkError, InvalidRequest
@@ -35,25 +35,33 @@ def operate(
     With `after_ms`, the node acts that long after each pair's herald: one instant at both ends.
     The bits of a received group wait for its round, and are None unless that counts.
     """
-    listed, trusted = list(actions), dict(client._trusted_legs)
-    if not trusted:
+    return _operate_on(client, (), actions, after_ms)
+
+
+def _operate_on(
+    client: BaseClient, handles: Iterable[StoredPair], actions: Iterable[Action], after_ms: float
+) -> Steps[list[int | None]]:
+    listed, legs = list(actions), legs_of(client, handles)
+    if not legs:
         return (yield from _operate(client, listed, after_ms))
-    measured = [each.pair if isinstance(each, wire.Measurement) else "" for each in listed]
-
-    def without_void(results: Sequence[int | None]) -> Steps[list[int | None]]:
-        void, doubt = yield from void_among(client, trusted, measured[: len(results)])
-        bits = [None if pair in void else bit for pair, bit in zip(measured, results, strict=False)]
-        if doubt:
-            doubt.results = bits
-            raise doubt
-        return bits
-
     try:
-        results = yield from _operate(client, listed, after_ms)
+        results, failure = (yield from _operate(client, listed, after_ms)), None
     except EntlinkError as error:
-        error.results = yield from without_void(error.results)
-        raise
-    return (yield from without_void(results))
+        results, failure = [*error.results], error
+    measured = [a.pair if isinstance(a, wire.Measurement) else "" for a in listed[: len(results)]]
+
+    def without(pairs: Container[str]) -> list[int | None]:
+        return [None if pair in pairs else bit for pair, bit in zip(measured, results, strict=True)]
+
+    void, doubt = yield from void_among(client, legs, measured)
+    if doubt:
+        doubt.results = without(void)
+    if failure:
+        failure.results = without(legs if doubt else void)
+        raise failure from doubt
+    if doubt:
+        raise doubt
+    return without(void)
 
 
 def _operate(client: BaseClient, listed: list[Action], after_ms: float) -> Steps[list[int | None]]:
@@ -145,7 +153,7 @@ def measure(
         wire.Measurement(p.id, corrected_basis(b, p.bell) if phi_plus and p.at_requester else b)
         for p, b in zip(held, bases, strict=True)
     ]
-    return operate(client, actions, after_ms=after_ms)
+    return _operate_on(client, held, actions, after_ms)
 
 
 def rotate(client: BaseClient, /, pairs: Pairs, axis: Axis, angle: float) -> Steps[bool]:

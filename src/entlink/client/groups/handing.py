@@ -38,9 +38,9 @@ class RoundFailed(GroupFailed):
 
 
 class RoundInDoubt(EntlinkError):
-    """A receiver's call on its set was done, but the round's outcome is overdue.
+    """A receiver cannot tell whether a round has counted. Its call on the set was done.
 
-    The `results`, or a program's outputs, are void unless `group_outcome` is `fulfilled`.
+    The `results`, or a program's outputs, are void unless the round turns out to have counted.
     """
 
 
