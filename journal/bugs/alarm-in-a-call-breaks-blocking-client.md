@@ -6,7 +6,7 @@
 
 **Cause.** The client recovered only after `KeyboardInterrupt` and `SystemExit`. A write also took that error for a full socket, and could send its bytes twice.
 
-**Fix.** The client also recovers after an error that has come through a signal's handler. The traceback shows that, since a handler is given the frame that it interrupts. Having one thread own all state was not built, as each delivery would then cross threads after its last reading of the clock.
+**Fix.** The client also recovers after an error that has come through a signal's handler. The traceback [shows that](handlers-entlink-error-hangs-client.md). Having one thread own all state was not built, as each delivery would then cross threads after its last reading of the clock.
 
 **What failed.** We first recovered after every error but an `EntlinkError`. An independent test showed that a caller's `TypeError` then broke the connection, and cost other orders their pairs.
 

@@ -12,8 +12,8 @@ from contextlib import contextmanager, suppress
 import msgspec
 import pytest
 
-from entlink import Client, Credential, Cursor, NoOrder, Terms, now_ns
-from entlink.client import connection
+from entlink import Client, Credential, Cursor, InvalidRequest, NoOrder, Terms, now_ns
+from entlink.client import connection, questions
 from entlink.model.orders import Quote
 from entlink.model.physics import Calibration
 from entlink.model.time import SECOND
@@ -192,13 +192,14 @@ def test_a_release_outlasts_an_interrupt_of_its_write(node, monkeypatch):
 
 
 @pytest.mark.parametrize("is_alarm", [False, True])
-def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm):
+@pytest.mark.parametrize("error", [TypeError, NoOrder])
+def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm, error):
     def fail(*unused):
         del unused
-        raise TypeError
+        raise error
 
     def actions():
-        yield signal.raise_signal(signal.SIGUSR1) if is_alarm else len(None)
+        yield wire.Rotation("pair", "x", 0) if is_alarm else len(None)
 
     former = signal.signal(signal.SIGUSR1, fail)
     try:
@@ -206,10 +207,28 @@ def test_only_a_handlers_error_costs_the_connection(node, monkeypatch, is_alarm)
             breaks = []
             monkeypatch.setattr(client._connection, "start_afresh", lambda: breaks.append(1))
             with pytest.raises(TypeError):
+                client.operate(None)
+            with pytest.raises(InvalidRequest):
+                client.receive()
+            assert not breaks
+            monkeypatch.setattr(questions, "check", lambda _: signal.raise_signal(signal.SIGUSR1))
+            with pytest.raises(error if is_alarm else TypeError):
                 client.operate(actions())
             assert bool(breaks) == is_alarm
     finally:
         signal.signal(signal.SIGUSR1, former)
+
+
+def test_a_handler_that_has_interrupted_a_call_cannot_wait(node, monkeypatch):
+    def handler(_):
+        monkeypatch.undo()
+        client.links()
+
+    with Client(node.credential) as client:
+        monkeypatch.setattr(questions, "check", handler)
+        with pytest.raises(InvalidRequest, match="signal's handler"):
+            client.links()
+        assert client.links()
 
 
 def test_an_alarm_just_after_a_write_is_not_taken_for_a_full_socket(node):

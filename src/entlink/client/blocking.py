@@ -13,7 +13,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from queue import SimpleQueue
-from typing import Concatenate, ParamSpec, Self
+from typing import Any, Concatenate, ParamSpec, Self
 from weakref import WeakSet
 
 from entlink.client.calls import groups, orders, qubits, questions, voids
@@ -83,9 +83,15 @@ def _method(
     @functools.wraps(call)
     def method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
         run = self._run if call in _LISTENING else self._ask
-        return run(call(self, *args, **kwargs))
+        named = {name: _drawn(value) for name, value in kwargs.items()}
+        return run(call(self, *map(_drawn, args), **named))
 
     return method
+
+
+def _drawn(argument: Any) -> Any:
+    """A generator is the application's code, so it must run before the lock is taken."""
+    return [*argument] if isinstance(argument, Iterator) else argument
 
 
 def _order_method(
@@ -299,6 +305,8 @@ class Client(BaseClient):
         return self._run(steps)
 
     def _run(self, steps: Steps[T]) -> T:
+        if self._lock._is_owned():  # type: ignore[attr-defined]
+            raise InvalidRequest("a signal's handler must not make a call that waits")
         subject: object = None
         waiter = threading.Lock()
         wake = waiter.release
@@ -351,7 +359,7 @@ class Client(BaseClient):
 
     def _recover(self, error: BaseException) -> None:
         """If an interrupt has struck under the lock, any step or write may be half done."""
-        if self._session and may_be_interrupt(error):
+        if self._session and error is not self._session.rejection and may_be_interrupt(error):
             self._connection.start_afresh()
             for order in self._session.unanswered_orders():
                 if order.context is not None:  # The call that awaits this order cleans it up.

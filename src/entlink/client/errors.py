@@ -1,10 +1,8 @@
 """What can go wrong, by whose doing: the caller's, the service's or the connection's."""
 
-import signal
+import sys
 import traceback
 from collections.abc import Sequence
-from itertools import chain, pairwise, starmap
-from types import FrameType
 
 from entlink.model.orders import Quote, Reason
 from entlink.model.processor import Limit
@@ -148,18 +146,15 @@ def other_release(answer: Error, node: str) -> ProtocolError | None:
     )
 
 
+_MISTAKES = EntlinkError, TypeError, ValueError, AttributeError, ArithmeticError, LookupError
+_OWN_PACKAGES = {"entlink", "msgspec", "numpy", *sys.stdlib_module_names}
+
+
 def may_be_interrupt(error: BaseException) -> bool:
-    """Whether it may have struck between any two instructions, as a signal's handler can."""
-    if isinstance(error, EntlinkError):
-        return False
+    """Whether it may have struck between any two instructions, as a signal's handler can.
+
+    No other code of the application runs inside a call.
+    """
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
-    return not isinstance(error, Exception) or any(starmap(_interrupts, pairwise(frames)))
-
-
-def _interrupts(outer: FrameType, inner: FrameType) -> bool:
-    """A handler is still installed, or still has the frame that it was given, maybe in `*args`."""
-    handlers = map(signal.getsignal, signal.valid_signals())
-    if any(getattr(each, "__code__", None) is inner.f_code for each in handlers):
-        return True
-    given = (each if type(each) is tuple else (each,) for each in inner.f_locals.values())
-    return any(each is outer for each in chain.from_iterable(given))
+    packages = {frame.f_globals.get("__name__", "").partition(".")[0] for frame in frames}
+    return not (isinstance(error, _MISTAKES) and packages <= _OWN_PACKAGES)

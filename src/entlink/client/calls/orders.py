@@ -161,7 +161,7 @@ def create(
         while order.chance is None and not order.is_over:
             yield reader.wait()
     except BaseException as error:
-        if may_be_interrupt(error):  # Nobody will read the order.
+        if error is not session.rejection and may_be_interrupt(error):  # Nobody will read it.
             session.abandon(order, now_ns())
         raise
     if isinstance(order.declined, Quote):
