@@ -18,6 +18,7 @@ from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
 from entlink.policy.duration import FOREVER, Cumulants, plus, risk, stages
+from entlink.policy.hand_over import HandOver
 from entlink.policy.measured_waits import measured_waits
 from entlink.policy.service import (
     Emitters,
@@ -58,8 +59,6 @@ NEWCOMER_WAITS_NS = SECOND
 BRIEF_HOLD_NS = 100 * MS
 _BEFORE_STALE = 0.8
 """Pairs that are to keep a memory warm last at most this part of the time until they are stale."""
-_EITHER = 0.15
-"""The chance that either end is slow, if each is slow one time in ten."""
 _LOW_SETTING, _LEAST_SETTING = 0.7, 1e-3
 _UNTRIED_NS = 3 * MS
 """A few pings cannot rule out hand-overs of about this length."""
@@ -214,29 +213,6 @@ class Plan:
         mean, variance, third = work.time
         mean += (pairs - 1) // self.grant * self.regrant_ns
         return work._replace(time=(mean, variance + self.unevenness, third))
-
-
-class HandOver:
-    """The time from binding until both applications have a pair. Its tail is exponential."""
-
-    def __init__(self, delays: Delays) -> None:
-        herald, keeping, taking = delays.herald, delays.keeping, delays.taking
-        self.usual_ns = usual_ns = max(herald.usual_ns + keeping.usual_ns + taking.usual_ns, 1)
-        spread_ns = math.hypot(herald.spread_ns, keeping.spread_ns, taking.spread_ns)
-        self._scale_ns = max(spread_ns * 1.2, usual_ns / 4)
-        self.slow_ns = usual_ns + int(1.25 * self._scale_ns)
-
-    def later_than(self, ns: float) -> float:
-        return math.exp(min((self.slow_ns - ns) / self._scale_ns + math.log(_EITHER), 0))
-
-    def exceeded_by(self, chance: float) -> float:
-        return self.slow_ns + self._scale_ns * math.log(_EITHER / chance)
-
-    def mean_excess(self, ns: float) -> float:
-        return max(self.later_than(ns) * self._scale_ns, self.usual_ns - ns)
-
-    def with_excess(self, ns: float) -> float:
-        return self.exceeded_by(ns / self._scale_ns)
 
 
 def worth_at(load: float) -> int:
