@@ -15,6 +15,6 @@ Release 0.4.0 returned the set after the verdict, and so [fulfilled legs that no
   At first every group of four rounds asked for that quote while it booked. Groups of nine pairs were then refused in 7 tries of 17, against 2 of 18 before. Only an admitted group that is nearly sure asks now. One whose rounds last a whole second is quoted behind its own legs, and so still chooses late.
 - A client whose application stays away after a void set stops accepting timed orders. The hub gets a refusal that names the link and invites no retry. The hub cannot tell that by itself, as a paused sensor and its own lateness look the same to it.
 
-The old example now ends with its result on a quiet machine. With a node that pauses for 60 ms at a time, it ends after 6 s with `over_receiver_limit`.
+The old example can now end with its result, but on three cores of a loaded machine most runs of 600 states did not. A stall still voids a round, and the run then ends about 6 s later with `over_receiver_limit`. Other runs [stayed refused](groups-stay-refused-for-delay.md).
 
 **Test.** `test_a_group_with_rounds_to_spare_chooses_none_that_it_may_not_finish` and `test_a_hub_is_refused_while_a_sensor_stays_away_after_a_void_set`.
