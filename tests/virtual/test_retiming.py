@@ -89,3 +89,11 @@ def test_a_crowd_s_slow_pings_cost_no_order_after_it_has_passed(node, peer, monk
     cluster.run(0.7)
     orders = [cluster.app(node).order(peer, terms) for _ in range(4)]
     assert run_to_end(cluster, *orders) == ["fulfilled"] * 4
+
+
+def test_no_herald_overtakes_a_slow_follower_s_word_by_more_than_its_pairs_last():
+    cluster = Cluster([link(decay_ms=300)])
+    cluster.inject("delay", "b>a", for_s=30, value=54)
+    for _ in range(5):
+        order = cluster.app("b").order("a", Terms("keep", 3, 0.9, 1000, hold_ms=1))
+        assert run_to_end(cluster, order) == ["fulfilled"]

@@ -41,3 +41,13 @@ def test_a_withdrawn_token_fails_no_stored_order():
 def test_the_withdrawal_of_a_secret_in_use_fails_no_stored_order():
     """Heralds are cut off with the session."""
     assert_orders_outlast("rekey", "b")
+
+
+def test_the_lead_s_first_order_after_an_idle_link_has_turned_slow_does_not_fail():
+    cluster = Cluster([link(qubits=4, success_prob=5e-4, decay_ms=300)])
+    cluster.run(14)
+    cluster.inject("delay", "a:b", for_s=10, value=54)
+    cluster.run(0.2)
+    order = cluster.app("a").order("b", Terms("keep", 1, 0.9, 160, hold_ms=1))
+    run_to_end(cluster, order)
+    assert order.declined or order.outcome.fulfilled

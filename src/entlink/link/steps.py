@@ -53,14 +53,17 @@ class Steps:
 
         A lead that receives an order arms it now, which saves a trip. The station also needs the
         follower's arm, which comes only once the order is safe and can no longer be refused.
+        But the pairs must wait for the follower's word, so that may not lag far behind the herald.
         """
         replica, queue = self._replica, self._end.grants.queue
         replica.end_sync()
         self._take_safe_facts(now)
         if queue and self._end.leads and replica.with_sync() is LATER:
+            lag_ns = self._end.peer.usual_rtt_ns - 2 * self._end.hardware.station.usual_rtt_ns
             for stamp in replica.on_own_disk():
                 queued = queue.get(stamp)
-                if queued and queued.order.is_ordinary and queued.order.side == RECEIVER:
+                may_arm = queued and queued.order.is_ordinary and queued.order.side == RECEIVER
+                if queued and may_arm and lag_ns < queued.slot.recipe.margin_ns:
                     self._arm(stamp, now)
 
     def acknowledged(self, order: LinkOrder, now: int) -> None:
