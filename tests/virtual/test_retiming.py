@@ -97,3 +97,8 @@ def test_no_herald_overtakes_a_slow_follower_s_word_by_more_than_its_pairs_last(
     for _ in range(5):
         order = cluster.app("b").order("a", Terms("keep", 3, 0.9, 1000, hold_ms=1))
         assert run_to_end(cluster, order) == ["fulfilled"]
+
+
+@pytest.mark.parametrize("life", range(4))
+def test_a_slow_reader_s_tight_orders_get_their_share(life):
+    assert play(50876, unruly=True, life=life)[0] == []

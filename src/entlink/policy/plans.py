@@ -320,6 +320,8 @@ def _plan(
     if terms.mode == "measure":
         return _measured_plan(link, source, terms.pairs, delays)
     hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
+    if 2 * taking_ns <= delays.taking.slow_ns:  # It is late and not far, so its answer is quick.
+        taking_ns = min(taking_ns, MS)
     # The order's sync may have to wait for the one before.
     opening_ns = (
         sum(delays.sync) + delays.queueing_ns + delays.peer_ns // 2 + delays.herald.usual_ns
