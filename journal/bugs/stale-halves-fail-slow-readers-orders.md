@@ -11,6 +11,6 @@
 **Refusals.** Mix 50876 still denied such a reader its share in 3 of 16 lives. The plan counted its lateness twice, once for the pairs and once for the answer. Dropping the second count for everyone failed: an application that is 8 ms away then lost 146 of 247 admitted orders, against 11 of 107.
 Distance is steady and lateness is not, so the second count is now dropped only if a slow hand-over takes twice the usual time. None of 32 lives fails now, though the reader gets only about 6% more orders.
 
-**What is left.** Nothing times how late an application saves measured pairs. In mix 9100177, one that delays a tenth of its blocks by up to 190 ms loses 12% of its own 50 ms orders, and is told 0.95. No fix was tried.
+**What is left.** Nothing times how late an application saves measured pairs. In mix 9100177, one that delays a tenth of its blocks by up to 190 ms loses 12% of its own 50 ms orders, and is told 0.95. No fix was tried, and it is an expected failure in tests/virtual/test_open_mixes.py.
 
 **Test.** `test_stale_halves_keep_no_slow_reader_s_tight_order_waiting` in tests/virtual/test_retiming.py.
