@@ -1,10 +1,14 @@
 """A good disk comes back after both ends have served from older copies."""
 
+from random import Random
+
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from tests.support.disks import acknowledged, copy_disks, restart, states
 from tests.support.virtual import key, link, run_to_end
+from tests.virtual.test_open_outcomes import restart_applications
+from tests.virtual.test_usage import total
 
 
 def fulfil_and_archive(cluster):
@@ -29,3 +33,38 @@ def test_its_archive_reaches_a_peer_that_restarts_with_it(node):
     restart(cluster, copy_disks(cluster) | {node: good[node]})
     cluster.run(1)
     assert states(cluster, order) == {"fulfilled"}
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_an_order_that_both_histories_have_archived_counts_once(seed):
+    """Restarts of one node decide which history's row has the higher version."""
+
+    def restart_at_random():
+        for _ in range(rng.choice([0, 1, 6])):
+            cluster.inject("kill", "b", for_s=0.1)
+            cluster.run(0.5)
+
+    rng, cluster = Random(seed), Cluster([link()], seed=seed)
+    orders = [acknowledged(cluster, "a", "b", key(n, 100 * n)) for n in (100, 400)[: 1 + seed % 2]]
+    old = copy_disks(cluster)
+    for order in orders:
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(rng.choice([0, 5]))
+        restart_at_random()
+    fulfil_and_archive(cluster)
+    good, node = copy_disks(cluster), rng.choice("ab")
+    restart_applications(cluster)
+    for each in cluster.nodes.values():
+        each.is_restored = seed % 4 < 2
+    restart(cluster, old)
+    for _ in range(2):
+        cluster.run(rng.choice([0.5, 20]))
+        restart_at_random()
+    cluster.run(120)
+    restart(cluster, rng.choice([copy_disks(cluster), {}]) | {node: good[node]})
+    cluster.run(0.1 + rng.uniform(0, 0.02))
+    if rng.random() < 0.5:
+        cluster.inject("kill", rng.choice("ab"), for_s=0.1)
+    cluster.run(20)
+    for end in "ab":  # The last order is lost if the other history's row prevails.
+        assert total(cluster, end)[:5] in [(len(orders) + n, 0, 0, 0, 0) for n in (0, 1)]

@@ -242,6 +242,7 @@ class CatchUp:
                 continue
             if self._they_are_left and not book.has(entry.name):
                 self._brought_back.add(entry.name)
+            self._keep(self._usage.pins_for(entry.record))
             self._usage.compare(entry.record, is_open=False)
             kept = self.left.give_way(entry.record)
             if self._gives_way_to(entry.record) and self._is_news(entry):

@@ -13,6 +13,7 @@ from entlink.link.history.book import Book
 from entlink.link.history.entries import Entry
 from entlink.link.usage.amounts import furthest, minus
 from entlink.link.usage.gaps import fused, joined
+from entlink.link.usage.meter import key_of
 from entlink.model.time import NEVER
 from entlink.wire.records import OrderOpened, Record
 from entlink.wire.usage import (
@@ -23,6 +24,7 @@ from entlink.wire.usage import (
     Amount,
     Counted,
     Gap,
+    RowKey,
     SetAside,
     Sheet,
     UsageIndex,
@@ -62,6 +64,8 @@ class UsageExchange:
         """By name, an order's later copy, and how much of it any row that is later still holds."""
         self._unmerged: dict[str, Record] = {}
         """This end's open orders, as they were before the peer's archived copies came."""
+        self._own_rows: dict[RowKey, Counted | None] = {}
+        """This history's last rows, as they were before the peer's archive brought others."""
 
     def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
         self._theirs, mine = theirs, self.summary.digests
@@ -93,6 +97,24 @@ class UsageExchange:
         if is_counted or (is_uncopied and record.ticket.name not in self._were_open):
             return replace(record, hour=None)
         return record
+
+    def pins_for(self, theirs: Record) -> list[OrderOpened]:
+        """Call for each archived order, before `compare`. Both ends must save the result.
+
+        If two histories have counted it differently, this end's copy opens again, with its row.
+        """
+        name, book = theirs.ticket.name, self._book
+        if not self._meter.is_mixed or theirs.hour is None:
+            return []
+        key = key_of(theirs, theirs.hour, theirs.part)
+        if key not in self._own_rows:
+            self._own_rows[key] = self._meter.held(theirs)
+        row, filed = self._own_rows[key], None if name in book.open else book.filed(name)
+        if not (row and filed and filed.record.opened == theirs.opened):
+            return []
+        if (amount := _count_of(filed.record).amount) == _count_of(theirs).amount:
+            return []
+        return [OrderOpened(replace(filed.record, counted=replace(row, amount=amount)))]
 
     def compare(self, theirs: Record, *, is_open: bool) -> None:
         """Call before this end's copy of an order is merged with the peer's, or gives way to it."""

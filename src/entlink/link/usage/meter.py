@@ -77,7 +77,7 @@ class Meter(metaclass=Slotted):
         """What the order's record must say for its row to hold all that it has used so far."""
         if record.hour is None:
             return record.counted
-        key = _key_of(record, record.hour, record.part)
+        key = key_of(record, record.hour, record.part)
         if (value := self._value(key)) is None:  # This epoch counts in a row of its own.
             key = *key[:3], stamp >> STAMP_BITS << STAMP_BITS
             value = self.recent.get(key, _EMPTY)
@@ -101,14 +101,14 @@ class Meter(metaclass=Slotted):
         """The record's own amount, beside its row as that is now. None if that cannot be read."""
         if record.hour is None:
             return None
-        value = self._value(_key_of(record, record.hour, record.part))
+        value = self._value(key_of(record, record.hour, record.part))
         amount = (record.counted or UNCOUNTED).amount
         return value and Counted(value[0], record.part, amount, value[1])
 
     def note(self, record: Record) -> None:
         """Take the row that a record carries."""
         if (counted := record.counted) and record.hour is not None:
-            key = _key_of(record, record.hour, counted.part)
+            key = key_of(record, record.hour, counted.part)
             self.put(key, (counted.version, counted.total))
             self.put((record.hour, "", "", ADMISSIONS), (record.opened, NOTHING))
 
@@ -116,8 +116,8 @@ class Meter(metaclass=Slotted):
         """What this end knows of an open order's use."""
         if record.hour is None:
             return None
-        key, held = _key_of(record, record.hour, -record.opened), record.counted or UNCOUNTED
-        shared = _key_of(record, record.hour, record.part)
+        key, held = key_of(record, record.hour, -record.opened), record.counted or UNCOUNTED
+        shared = key_of(record, record.hour, record.part)
         return SetAside(key, amount_of(record, True), shared, self.version(shared), held.amount)
 
     def version(self, key: RowKey) -> int:
@@ -134,7 +134,7 @@ class Meter(metaclass=Slotted):
         """Whether the order's row has changed after this stamp."""
         if record.hour is None:
             return False
-        return self.version(_key_of(record, record.hour, record.part)) > stamp
+        return self.version(key_of(record, record.hour, record.part)) > stamp
 
     def increase(self, key: RowKey, amount: Amount, stamp: int) -> Row | None:
         """Add to one of this end's own rows. Returns it, or None if it cannot be read."""
@@ -263,5 +263,5 @@ class Meter(metaclass=Slotted):
         self._unreadable.discard(sheet.day)
 
 
-def _key_of(record: Record, hour: int, part: int) -> RowKey:
+def key_of(record: Record, hour: int, part: int) -> RowKey:
     return hour, record.ticket.name.rpartition("/")[0], record.ticket.receiver, part
