@@ -4,7 +4,7 @@
 
 | Lead | What was found |
 |---|---|
-| A later receiver yields to the one that it replaced | True in 29 of 200 random cases, if both disks went back to before the take-over and the earlier client reconnected first. The later one is told, both get the outcome, and the application gets every pair. We built a fix that gave the seat to a receiver of which the disks had never heard, and undid it. Such a client can also be the earlier one, if only a lost disk knew it, and the node sees the same in both runs. |
+| A later receiver yields to the one that it replaced | True in 29 of 200 random cases, if both disks went back to before the take-over and the earlier client reconnected first. The later one is told, both get the outcome, and the application gets every pair. We built a fix that gave the seat to a receiver of which the disks had never heard, and undid it. Such a client can also be the earlier one, if only a lost disk knew it, and the node sees the same in both runs. That holds only for today's protocol, as both clients could say when they got the seat. This was not built, so it is a known issue, with an expected failure. |
 | `receive --orders 1` lets a second order be acknowledged and fail | True. It now accepts no more orders at once than it will read in all (tests/client/test_examples.py). With a larger number, an order that comes just as the last one does can still fail, as at any receiver's exit. |
 | A left-over order uses up its place | That is intended: the command prints that order's unsaved pairs, and would never exit if it did not count it. |
 | A `receive` that is stopped after its last acknowledgement prints no outcome | A node offers a new client only the orders that have pairs left for it. A look-up gives the outcome, so no promise is broken. |

@@ -1,9 +1,8 @@
-"""After a delay, a later request can lose to an earlier one. Marked cases are known issues."""
+"""After a delay, a later request still beats an earlier one."""
 
 import pytest
 
 from tests.support.disks import acknowledged
-from tests.support.open_bugs import fails_if
 from tests.support.virtual import key
 from tests.virtual.test_delayed_requests import running, take_over
 from tests.virtual.test_hub_as_one_node import ANY_NODE, node_of
@@ -25,7 +24,7 @@ def test_a_take_over_beats_one_that_was_confirmed_before_its_client_connected(wo
 
 
 @ANY_NODE
-@fails_if("was_idle", "an idle client's delayed drain is dated by its arrival")
+@pytest.mark.parametrize("was_idle", [False, True])
 def test_an_undoing_beats_an_older_drain_that_was_delayed_with_it(workers, was_idle):
     cluster = node_of(workers)
     earlier = running(cluster, "operator", "earlier")
@@ -41,7 +40,7 @@ def test_an_undoing_beats_an_older_drain_that_was_delayed_with_it(workers, was_i
 
 
 @ANY_NODE
-@fails_if("was_idle", "an idle client's delayed take-over is dated by its arrival")
+@pytest.mark.parametrize("was_idle", [False, True])
 def test_a_take_over_beats_an_older_one_that_was_delayed_with_it_and_given_up(workers, was_idle):
     cluster = node_of(workers)
     earlier = running(cluster, "app", "earlier")

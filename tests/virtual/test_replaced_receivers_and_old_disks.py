@@ -50,6 +50,15 @@ def test_one_receiver_reads_on_and_both_have_the_outcome_whichever_comes_back_fi
     assert sorted([earlier.stream.seen, later.stream.seen]) == [1, 5]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first to reconnect reads on")
+def test_the_later_receiver_reads_on():
+    for seed in range(32):
+        cluster, old, earlier, later = taken_over(seed)
+        restart(cluster, old)
+        run_to_end(cluster, earlier, later)
+        assert later.stream.seen == 5
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_both_receivers_get_an_outcome_although_the_holder_is_gone(seed):
     cluster, old, earlier, later = taken_over(seed)

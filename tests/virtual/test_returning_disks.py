@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.sweep import run_seed
 from tests.support.disks import acknowledged, copy_disks, restart, states
 from tests.support.virtual import key, link, run_to_end
 from tests.virtual.test_open_outcomes import restart_applications
@@ -68,3 +69,8 @@ def test_an_order_that_both_histories_have_archived_counts_once(seed):
     cluster.run(20)
     for end in "ab":  # The last order is lost if the other history's row prevails.
         assert total(cluster, end)[:5] in [(len(orders) + n, 0, 0, 0, 0) for n in (0, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a later namesake")
+def test_a_receiver_is_not_offered_the_earlier_admission_of_its_order():
+    assert run_seed(88000030, "turmoil", split=False).failures == []

@@ -93,6 +93,8 @@ class LinkOrder(Struct, eq=False):
     """Whether this process was serving the link when the link was removed."""
     left_at: int = 0
     """When a client of this end last stopped reading the order."""
+    claim_delay_ns: int = 0
+    """The last take-over was made so long before `claimed_at`, unless its clock was slewed."""
     claimed_at: int = 0
     """When the last take-over that this process granted was made, at the latest."""
     quiet_since: int | None = None

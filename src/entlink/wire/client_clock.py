@@ -30,6 +30,7 @@ class ClientClock(RemoteClock):
         "_latest_at",
         "_oldest_ping_at",
         "_pings",
+        "_unslewed",
         "doubt_ns",
         "is_shared",
         "is_tested",
@@ -38,6 +39,7 @@ class ClientClock(RemoteClock):
     def __init__(self) -> None:
         super().__init__(steady=False)
         self._doubted_drift = MAX_SLEW
+        self._unslewed = RemoteClock()
         self.is_shared = False
         """Whether it is this node's own clock, as its client has said and nothing has belied."""
         self.is_tested = False
@@ -109,6 +111,8 @@ class ClientClock(RemoteClock):
             return False  # The line has waited for a later one's company.
         self._latest, self._latest_at = reading, now
         self.sent_at(reading, now)
+        if self.drift > MAX_DRIFT:
+            self._unslewed.sent_at(reading, now)
         if self._floor_ns - (reading - now) < SUSPECT_NS or now < self._check_from:
             return False
         self._check_from = now + CHECK_EVERY_NS
@@ -118,6 +122,17 @@ class ClientClock(RemoteClock):
         """The clock showed at least this reading at an earlier time."""
         self.sent_at(reading + int((now - at) * (1 - self.drift)) - 1, now)
         self.blur_ns(at, now)
+        if self.drift > MAX_DRIFT:
+            self._unslewed.sent_at(reading + now - at, now)
+
+    def hidden_delay_ns(self, reading: int) -> int:
+        """How much older a line is than it seems, unless the clock has been slewed.
+
+        After a long silence the sure bounds take any delay for a slew.
+        """
+        if self.drift <= MAX_DRIFT or self.is_shared:
+            return 0
+        return max(self.local_after(reading) - self._unslewed.local_after(reading), 0)
 
     def births(self, attempts: Sequence[int], first_at: int, now: int) -> list[int]:
         """Readings from which pairs that are sent `now` age, if `decay_ms` is short by `drift`.

@@ -3,6 +3,7 @@
 from collections.abc import Container
 
 from entlink.node.connection import ClientConnection
+from entlink.wire.client_clock import SUSPECT_NS
 from entlink.wire.client_messages import Drain
 
 State = tuple[bool, bool]
@@ -70,6 +71,11 @@ class DrainWishes:
         return self._homed is None or connection.number in self._homed
 
     def may_be_late(self, connection: ClientConnection, request: Drain) -> bool:
+        """Whether it needs a better date, to be judged by or to judge the next one."""
+        is_blurred = connection.clock.hidden_delay_ns(request.now) > SUSPECT_NS
+        return is_blurred or self._is_contested(connection, request)
+
+    def _is_contested(self, connection: ClientConnection, request: Drain) -> bool:
         """Whether another connection's wish stands, and may have been made after this one."""
         made, clock = self._latest_at(request.peer), connection.clock
         if clock.is_shared or self._wishers.get(request.peer) == (connection.number, made):
@@ -77,7 +83,8 @@ class DrainWishes:
         return connection.surely_made_after(request) < made
 
     def is_latest(self, connection: ClientConnection, request: Drain, arrived: int) -> bool:
-        date = connection.made_from if self.may_be_late(connection, request) else connection.made_by
+        is_contested = self._is_contested(connection, request)
+        date = connection.made_from if is_contested else connection.made_by
         return date(request, arrived) >= self._latest_at(request.peer)
 
     def _latest_at(self, peer: str | None) -> int:

@@ -197,6 +197,7 @@ class Claims:
             return
         if request.take_over:
             order.claimed_at = claim.made_by
+            order.claim_delay_ns = connection.clock.hidden_delay_ns(request.now)
         if place is Seating.TAKE_OVER and not order.record.ended:  # The cursor below may seal it.
             end.role.tell(TakeOver(order.name, claim.client, request.lifeline), now)
         order = self._progress.acknowledge(order, connection, request, now, displaces=True)

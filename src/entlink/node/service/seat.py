@@ -131,9 +131,9 @@ def is_overtaken(
 ) -> bool:
     """Whether another client has the order, by a take-over that was made after this client's.
 
-    If a delay leaves that in doubt, a client that is connected keeps the order.
+    If a delay leaves that in doubt, a client that is connected keeps the order, and no other.
     """
-    made = made_from if status.attended else made_by
+    made = made_from if status.attended else made_by + order.claim_delay_ns
     is_wanted = status.attended or (status.state == "running" and not order.is_released)
     return is_wanted and made < order.claimed_at and order.seat.client != client
 
