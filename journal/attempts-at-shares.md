@@ -38,3 +38,6 @@ So the report is a false alarm. Counting each owed order as ahead of the next cl
 
 With these and [the reserve](lending-the-reserve.md), 15 s of `overload`, `crowded` and `fleeting` in virtual time gave goodputs of 0.956, 0.807 and 0.682, before and after.
 On 120 random mixes, goodput stayed at 0.949, and no mix broke a promise.
+
+On real processes we ran three seeds of 12 s, on three cores of a busy machine, which is far too few. The later build has other fixes too, so these medians show only that nothing fell.
+`overload` went from 0.38 to 0.60 of capacity, `crowded`'s modest orders from 0.92 to 0.95, and `fleeting` from 0.25 to 0.26. The last overstated its chances there, before and after.
