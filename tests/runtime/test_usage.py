@@ -25,6 +25,11 @@ def usage(layout, capsys, *words):
     return report
 
 
+@pytest.fixture
+def no_nodes(monkeypatch):
+    monkeypatch.setattr("entlink.cli.usage.sweep", lambda *_: {})
+
+
 def assert_billed(layout, capsys, link, orders, nodes=None):
     """Each of `assert_serves`'s orders has ten pairs."""
 
@@ -67,6 +72,19 @@ def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
     assert_billed(layout, capsys, "a:b", len(steps), nodes="b")
     assert [link["asked"] for link in usage(layout, capsys)["links"]] == ["b", "b"]
     assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
+
+
+def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, capsys):
+    layout = make_cluster(CHAIN | {("a", "c"): FAST}).layout
+    assert_serves(layout, "a", "c")
+    network = json.loads(layout.network_file.read_text())
+    del network["links"]["a:c"]
+    layout.network_file.write_text(json.dumps(network))
+    for _ in "before", "after":
+        assert_billed(layout, capsys, "a:c", 1)
+        for words in (), ("--node", "c"):
+            assert [row["link"] for row in usage(layout, capsys, *words)["rows"]] == ["a:c"]
+        assert command(layout, "reload") == 0
 
 
 def test_a_node_that_has_moved_has_its_usage(tmp_path, capsys):
@@ -119,6 +137,7 @@ def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, c
     assert states == {("a:b", "presumed"), ("b:c", "complete")} and "old disks" in notes
 
 
+@pytest.mark.usefixtures("no_nodes")
 @pytest.mark.parametrize(("turn_s", "expected"), [(60, 4), (0, 12)])
 def test_few_nodes_are_asked_at_once_unless_they_are_slow(tmp_path, monkeypatch, turn_s, expected):
     links = {(f"n{number}", "z"): FAST for number in range(12)}
@@ -143,7 +162,7 @@ def test_filters_choose_rows(make_cluster, capsys):
         assert_serves(layout, node, peer)
     for words, nodes in {
         "": "abc",
-        "--app alice --receiver bob --since 2020-01": "abc",
+        "--app alice --receiver bob": "abc",
         "--app b/alice --app c/alice": "bc",
         "--app bob": "",
         "--receiver alice": "",
@@ -154,6 +173,9 @@ def test_filters_choose_rows(make_cluster, capsys):
         assert (
             "".join(row["node"] for row in usage(layout, capsys, *words.split())["rows"]) == nodes
         )
+    assert command(layout, "usage", "--json", "--per", "total", "--since", "2020-01") == 3
+    rows = json.loads(capsys.readouterr().out)["rows"]
+    assert [(row["node"], row["state"]) for row in rows] == [(n, "presumed") for n in "abc"]
 
 
 @pytest.mark.parametrize(
@@ -168,6 +190,7 @@ def test_filters_choose_rows(make_cluster, capsys):
         ("--app a/b/c", "cannot be the name"),
     ],
 )
+@pytest.mark.usefixtures("no_nodes")
 def test_bad_options_name_their_cause(tmp_path, capsys, words, cause):
     assert command(create_network(tmp_path / "network", CHAIN), "usage", *words.split()) == 2
     assert cause in capsys.readouterr().err

@@ -6,8 +6,8 @@ entlink usage --since 2027-01 --until 2027-02 --per total --csv      January's b
 An order counts for the application that placed it, in the hour (UTC) in which it was admitted.
 
 Exit status: 0 if every link's figures are complete; 1 if some are not, which the output names;
-2 if the nodes could not be asked; 3 if they are complete unless old disks were put back, which a
-link's ends cannot tell once they have restarted together.
+2 if the nodes could not be asked; 3 if they are complete unless both ends of a link got old or
+empty disks, which they cannot tell.
 """
 
 import argparse
@@ -23,12 +23,16 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.model.names import NAME_PATTERN, app_of, ends_of, link_name
 from entlink.monitor.hosts import survey_hosts
+from entlink.monitor.probe import watched_nodes
+from entlink.monitor.sweep import sweep
 from entlink.monitor.usage import ALL_HOURS, Question
-from entlink.monitor.usage_report import Per, UsageReport
+from entlink.monitor.usage_report import Per, UsageReport, some
 from entlink.monitor.usage_survey import UsageSurvey
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.linux import raise_open_file_limit
+from entlink.wire.client_messages import Report
 from entlink.wire.usage import HOUR_S
 
 
@@ -81,7 +85,7 @@ def run(args: argparse.Namespace) -> int:
     network = load_network(layout)
     question = Question(range(args.since, args.until), is_hourly=args.per == "hour")
     survey = UsageSurvey(layout, network, question, args.timeout)
-    links = asyncio.run(survey.of(_links(network, args), args.at))
+    links = asyncio.run(survey.of(_links(layout, network, args), args.at))
     report = UsageReport(links, args.per, is_wanted)
     write = report.write_json if args.json else report.write_csv if args.csv else report.write_table
     write(sys.stdout)
@@ -91,9 +95,12 @@ def run(args: argparse.Namespace) -> int:
     return {"complete": 0, "presumed": 3}.get(report.state, 1)
 
 
-def _links(network: Network, args: argparse.Namespace) -> list[str]:
+def _links(layout: Layout, network: Network, args: argparse.Namespace) -> list[str]:
     known = {*network.links, *network.removals}
     named = {link_name(*ends_of(link)): link for link in args.link}
+    if named.keys() - known or not (named or args.no_removed):
+        near = [args.at] if args.at else [end for link in named for end in ends_of(link)]
+        known |= _links_with_usage(layout, network, near or args.node, args.timeout)
     if unknown := sorted(named.keys() - known):
         raise CommandError(f"the network has never had a link {named[unknown[0]]!r}")
     for node in {*args.node, args.at} - {None, *(end for link in known for end in ends_of(link))}:
@@ -106,6 +113,23 @@ def _links(network: Network, args: argparse.Namespace) -> list[str]:
     if left_out := sorted(named.keys() - {*chosen}):
         raise CommandError(f"--at and --node leave out the link {left_out[0]}")
     return chosen
+
+
+def _links_with_usage(
+    layout: Layout, network: Network, near: list[str], timeout_s: float
+) -> set[str]:
+    """By the nodes' word, as an earlier or edited network file may lack a link and its removal."""
+    watched = watched_nodes(layout, network)
+    readings = sweep(layout, sorted({*near} & {*watched}) or watched, timeout_s)
+    reports = {node: each for node, each in readings.items() if isinstance(each, Report)}
+    if silent := sorted(readings.keys() - reports.keys()):
+        print(f"{some(silent)} could not be asked for links that the file lacks.", file=sys.stderr)
+    return {
+        link_name(node, end.peer)
+        for node, report in reports.items()
+        for end in report.links + report.removed_links
+        if end.has_usage or end.kept_orders
+    }
 
 
 def _hour(text: str) -> int:

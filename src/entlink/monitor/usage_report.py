@@ -146,23 +146,23 @@ class UsageReport(NamedTuple):
             if abs(usage.clock_error_s) > _WRONG_CLOCK_S:
                 yield f"{link}: {usage.node}'s clock is {usage.clock_error_s:+,} s from this one."
             if days := [moment(day * DAY_S)[:10] for day in usage.misdated_days]:
-                yield f"{link} also has orders that a wrong clock has dated {_some(days)}."
+                yield f"{link} also has orders that a wrong clock has dated {some(days)}."
         if restarted := {usage.link: times for usage in self.links if (times := usage.restarts)}:
             when = _when([end for times in restarted.values() for _, end in times])
             yield (
-                f"Both ends restarted {when} on {_some([*restarted])}. Rows that say `presumed` "
+                f"Both ends restarted {when} on {some([*restarted])}. Rows that say `presumed` "
                 "are complete unless old disks were put back, which the nodes cannot tell."
             )
         if young:
             when = _when([*young.values()])
-            yield f"Records begin {when} for {_some([*young])}. Any earlier use is not known."
+            yield f"Records begin {when} for {some([*young])}. Any earlier use is not known."
 
 
 def _doubts(usage: LinkUsage) -> Iterator[tuple[Gap, LinkState]]:
     """The times whose rows have a worse state than the link's other rows, the worst first."""
     for gap in usage.gaps:
         yield gap, "incomplete"
-    for gap in usage.restarts if usage.is_verified else ():
+    for gap in usage.presumed if usage.is_verified else ():
         yield gap, "presumed"
 
 
@@ -205,7 +205,7 @@ def _cell(value: str | int | float) -> str:
     return f"{value:,}" if isinstance(value, int) else f"{value:,.3f}"
 
 
-def _some(names: list[str]) -> str:
+def some(names: list[str]) -> str:
     more = len(names) - _MAX_NAMED
     return ", ".join(names[:_MAX_NAMED]) + (f" and {more:,} more (see --json)" if more > 0 else "")
 
@@ -218,6 +218,6 @@ def _described(usage: LinkUsage) -> dict[str, object]:
         "why": usage.why,
         "since": None if usage.since_s is None else moment(usage.since_s),
         "gaps": [{"from": moment(start), "to": moment(end)} for start, end in usage.gaps],
-        "presumed": [{"from": moment(start), "to": moment(end)} for start, end in usage.restarts],
+        "presumed": [{"from": moment(start), "to": moment(end)} for start, end in usage.presumed],
         "misdated": [moment(day * DAY_S)[:10] for day in usage.misdated_days],
     }
