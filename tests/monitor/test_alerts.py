@@ -49,6 +49,11 @@ def traffic(minute, failed=0, cancelled=0, cpu=0, **facts):
     return scrape(counters={k: n * minute for k, n in counts.items()}, setbacks=[refused], **facts)
 
 
+def refusing(minute, reason=Reason.OVERLOADED, cause=None, pairs=0):
+    refused = Setbacks("app", "refused", reason, 30 * minute, [], cause)
+    return scrape(counters={"pairs": pairs * minute}, setbacks=[refused])
+
+
 WELL = [scrape()] * 10
 HOUR = range(60)
 TROUBLES = {
@@ -63,6 +68,8 @@ TROUBLES = {
     "LinkNoisy": [scrape(state="noisy")] * 60,
     "OrdersFailing": [traffic(minute, failed=30) for minute in HOUR],
     "ShortOfCpu": [traffic(minute, cpu=30) for minute in HOUR],
+    "LinkUnsteady": [scrape(b=GONE, state="down"), scrape()] * 30,
+    "LinkServesNobody": [refusing(minute, cause=Cause.DISK) for minute in HOUR],
     "HostLost": [scrape(takeover=hosts("lost", is_unfit=True))] * 60,
     "HostNeedsSecrets": [scrape(takeover=hosts(needs_secrets=True))] * 60,
     "StandbyUnfit": [scrape(takeover=hosts("unseen", is_unfit=True))] * 60,
@@ -107,6 +114,42 @@ def test_a_link_that_keeps_coming_and_going_and_a_stuck_dashboard_fire_too(tmp_p
         tmp_path, [scrape(state="down"), scrape(state="catching_up"), scrape()] * 9, ["LinkDown"]
     )
     assert_fired(tmp_path, WELL * 2, ["Unwatched"], is_stuck=True)
+
+
+def test_causes_that_take_turns_fire_although_none_lasts(tmp_path):
+    turns = [TROUBLES[alert][0] for alert in ("NodeDown", "LinkDark", "LinkNoisy")]
+    assert_fired(tmp_path, turns * 9, ["LinkUnsteady"])
+
+
+def test_a_dead_lead_fires_no_alert_for_its_link(tmp_path):
+    swapped = [text.replace('link="a:b"', 'link="b:c"') for text in TROUBLES["NodeDown"]]
+    assert_fired(tmp_path, swapped, ["NodeDown"])
+
+
+@pytest.mark.parametrize(
+    ("facts", "alerts"),
+    [
+        ({"cause": Cause.DIM}, ["LinkServesNobody"]),
+        ({"reason": Reason.OVER_RECEIVER_LIMIT}, ["LinkServesNobody"]),
+        ({"reason": Reason.HOPELESS}, []),
+        ({"cause": Cause.QUBITS}, []),
+        ({"cause": Cause.QUEUE, "pairs": 1}, []),
+        ({"cause": Cause.DELAY, "pairs": 1}, []),
+    ],
+)
+def test_refusals_fire_only_if_a_link_should_deliver_and_does_not(tmp_path, facts, alerts):
+    assert_fired(tmp_path, [refusing(minute, **facts) for minute in HOUR], alerts)
+
+
+def test_one_sound_reading_does_not_end_a_disks_alert(tmp_path):
+    assert_fired(tmp_path, TROUBLES["DiskTrouble"] + WELL[:1], ["DiskTrouble"], within="1s")
+
+
+def test_one_dead_dashboard_of_two_fires(tmp_path):
+    names = "up", "entlink_healthy", "entlink_links"
+    both = WELL[0] + "".join(f'{name}{{job="other"}} 1\n' for name in names)
+    assert_fired(tmp_path, [both] * 10 + [WELL[0] + 'up{job="other"} 0'] * 10, ["Unwatched"])
+    assert_fired(tmp_path, [both] * 10 + [WELL[0] + 'up{job="printer"} 0'] * 10, [])
 
 
 def test_ordinary_failures_refusals_and_one_crash_fire_none(tmp_path):

@@ -20,8 +20,8 @@ def promtool(*words):
     assert ran.returncode == 0, ran.stdout + ran.stderr
 
 
-def assert_fired(folder, scrapes, alerts, *, is_stuck=False):
-    """Exactly these alerts fire at some time, if the scrapes are a minute apart."""
+def assert_fired(folder, scrapes, alerts, *, is_stuck=False, within="1d"):
+    """Exactly these alerts fire `within` that time of the end, if scrapes are a minute apart."""
     minutes = [
         dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
         for text in scrapes
@@ -34,7 +34,7 @@ def assert_fired(folder, scrapes, alerts, *, is_stuck=False):
         for name in sorted({name for samples in minutes for name in samples})
     ]
     check = {
-        "expr": 'group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1d]))',
+        "expr": f'group by (alertname) (count_over_time(ALERTS{{alertstate="firing"}}[{within}]))',
         "eval_time": f"{len(minutes) - 1}m",
         "exp_samples": [{"labels": f'{{alertname="Entlink{a}"}}', "value": 1} for a in alerts],
     }

@@ -3,8 +3,12 @@
 groups:
   - name: entlink
     rules:
+      # Each target is judged by itself, since one Prometheus may watch several networks.
       - alert: EntlinkUnwatched
-        expr: absent(entlink_healthy) or changes(entlink_snapshot_timestamp_seconds[5m]) == 0
+        expr: |
+          (up{job=~"entlink.*"} or up and last_over_time(entlink_healthy[1w])) unless entlink_healthy
+            or changes(entlink_snapshot_timestamp_seconds[5m]) == 0
+            or on () absent(entlink_healthy)
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -35,7 +39,7 @@ groups:
           action: Read the node's log, and see whether its machine is short of memory.
 
       - alert: EntlinkDiskTrouble
-        expr: entlink_node_disk_trouble == 1
+        expr: entlink_node_disk_trouble == 1 or avg_over_time(entlink_node_disk_trouble[2m]) > 0.5
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -99,6 +103,44 @@ groups:
         annotations:
           summary: Many orders are refused for want of CPU.
           action: "`entlink refusals cpu` names the nodes. Give them more cores, or move some."
+
+      # The next two catch any cause. They leave out a link whose cause already has an alert.
+      - alert: EntlinkLinkUnsteady
+        expr: |
+          max without (node) (
+            label_replace(
+              label_replace(
+                avg_over_time(entlink_link_up[5m]) + avg_over_time(entlink_link_maintenance[5m]) < 0.8,
+                "node", "$1", "link", "(.*):.*"
+              ) unless on (job, instance, node)
+                ALERTS{alertstate="firing", alertname=~"Entlink(NodeDown|DiskTrouble)"},
+              "node", "$1", "link", ".*:(.*)"
+            ) unless on (job, instance, node)
+              ALERTS{alertstate="firing", alertname=~"Entlink(NodeDown|DiskTrouble)"}
+          )
+          unless on (job, instance, link)
+            ALERTS{alertstate="firing", alertname=~"EntlinkLink(Down|Waits|Dark|Noisy)"}
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.link }} is out of service for over a fifth of the time."
+          action: The dashboard's events show which part comes and goes, and why.
+
+      # Refusals that an order's own terms or an absent receiver explain do not count.
+      - alert: EntlinkLinkServesNobody
+        expr: |
+          sum without (application, node, reason, cause) (increase(entlink_application_orders_refused_total{
+            reason!~"hopeless|fidelity_unreachable|too_few_qubits|not_accepting|id_in_use|draining",
+            cause!~"qubits|reserve"
+          }[15m])) > clamp_min(sum without (node) (increase(entlink_orders_acknowledged_total[15m])), 5)
+          and sum without (node) (increase(entlink_pairs_total[5m])) == 0
+          and avg_over_time(entlink_link_up[5m]) > 0.5
+          unless on (job, instance) ALERTS{alertstate="firing", alertname="EntlinkShortOfCpu"}
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.link }} is up, but it refuses orders and delivers no pairs."
+          action: "`entlink refusals {{ $labels.link }}` says why."
 
       - alert: EntlinkHostLost
         expr: entlink_host_state{state="lost"} == 1
