@@ -3,6 +3,8 @@
 import itertools
 import os
 import shutil
+import subprocess
+import sys
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -293,3 +295,42 @@ def test_a_swap_waits_for_the_lock_of_a_node_that_is_just_ending(tmp_path, monke
     with disk_swap.staged(tmp_path, {Path("new"): b"1"}):
         disk_swap.swap(tmp_path)
     assert disk_swap.data_in(tmp_path) == [tmp_path / "new"]
+
+
+def test_a_backup_leaves_nothing_of_a_failed_or_a_killed_one(cluster, tmp_path):
+    def backup(on_flush):
+        code = (
+            "import os, sys, entlink.cli, entlink.runtime.config.files as files\n"
+            f"def flush(paths): {on_flush}\n"
+            "files.flush = flush; sys.exit(entlink.cli.main(sys.argv[1:]))"
+        )
+        words = "backup", "b", folder / "first", "--dir", cluster.layout.directory
+        assert subprocess.run([sys.executable, "-c", code, *words]).returncode
+        return list(folder.iterdir())
+
+    folder = tmp_path / "backups"
+    assert not backup("raise OSError(28, 'No space left on device')")
+    assert not backup("os.kill(os.getpid(), 15)")
+    assert backup("os.kill(os.getpid(), 9)")
+    assert command(cluster.layout, "backup", "b", folder / "second") == 0
+    assert list(folder.iterdir()) == [folder / "second"]
+
+
+def test_an_interrupted_restore_lets_the_node_run_and_its_repeat_names_the_first_disk(
+    cluster, tmp_path, monkeypatch, capsys
+):
+    def swap_and_stop(disk):
+        seen.update(sweep(layout, ["a", "b"], PATIENCE_S))
+        swap(disk)
+        raise KeyboardInterrupt
+
+    layout, swap, seen = cluster.layout, disk_swap.swap, {}
+    assert command(layout, "backup", "b", tmp_path / "b") == 0
+    with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+        patch.setattr(disk_swap, "swap", swap_and_stop)
+        command(layout, "restore", "b", tmp_path / "b")
+    assert "interrupted" in capsys.readouterr().err
+    assert not (seen["b"].is_planned or seen["a"].links[0].peer_is_stopped)  # had it been killed
+    await_link(layout, "a", "b")
+    assert command(layout, "restore", "b", tmp_path / "b") == 0
+    assert str(kept(layout)[0]) in capsys.readouterr().out

@@ -4,12 +4,16 @@ The copy holds the measurement outcomes that applications had not yet saved, so 
 """
 
 import argparse
+import shutil
+import threading
 import time
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from entlink.cli import steering
 from entlink.cli.errors import CommandError
+from entlink.cli.signals import tidying_on_signals
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
@@ -31,15 +35,37 @@ def run(args: argparse.Namespace) -> int:
         raise CommandError(f"{args.file} is a folder: name the file to write")
     if path.resolve().is_relative_to(disk.resolve()):
         raise CommandError(f"{args.file} is on the disk that it would copy")
-    if not backups.is_replaceable(args.node, load_network(layout).owner_of_disk(args.node), path):
-        raise CommandError(f"{args.file} exists, and is no backup of this network's {args.node}")
+    node, owner = args.node, load_network(layout).owner_of_disk(args.node)
+    with _scratch_in(path.parent, owner) as scratch:
+        if not backups.is_replaceable(node, owner, path, scratch):
+            raise CommandError(f"{args.file} exists, and is no backup of this network's {node}")
     with steering.alone(layout, args):
-        snapshot = _copy(layout, args.node, max(args.timeout, steering.LEAST_WAIT_S))
-    files.make_private_directory(path.parent)
-    backups.check(snapshot, disk, scratch=path.parent)
-    backups.save(snapshot, args.node, path)
+        snapshot = _copy(layout, node, max(args.timeout, steering.LEAST_WAIT_S))
+    with _scratch_in(path.parent, owner) as scratch:
+        backups.check(snapshot, disk, scratch)
+    with _scratch_in(path.parent, owner) as scratch:
+        backups.save(snapshot, node, draft := scratch / "backup.zip")
+        draft.replace(path)
+        files.flush([path.parent])
     print(f"Wrote {args.file}: {path.stat().st_size:,} bytes.")
     return 0
+
+
+@contextmanager
+def _scratch_in(folder: Path, owner: str) -> Iterator[Path]:
+    """A folder for all that is unfinished. Those of the node's killed backups are deleted first."""
+    ending = f"{owner.replace('/', '-')}.entlink-backup"
+    scratch = folder / f".{threading.get_native_id()}.{ending}"
+    files.make_private_directory(folder)
+    for left in folder.glob(f".*.{ending}"):
+        if left == scratch or files.is_abandoned(left):
+            shutil.rmtree(left, ignore_errors=True)
+    with tidying_on_signals():
+        try:
+            scratch.mkdir(mode=0o700)
+            yield scratch
+        finally:
+            shutil.rmtree(scratch, ignore_errors=True)
 
 
 def _copy(layout: Layout, node: str, timeout_s: float) -> Snapshot:

@@ -6,6 +6,7 @@ is kept, as it may hold the only record of something.
 """
 
 import argparse
+import sys
 import time
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
-from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.layout import RESTORES_HOLD, Layout, is_lasting
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import disk_swap, locks
@@ -23,8 +24,8 @@ from entlink.runtime.supervision import backups
 from entlink.runtime.supervision.disks import Snapshot
 from entlink.system.paths import exists
 
-_WAS_RUNNING, _WAS_DOWN = b"restore: it was running\n", b"restore: it was down\n"
-"""What this command's own hold says, so that it can be run again. An operator's is empty."""
+_WAS_RUNNING, _WAS_DOWN = RESTORES_HOLD + b"it was running\n", RESTORES_HOLD + b"it was down\n"
+"""What this command's own hold says, so that it can be run again."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -44,23 +45,35 @@ def run(args: argparse.Namespace) -> int:
     with files.locked(disk.parent), steering.alone(layout, args):
         _check(network, snapshot, disk, args)
         with disk_swap.staged(disk, {**snapshot, Path(disk_swap.RESTORED): b""}):
-            hold = _stop(layout, network, args)
-            replaced = disk_swap.swap(disk)
+            try:
+                hold = _stop(layout, network, args)
+                replaced = disk_swap.swap(disk)
+            except (KeyboardInterrupt, SystemExit):
+                print(f"The restore of {node} was interrupted: run it again.", file=sys.stderr)
+                raise
+            finally:
+                if not is_lasting(path := layout.hold(node, "stopped")):
+                    files.remove([path])  # A start finishes a swap that has begun.
         print(f"Restored {disk}.", flush=True)
         try:
-            _resume(layout, args, hold)
+            _await_return(layout, args, hold)
         finally:
             if replaced:
                 print(
                     f"Its former disk is kept in {replaced}, as it may hold outcomes and orders "
                     "that no neighbour has. Restore that folder to go back, or else delete it."
                 )
+            if earlier := [str(each) for each in disk_swap.replaced_in(disk) if each != replaced]:
+                print(
+                    f"Disks that were replaced earlier are in {', '.join(earlier)}. If this "
+                    "restore repeats one that was cut short, the way back may be among those."
+                )
     return 0
 
 
 def _check(network: Network, snapshot: Snapshot, disk: Path, args: argparse.Namespace) -> None:
     with disk_swap.staged(disk, {}):
-        owner = backups.check(snapshot, args.file, scratch=disk / disk_swap.STAGING)
+        owner = backups.check(snapshot, args.file, disk / disk_swap.STAGING)
     if owner not in ("", network.owner_of_disk(args.node)):
         theirs, _, node = owner.partition("/")
         if theirs == network.id:
@@ -106,12 +119,11 @@ def _catching_up(layout: Layout, network: Network, node: str) -> list[str]:
     return sorted(peers)
 
 
-def _resume(layout: Layout, args: argparse.Namespace, hold: bytes) -> None:
+def _await_return(layout: Layout, args: argparse.Namespace, hold: bytes) -> None:
     node = args.node
     if hold not in (_WAS_RUNNING, _WAS_DOWN):
         print(f"{node} stays stopped until `entlink start {node}`.")
         return
-    files.remove([layout.hold(node, "stopped")])
     if hold == _WAS_DOWN:
         print(f"{node} was not running. It catches up when it starts from {args.dir}.")
         return

@@ -1,7 +1,6 @@
 """Asks nodes questions as their operator. A silent node is an answer too, not an error."""
 
 import asyncio
-import os
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import aclosing, suppress
 from typing import TypeVar
@@ -13,7 +12,7 @@ from entlink.client.calls.programs import Qubit
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError, EntlinkError, ProtocolError
 from entlink.model.config import is_drained
-from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import Report, Status
@@ -104,7 +103,7 @@ class NodeProbe:
                 return self._silence
 
     def _no_answer(self, error: EntlinkError) -> NoAnswer:
-        if os.path.exists(self._stopped):
+        if is_lasting(self._stopped):
             return STOPPED
         return NoAnswer(
             str(error),

@@ -1,5 +1,6 @@
 """Where a network's files are."""
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -9,6 +10,8 @@ from entlink.system.paths import exists, matching
 
 Hold = Literal["drained", "stopped"]
 HOLDS: tuple[Hold, ...] = "drained", "stopped"
+RESTORES_HOLD = b"restore: "
+"""A hold that starts so keeps a node stopped only while its disk is replaced."""
 
 
 @dataclass(frozen=True)
@@ -179,3 +182,11 @@ class Layout:
 
     def lock(self, name: str) -> Path:
         return self.run / f"{name}.lock"
+
+
+def is_lasting(hold: Path) -> bool:
+    """Whether the hold exists, and is an operator's wish. Only that excuses an absence for good."""
+    try:
+        return not hold.read_bytes().startswith(RESTORES_HOLD)
+    except OSError:
+        return os.path.exists(hold)

@@ -72,6 +72,10 @@ def data_in(disk: Path) -> list[Path]:
     return sorted(path for path in disk.iterdir() if is_data(path.name))
 
 
+def replaced_in(disk: Path) -> list[Path]:
+    return sorted(disk.glob(f"{_REPLACED}*"))
+
+
 @contextmanager
 def staged(disk: Path, contents: Mapping[Path, bytes]) -> Iterator[None]:
     """The node may run meanwhile."""

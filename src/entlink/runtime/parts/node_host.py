@@ -13,7 +13,7 @@ from entlink.node.node import Node, Output
 from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.keyring import hosts_of_links
-from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Timeline
@@ -144,7 +144,7 @@ class NodeHost:
 
     def stop(self) -> None:
         hold = self._layout.hold(self._settings.name, "stopped")
-        self._node.stop(stays_away=os.path.exists(hold))
+        self._node.stop(stays_away=is_lasting(hold))
         self.turn()
         while self._syncer.is_busy:
             self._syncer.finish()

@@ -6,7 +6,6 @@ import zipfile
 import zlib
 from contextlib import closing, suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 from entlink.runtime.config import files
 from entlink.runtime.config.keyring import MAX_RETENTION_S
@@ -31,7 +30,7 @@ def save(snapshot: Snapshot, node: str, path: Path) -> None:
     files.write_all({path: data.getvalue()}, files.PRIVATE, for_owner=False)
 
 
-def is_replaceable(node: str, owner: str, path: Path) -> bool:
+def is_replaceable(node: str, owner: str, path: Path, scratch: Path) -> bool:
     """Whether it is missing, empty, or an earlier backup of this node of this network."""
     if not exists(path) or (path.is_file() and not path.stat().st_size):
         return True
@@ -40,7 +39,7 @@ def is_replaceable(node: str, owner: str, path: Path) -> bool:
     with suppress(zipfile.BadZipFile), zipfile.ZipFile(path) as archive:
         if archive.comment == _label(node):
             with suppress(NetworkError):  # A damaged one is of no use to anybody.
-                return check(load(node, path), path, path.parent) in ("", owner)
+                return check(load(node, path), path, scratch) in ("", owner)
             return True
     return False
 
@@ -61,30 +60,28 @@ def load(node: str, path: Path) -> Snapshot:
     return {name: content for name, content in snapshot.items() if is_data(name.parts[0])}
 
 
-def check(snapshot: Snapshot, what: object, scratch: Path) -> str:
-    """Open a copy of it below `scratch`, as a node would. Returns the owner that it names."""
-    with TemporaryDirectory(prefix=".entlink-", dir=scratch) as temporary:
-        folder = Path(temporary)
-        for name, content in snapshot.items():
-            if SET_ASIDE not in name.parts:
-                (folder / name).parent.mkdir(parents=True, exist_ok=True)
-                (folder / name).write_bytes(content)
-        if not any(map(ledger_files, homes := homes_in(folder))):
-            raise NetworkError(f"{what} holds no node's records")
-        logging.disable()  # It would speak of the scratch copy.
-        try:
-            convert_folder(folder)
-            owner = ""
-            for home in homes:
-                with closing(open_ledger(home, MAX_RETENTION_S, owner=owner)) as ledger:
-                    owner = ledger.owner
-        except DiskError as error:
-            raise NetworkError(f"cannot open a copy of {what}: {error}") from error
-        finally:
-            logging.disable(logging.NOTSET)
-        if any(exists(home / SET_ASIDE) for home in homes):
-            raise NetworkError(f"{what} is damaged: a node would start empty from it")
-        return owner
+def check(snapshot: Snapshot, what: object, folder: Path) -> str:
+    """Open a copy of it in an empty `folder`, as a node would. Returns the owner that it names."""
+    for name, content in snapshot.items():
+        if SET_ASIDE not in name.parts:
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            (folder / name).write_bytes(content)
+    if not any(map(ledger_files, homes := homes_in(folder))):
+        raise NetworkError(f"{what} holds no node's records")
+    logging.disable()  # It would speak of the scratch copy.
+    try:
+        convert_folder(folder)
+        owner = ""
+        for home in homes:
+            with closing(open_ledger(home, MAX_RETENTION_S, owner=owner)) as ledger:
+                owner = ledger.owner
+    except DiskError as error:
+        raise NetworkError(f"cannot open a copy of {what}: {error}") from error
+    finally:
+        logging.disable(logging.NOTSET)
+    if any(exists(home / SET_ASIDE) for home in homes):
+        raise NetworkError(f"{what} is damaged: a node would start empty from it")
+    return owner
 
 
 def _label(node: str) -> bytes:

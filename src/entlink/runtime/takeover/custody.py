@@ -8,7 +8,7 @@ from pathlib import Path
 from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import load_keyring
-from entlink.runtime.config.layout import HOLDS, Hold, Layout
+from entlink.runtime.config.layout import HOLDS, Hold, Layout, is_lasting
 from entlink.runtime.config.network import Arrival
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control
@@ -76,7 +76,7 @@ class Custody:
 
     def holds(self) -> dict[str, tuple[Hold, ...]]:
         layout, nodes = self._layout, self.version.network.nodes
-        paths = layout.holds()
+        paths = set(filter(is_lasting, layout.holds()))
         return {
             node: tuple(hold for hold in HOLDS if layout.hold(node, hold) in paths)
             for node in (path.stem for path in paths)
