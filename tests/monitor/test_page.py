@@ -396,3 +396,14 @@ def test_a_dashboard_that_falls_silent_does_not_stay_green(dashboard, page):
     page.clock.fast_forward(2100)
     assert page.locator("#health").text_content() == "The dashboard does not answer"
     unanswered[0].continue_()
+
+
+def test_the_heading_has_unrest_and_etcd_and_the_legend_has_other_releases(dashboard, page):
+    answer = made_up(dashboard, page, ["a:b"])
+    answer["overview"]["takeover"] = {"version": 1, "hosts": [], "trouble": "etcd is down"}
+    answer["overview"]["links"][0]["state"] = "other_release"
+    sign_in(page, dashboard)
+    expect(page.locator("#health.overloaded")).to_contain_text("no host can be taken over")
+    expect(page.locator("#legend .other_release")).to_be_visible()
+    answer |= {"unrest": {"restarted": {"a": 2, "b": 1}, "stalled": {"a": 2, "b": 1}}, "time_s": 1}
+    expect(page.locator("#health")).to_contain_text("stalls of 1 node · 3 restarts")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from entlink import Client
 from entlink.monitor import watch
 from entlink.monitor.activity import between
-from entlink.monitor.events import Events
+from entlink.monitor.events import MAX_EVENTS, Events
 from entlink.monitor.overview import assess
 from entlink.monitor.probe import NoAnswer
 from entlink.runtime.config.placement import exposed_links
@@ -116,3 +116,13 @@ def test_a_station_that_only_a_moved_node_cannot_reach_may_have_old_files():
 def test_two_spellings_of_one_address_are_one_machine():
     network = plan_network({("a", "b"): FAST}, hosts=["fd00::1", "FD00:0::0001"])
     assert exposed_links(network) == ["a:b"] == assess(network, {}).exposed
+
+
+def test_a_restart_counts_for_five_minutes_however_many_events_follow():
+    events = Events()
+    events.compare_reports(*(report("a", link_report("b"), uptime_s=n) for n in (9, 1)), 0)
+    for _ in range(MAX_EVENTS):
+        events.note_stall("b", 1, 0)
+    for time_s, counts in (299, {"a": 1}), (301, {}):
+        events.follow(snapshot().overview, time_s, ())
+        assert events.unrest()["restarted"] == counts

@@ -12,6 +12,8 @@ from entlink.monitor.places import Move
 from entlink.wire.client_messages import LinkReport, Report
 
 MAX_EVENTS = 500
+RECENT_S = 300
+_UNREST = ("restarted", "station_restarted", "stalled")
 _OF_A_NODE = ("catching_up", "draining")
 
 logger = logging.getLogger("entlink.monitor")
@@ -58,6 +60,7 @@ class Events:
         self.latest: deque[NetworkEvent] = deque(maxlen=MAX_EVENTS)
         """Newest first."""
         self.unplanned_restarts: Counter[str] = Counter()
+        self._unrest: list[NetworkEvent] = []  # Other events can push these out of `latest`.
         self._states: dict[str, str] = {}
         self._worked_on: set[str] = set()  # the links that have not served since planned work
         self._host_states: dict[str, str] = {}
@@ -67,6 +70,13 @@ class Events:
 
         A lead that has just started names none.
         """
+
+    def unrest(self) -> dict[str, Counter[str]]:
+        """The unplanned restarts and the stalls of the last `RECENT_S`, by kind and subject."""
+        counts = {kind: Counter[str]() for kind in _UNREST}
+        for event in self._unrest:
+            counts[event.kind][event.subject] += event.times
+        return counts
 
     def compare_reports(self, old: Report, new: Report, time_s: float) -> None:
         if is_new_run := has_restarted(old, new):
@@ -105,6 +115,7 @@ class Events:
     def follow(self, overview: Overview, time_s: float, unsettled: Collection[str]) -> None:
         """Of the `unsettled` links, the two ends' readings may be about different times."""
         before, self._states = self._states, {}
+        self._unrest = [each for each in self._unrest if abs(time_s - each.time_s) < RECENT_S]
         for node in self._station_runs.keys() - {view.name for view in overview.nodes}:
             del self._station_runs[node], self.unplanned_restarts[node]
         self._follow_places(overview, time_s)
@@ -142,4 +153,6 @@ class Events:
 
     def _add(self, event: NetworkEvent) -> None:
         self.latest.appendleft(event)
+        if event.kind in _UNREST:
+            self._unrest.append(event)
         logger.info("%s: %s", event.subject, event.kind, extra={"detail": event.detail})

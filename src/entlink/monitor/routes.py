@@ -104,6 +104,7 @@ def _network(snapshot: NetworkSnapshot) -> Response:
             "window_s": WINDOW_S,
             "history": snapshot.history,
             "events": snapshot.events,
+            "unrest": snapshot.unrest,
         }
     )
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Collection
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -62,6 +62,7 @@ class NetworkSnapshot(Struct, frozen=True):
     readings: dict[str, Reading]
     events: tuple[NetworkEvent, ...]
     unplanned_restarts: dict[str, int] = {}
+    unrest: dict[str, Counter[str]] = {}
 
 
 @dataclass
@@ -252,8 +253,8 @@ class Watcher:
         unsettled = {link.name for link in overview.links if not self._is_sure(link.name, steady_s)}
         self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
-        restarts = dict(self._events.unplanned_restarts)
-        self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past, restarts)
+        counts = dict(self._events.unplanned_restarts), self._events.unrest()
+        self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past, *counts)
         self._stale_s = time.monotonic() + self.interval_s + STALE_S
 
     def _is_sure(self, link: str, now_s: float) -> bool:

@@ -6,7 +6,7 @@ import { showHosts } from "./hosts.js";
 import { showEvents, showSetbacks } from "./lists.js";
 import { NetworkMap } from "./map.js";
 import { LINK_STATES, MARKS, PLANNED, RECENT_S, has, search, update } from "./network.js";
-import { clock, number, plural, sum } from "./numbers.js";
+import { clock, number, plural } from "./numbers.js";
 import { linkPanel, nodePanel, showRanking, summary } from "./panels.js";
 import { Trends } from "./trends.js";
 
@@ -71,14 +71,17 @@ async function refreshNetwork() {
   }
   document.body.classList.remove("stale");
   if (answer.time_s !== shownAt) showNetwork(answer);
-  const { health } = answer.overview, [colour, text] = HEALTH[health], length = sum(network.restarts.map((event) => event.times));
+  const { health, takeover } = answer.overview, [colour, text] = HEALTH[health], { restarts } = network;
   const shaken = network.links.filter((link) => link.restarted).length;
-  const unrest = [length && plural(length, "restart"), shaken && `a station's restart on ${plural(shaken, "link")}`];
-  const lost = answer.overview.takeover?.hosts.filter((host) => host.state === "lost").length;
+  const unrest = [restarts && plural(restarts, "restart"), shaken && `a station's restart on ${plural(shaken, "link")}`];
+  const lost = takeover?.hosts.filter((host) => host.state === "lost").length;
+  const behind = takeover?.hosts.filter((host) => host.missed_upgrade).length;
   const lately = unrest.some(Boolean) && `${unrest.filter(Boolean).join(" and ")} in the last ${RECENT_S / 60} min`;
   const failing = network.links.filter((link) => has(link, "failing")).length, stalling = network.stalling.size;
   const worries = [
     lost && `${plural(lost, "host")} lost`,
+    behind && `${plural(behind, "host")} not upgraded`,
+    takeover?.trouble && "no host can be taken over",
     failing && `orders failing on ${plural(failing, "link")}`,
     stalling && `repeated stalls of ${plural(stalling, "node")}`,
     lately,
@@ -169,7 +172,7 @@ function render() {
   for (const { state, chip } of chips) {
     const { length } = network.links.filter((link) => has(link, state));
     chip.lastChild.textContent = number(length);
-    chip.hidden = (state in MARKS || PLANNED.includes(state)) && !length && state !== only;
+    chip.hidden = (state in MARKS || PLANNED.includes(state) || state === "other_release") && !length && state !== only;
     set(chip, { "aria-pressed": state === only });
   }
   const title = item?.links ? `Links of ${item.name}` : "Trouble first, then the busiest";

@@ -1,8 +1,8 @@
 // The page's model: nodes that know their links, and links that know their ends and rates.
 
-import { total } from "./numbers.js";
+import { sum, total } from "./numbers.js";
 
-export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up", "down"];
+export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up", "other_release", "down"];
 export const PLANNED = ["draining", "drained", "stopped"];
 export const RECENT_S = 300;
 /** What else a link can be singled out by, with a warning about such links. */
@@ -26,18 +26,16 @@ export const has = (link, trait) => !trait || link.state === trait || link.marks
 export const hostTrait = (host) => `on ${host}`;
 
 /** Brings `network` up to date. It is replaced only if nodes or links have come or gone. */
-export function update(network, { overview, rates, window_s, events, time_s, history, interval_s }) {
+export function update(network, { overview, rates, window_s, unrest, history, interval_s }) {
   const unwatched = overview.unwatched.map((name) => ({ name, state: "unwatched" }));
   const views = [...overview.nodes, ...unwatched, ...overview.links];
   const shape = views.map((view) => view.name).join();
   if (network?.shape !== shape) network = build(shape, views);
   for (const view of views) Object.assign(network.named.get(view.name) ?? {}, view);
-  const lately = (kind) => events.filter((e) => e.kind === kind && e.time_s > time_s - RECENT_S);
-  const subjects = (kind) => new Set(lately(kind).map((event) => event.subject));
-  const restarted = new Set([...subjects("restarted"), ...subjects("station_restarted")]);
-  const stalls = lately("stalled").map((event) => event.subject);
-  const stalling = new Set(stalls.filter((node, index) => stalls.indexOf(node) < index));
-  Object.assign(network, { restarts: lately("restarted"), stalling, window_s, overview });
+  const { restarted: crashes = {}, station_restarted = {}, stalled = {} } = unrest;
+  const restarted = new Set(Object.keys({ ...crashes, ...station_restarted }));
+  const stalling = new Set(Object.keys(stalled).filter((node) => stalled[node] > 1));
+  Object.assign(network, { restarts: sum(Object.values(crashes)), stalling, window_s, overview });
   const moves = new Map(overview.moves.map((move) => [move.part, move]));
   for (const node of network.nodes) node.move = moves.get(node.name);
   for (const item of network.named.values()) item.restarted = restarted.has(item.name);
