@@ -14,4 +14,7 @@ takes up to 1 s longer.
 **What is left.** A client that cannot reach the successor within those times still hears the replaced node, until a later knock
 is answered. Waiting for certainty would stop every client whose standby is dead.
 
+Any fixed wait leaves such a case. In one run the node has been replaced, and the successor answers just after the wait. In another, the node is only cut off, and its standby is dead. The node and the client see the same in both until then.
+In the second the order must be refused as `link_down`. That refusal is safe in both: it admits nothing, and is final only for an ID that no other process can have seen.
+
 **Test.** `test_a_new_client_does_not_settle_for_a_replaced_node_that_is_quicker` in tests/client/test_following.py.

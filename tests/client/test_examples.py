@@ -9,7 +9,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -46,8 +46,8 @@ def numbers(pattern, text):
 
 
 @contextmanager
-def receiver(cluster):
-    options = "-d", cluster.layout.directory, "--as", "b/bob", "--orders", 1, "--json"
+def receiver(cluster, orders=1):
+    options = "-d", cluster.layout.directory, "--as", "b/bob", "--orders", orders, "--json"
     with started(*ENTLINK, "receive", *options) as process:
         assert json.loads(process.stdout.readline())["type"] == "accepting"
         yield process
@@ -179,3 +179,19 @@ def test_receive_lets_no_more_orders_in_at_once_than_it_will_read(cluster):
         client.create_measure("b", "bob", **terms)
         with pytest.raises(entlink.Refused, match="over_receiver_limit"):
             client.create_measure("b", "bob", **terms)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`max_open` cannot say one more")
+def test_receive_takes_no_more_orders_than_it_has_yet_to_read(cluster):
+    terms = {"pairs": 1, "min_fidelity": 0.8, "deadline_ms": 60_000}
+    with (
+        receiver(cluster, orders=2) as process,
+        entlink.Client(cluster.credential("a", "alice")) as alice,
+    ):
+        list(alice.create_measure("b", "bob", **terms))
+        process.send_signal(signal.SIGSTOP)
+        admitted = []
+        for _ in range(20):
+            with suppress(entlink.Refused):
+                admitted.append(alice.create_measure("b", "bob", **terms))
+        assert len(admitted) <= 1

@@ -175,7 +175,6 @@ def test_a_drain_outlasts_an_order_whose_deadline_the_node_cannot_read(node, pee
     assert waiting not in leaving.obstacles(cluster.inspect(node), is_move=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits only for the order's end")
 def test_a_planned_stop_waits_until_the_holder_hears_that_its_order_is_complete():
     cluster = Cluster([link()])
     order = cluster.app("a").order("b", key(100, 3000))

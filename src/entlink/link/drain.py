@@ -25,7 +25,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.booking_admission import BOOKING_NS
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Draining
-from entlink.wire.records import Drains, Epoch, Ticket
+from entlink.wire.records import Drains, Epoch, Record, Ticket
 
 _log = logging.getLogger("entlink.link")
 _LOOK_EVERY_NS = 250 * MS
@@ -36,6 +36,12 @@ _BACK_WITHIN_NS = 60 * SECOND
 def waits_in_drain(terms: Terms) -> bool:
     """Any other order is finished first, as even a brief drain would fail it."""
     return terms.periods is not None or (terms.mode == "measure" and terms.deadline_ns > BOOKING_NS)
+
+
+def _is_finished(record: Record) -> bool:
+    """A sealed measured order still fails unless its holder hears that it is complete."""
+    is_decided = bool(record.failure or record.verdict)
+    return record.ended and (is_decided or record.ticket.terms.mode != "measure")
 
 
 class LinkDrain(metaclass=Slotted):
@@ -170,6 +176,6 @@ class LinkDrain(metaclass=Slotted):
         return [
             order.record.ticket
             for order in self._replica.book.open.values()
-            if not (order.record.ended or waits_in_drain(order.record.ticket.terms))
+            if not (_is_finished(order.record) or waits_in_drain(order.record.ticket.terms))
             and now < deadlines.passed_by(order, self._first_look_at)
         ]
