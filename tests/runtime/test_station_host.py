@@ -57,7 +57,7 @@ class Midpoint:
     def __init__(self, machine, link, store):
         self._machine, self._link, self._conditions = machine, link, HardwareConditions()
         self.close = lambda _now: store.close()
-        self.channels = [SimpleNamespace(id=link.encode().ljust(8))]
+        self.channels = [SimpleNamespace(id=link.encode().ljust(8), greet_as_newcomer=lambda: None)]
 
     def datagram_received(self, _data, _now, arrived_at):
         self._machine.calls.append((self._link, "command", arrived_at))

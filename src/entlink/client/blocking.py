@@ -91,7 +91,8 @@ def _method(
 
 def _drawn(argument: Any) -> Any:
     """A generator is the application's code, so it must run before the lock is taken."""
-    return [*argument] if isinstance(argument, Iterator) else argument
+    is_applications = isinstance(argument, Iterator) and not isinstance(argument, BaseOrder)
+    return [*argument] if is_applications else argument
 
 
 def _order_method(
