@@ -86,7 +86,7 @@ def test_a_scenario_whose_queue_grows_is_warned_of(entlink, tmp_path):
 def test_a_virtual_run_shows_the_delays_that_it_was_given_or_up_to_a_third_more(
     entlink, scenario, tmp_path
 ):
-    figures = replay(entlink, scenario(ROOMY, 6), "--delays", write_results(tmp_path, 2, 6))
+    figures = replay(entlink, scenario(ROOMY, 48), "--delays", write_results(tmp_path, 2, 6))
     assert 1 <= figures["handover_ms"]["p50"] / 2 <= 4 / 3
     assert 1 <= figures["handover_ms"]["p90"] / 2.8 <= 4 / 3
     assert figures["answer_p50_ms"] == pytest.approx(6, rel=0.15)
