@@ -108,6 +108,12 @@ def repeat_after_a_holder_that_left_no_proof(cluster):
     return order_command(cluster, "--measure", "-n", 50, "--deadline-ms", 600_000, "--id", "key")
 
 
+@pytest.mark.xfail(reason="that holder may only be cut off", raises=AssertionError, strict=True)
+def test_a_plain_repeat_of_the_command_carries_on_as_in_0_2_0(cluster, bob):
+    with started(*repeat_after_a_holder_that_left_no_proof(cluster)) as second:
+        assert "was placed earlier" in second.stdout.readline()
+
+
 def test_the_command_can_take_over_from_a_holder_that_left_no_proof(cluster, bob):
     command = repeat_after_a_holder_that_left_no_proof(cluster)
     refused = subprocess.run(map(str, command), capture_output=True, text=True)

@@ -5,6 +5,7 @@ import math
 import pytest
 
 from entlink.node.workers import answers, bulletins, names, switchboard
+from tests.support.open_bugs import fails_if
 from tests.support.processors import Programmer, op
 from tests.support.raw_client import terms
 from tests.support.virtual import key
@@ -157,17 +158,44 @@ def test_a_new_receiver_gets_orders_on_the_other_links_and_is_not_denied_later(c
     assert not any(worker(cluster, paused).node._clients.unread_accepts)
 
 
-def test_a_new_id_waits_only_a_moment_for_it(cluster):
-    client, paused = client_at(cluster, worker(cluster, "z").index), worker(cluster, "a")
-    paused.node._marks.mark("m/raw/raw-1")  # as other names do by chance
-    pause(cluster, "a", 1)
-    fields = {"peer": "z", "receiver": "raw", "terms": terms(), "submitted": cluster.loop.now}
-    client.send("order", id="raw-1", new_id=True, **fields)
+def test_a_receiver_that_closes_before_two_of_them_go_on_leaves_no_link_called_down(cluster):
+    cluster.app(HUB, "raw").kill()
+    client = client_at(cluster, worker(cluster, "z").index)
+    client.answer_to(order(client, "b", "opens-a-lane"))
+    for peer in "ab":
+        pause(cluster, peer, 0.6)
+    client.send("accept", ref=1, senders=["*"])
     cluster.run(0.05)
-    assert client.of_type("acknowledged")
-    cluster.run(2)
-    assert not worker(cluster, "z").node._names._counts
-    assert how(client.answer_to(order(client, "a", "raw-1"))) == "id_in_use"
+    acknowledged_raw(cluster, "z")
+    cluster.run(0.2)
+    assert client.of_type("ok")
+    client.close()
+    cluster.run(3)
+    late = cluster.app("a", "raw").order(HUB, key(1))
+    cluster.run(1)
+    assert late.declined.reason == "not_accepting"
+
+
+def order_with_a_new_id(cluster, id):
+    client = client_at(cluster, worker(cluster, "z").index, "new")
+    pause(cluster, "a", 0.5)
+    fields = {"peer": "z", "receiver": "raw", "terms": terms(), "submitted": cluster.loop.now}
+    return client.answer_to(client.line("order", id=id, new_id=True, **fields))
+
+
+def test_an_id_that_is_called_new_is_refused_if_another_client_has_chosen_it(cluster):
+    other = client_at(cluster, 0)
+    assert how(other.answer_to(order(other, "a", "new-1"))) == "acknowledged"
+    assert how(order_with_a_new_id(cluster, "new-1")) == "id_in_use"
+
+
+@fails_if("is_marked", "only that worker can tell whether it has the ID")
+def test_an_order_on_another_link_does_not_wait_for_it(cluster, is_marked):
+    if is_marked:
+        worker(cluster, "a").node._marks.mark("m/raw/new-1")  # as other names do by chance
+    began = cluster.loop.now
+    assert how(order_with_a_new_id(cluster, "new-1")) == "acknowledged"
+    assert cluster.loop.now - began < 0.4e9
 
 
 def test_look_ups_that_need_no_answer_from_it_do_not_count_as_waiting(cluster, monkeypatch):

@@ -247,6 +247,17 @@ def test_a_paused_worker_holds_up_no_other_link_and_is_never_answered_for(cluste
     audited(cluster)
 
 
+@pytest.mark.xfail(reason="a report needs every worker", raises=AssertionError, strict=True)
+def test_a_hub_reports_on_its_other_links_while_a_worker_is_paused(cluster):
+    cluster.nodes[HUB].home = 0
+    cluster.inspect(HUB)
+    cluster.inject("pause", HUB, for_s=2, value=2)
+    cluster.run(0.01)
+    asked_at = cluster.loop.now
+    cluster.inspect(HUB)
+    assert cluster.loop.now - asked_at < 1e9
+
+
 def test_a_report_names_the_worker_that_it_has_waited_for_in_vain(cluster):
     client = client_at(cluster, 0, app="operator")
     cluster.inject("pause", HUB, for_s=6, value=2)
@@ -254,8 +265,9 @@ def test_a_report_names_the_worker_that_it_has_waited_for_in_vain(cluster):
         client.send(kind, ref=ref)
     cluster.run(4.1)
     errors = [(each["ref"], each["code"], each["message"]) for each in client.of_type("error")]
-    assert errors == [(ref, "busy", "this node's worker 1 does not answer") for ref in (0, 1)]
+    assert errors == [(0, "busy", "this node's worker 1 does not answer")]
     cluster.run(2)
+    assert client.of_type("links")  # A group waits for these until its own deadline.
     assert how(client.answer_to(client.line("inspect", ref=2))) == "report"
     assert len(client.of_type("report")) == 1
 

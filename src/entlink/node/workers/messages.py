@@ -88,12 +88,10 @@ class Lane(_Message):
 
 class CheckName(_Message):
     name: str
-    claim: int
 
 
 class NameChecked(_Message):
     name: str
-    claim: int
     is_taken: bool
 
 

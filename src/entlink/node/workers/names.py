@@ -8,14 +8,12 @@ worker's wins.
 from collections import Counter
 from dataclasses import dataclass
 from functools import partial
-from itertools import count
 
 from entlink.link.host import Host
 from entlink.model.counts import count_down
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason
 from entlink.model.refusals import refusal
-from entlink.model.time import MS
 from entlink.node.api.ordering import Ordering
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -27,14 +25,11 @@ from entlink.node.workers.switchboard import STALLED
 from entlink.wire.client_messages import Order, Refused
 
 MAX_CLAIMS = 16_384
-"""So many of an application's questions may be unanswered. They outlast their connections."""
-NEW_ID_PATIENCE_NS = 20 * MS
-"""After this time, a client's word that its ID is new stands for the workers that are silent."""
+"""So many of an application's claims may be unanswered. They outlast their connections."""
 
 
 @dataclass(slots=True)
 class _Claim:
-    number: int
     link: ServedLink
     unanswered: int
     is_taken: bool = False
@@ -55,8 +50,7 @@ class ClaimingOrdering(Ordering):
         self._link_of_request = host.link_of_request
         self._tell = tell
         self._claims: dict[str, _Claim] = {}
-        self._counts: Counter[str] = Counter()  # of questions, by `node/application`
-        self._numbers = count()
+        self._counts: Counter[str] = Counter()  # of those, by `node/application`
 
     def place(
         self,
@@ -67,29 +61,21 @@ class ClaimingOrdering(Ordering):
         now: int,
     ) -> None:
         claim = self._claims.get(name)
-        is_fresh = request.new_id and connection.is_first_with(name, request.submitted)
-        if link and not claim and (others := self._whom_to_ask(name, is_fresh)):
-            if self._counts[connection.flow] < MAX_CLAIMS:
-                claim = self._claim(name, link, others)
-                if is_fresh:
-                    link.end.alarms[self._conclude, name] = now + NEW_ID_PATIENCE_NS
-            elif not is_fresh:
+        if link and not claim and (others := self._whom_to_ask(name, connection, request)):
+            if self._counts[connection.flow] >= MAX_CLAIMS:
                 connection.reject(STALLED)
                 return
+            self._counts[connection.flow] += 1
+            claim = self._claims[name] = _Claim(link, len(others))
+            self._link_of_request[name] = link.end.link  # Other requests about the order now wait.
+            for other in others:
+                self._tell(other, CheckName(name))
         if claim and claim.link is link and claim.unanswered:
             self._links.parking.park(name, link.end, connection, request, now)
         elif claim and claim.is_taken and not claim.link.end.book.has(name):
             connection.send(Refused(name, refusal(Reason.ID_IN_USE)))
         else:
             super().place(name, link, connection, request, now)
-
-    def _claim(self, name: str, link: ServedLink, others: list[int]) -> _Claim:
-        self._counts[flow_of(name)] += len(others)
-        claim = self._claims[name] = _Claim(next(self._numbers), link, len(others))
-        self._link_of_request[name] = link.end.link  # Other requests about the order now wait.
-        for other in others:
-            self._tell(other, CheckName(name, claim.number))
-        return claim
 
     def check(self, asker: int, question: CheckName, now: int) -> None:
         answer = partial(self._answer, asker, question)
@@ -101,27 +87,22 @@ class ClaimingOrdering(Ordering):
         gives_way = rival is not None and asker < self._worker and not self._links.of_order(name)
         if rival and gives_way:
             rival.is_taken = True
-        self._tell(asker, NameChecked(name, question.claim, self._has(name) and not gives_way))
+        self._tell(asker, NameChecked(name, self._has(name) and not gives_way))
 
     def checked(self, _worker: int, answer: NameChecked, now: int) -> None:
-        count_down(self._counts, flow_of(answer.name))
-        if (claim := self._claims.get(answer.name)) and claim.number == answer.claim:
-            claim.is_taken |= answer.is_taken
-            claim.unanswered -= 1
-            if not claim.unanswered:
-                self._conclude(answer.name, now)
+        claim = self._claims[name := answer.name]
+        claim.is_taken |= answer.is_taken
+        claim.unanswered -= 1
+        if not claim.unanswered:
+            del self._link_of_request[name]
+            self._links.use(claim.link.end.link)
+            self._links.parking.retry(claim.link.end, name, now)
+            del self._claims[name]
+            count_down(self._counts, flow_of(name))
 
-    def _conclude(self, name: str, now: int) -> None:
-        claim = self._claims[name]
-        claim.unanswered, end = 0, claim.link.end
-        end.alarms.pop((self._conclude, name), None)
-        del self._link_of_request[name]
-        self._links.use(end.link)
-        self._links.parking.retry(end, name, now)
-        del self._claims[name]
-
-    def _whom_to_ask(self, name: str, is_fresh: bool) -> list[int]:
+    def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
         self._marks.mark(name)
+        is_fresh = request.new_id and connection.is_first_with(name, request.submitted)
         others = self._marks.others_with(name, may_be_old=not is_fresh)
         return others if others and not self._has(name) else []
 

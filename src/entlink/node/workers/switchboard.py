@@ -170,7 +170,7 @@ class Switchboard:
             conclude = self._spread_drain if type(request) is client.Drain else self._answer
             gathering = self._gather(request, workers, conclude)
             self._ask(gathering, workers, now)
-            if isinstance(request, client.Inspect | client.GetLinks):
+            if type(request) is client.Inspect:
                 self._limit(gathering, now + REPORT_WITHIN_NS)
         else:
             for worker in workers:

@@ -353,7 +353,8 @@ class _Client:
 
     def vouch_for(self, workers: Iterable[int]) -> None:
         home, _, board = self._home._share
-        former, self._vouched_for = self._vouched_for, [*workers]
+        is_open = self.number in self._home._homed  # A bulletin may be noted after it has closed.
+        former, self._vouched_for = self._vouched_for, [*workers] if is_open else []
         for worker in self._vouched_for:
             board.unread_accepts[worker][home] += 1
         for worker in former:
