@@ -97,7 +97,11 @@ class Timings:
             bool(is_stalling or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
         )
-        return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
+        if ticket.terms.mode == "measure":
+            return self._when_measured(delays, ticket)
+        if with_stalls and (stalls := strain.stalls).per_mille:
+            return delays._replace(stalls_per_mille=stalls.per_mille, stall_ns=stalls.mean_ns)
+        return delays
 
     def are_in_doubt(self, terms: Terms, now: int) -> bool:
         """Whether messages may have turned slow unseen. If so, this has them timed again."""
