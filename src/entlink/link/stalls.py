@@ -15,6 +15,8 @@ _TIMERS, _STALLS, _STALLED_NS, _PUNCTUAL, _FADED_AT = range(CAPACITY_CELLS, SHAR
 _PAUSE_NS, _FORGIVEN = 100 * MS, 1
 """Neither so long a wait nor one lone stall foretells another."""
 _MEMORY_NS, _MOST_TIMERS = 2 * SECOND, 512
+_USUAL_NS = MS // 4
+"""With CPU to spare, stalls add less than this to the mean timer. Links allow for so much anyway."""
 _UNLIKELY = 6
 """A spell is over once so many stalls should have come, and none has."""
 _WOBBLE = 1.5
@@ -50,8 +52,9 @@ class StallMeter:
         cells[_FADED_AT] = now
         new = NO_STALLS
         if stalls > _FORGIVEN:
-            per_mille = coarse(1000 * (stalls - _FORGIVEN) / max(timers, stalls))
-            new = Stalls(per_mille, coarse(stalled_ns / stalls)) if per_mille else new
+            share, mean_ns = (stalls - _FORGIVEN) / max(timers, stalls), stalled_ns / stalls
+            if share * mean_ns > _USUAL_NS:
+                new = Stalls(coarse(1000 * share), coarse(mean_ns))
         if new != old and any(
             max(pair) > _WOBBLE * min(pair) for pair in zip(old, new, strict=True)
         ):
