@@ -12,7 +12,7 @@ def run_out_of_memory():
 
 def test_an_error_on_the_thread_reaches_the_loop():
     ended = []
-    syncer = Syncer(Loop(), lambda error, _: ended.append(error))
+    syncer = Syncer(Loop(), lambda error, *_: ended.append(error))
     assert syncer.get_thread()
     syncer.start(run_out_of_memory)
     with pytest.raises(MemoryError):

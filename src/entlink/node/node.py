@@ -147,11 +147,12 @@ class Node(metaclass=Slotted):
         output.wake_at = now if stirred else wake_at  # A channel may have fallen silent.
         return output
 
-    def synced(self, error: DiskError | None, now: int) -> None:
+    def synced(self, error: DiskError | None, now: int, disk_ns: int) -> None:
+        """The job itself took at most `disk_ns`. The rest went in waits for a CPU."""
         if self._heralded:
             self._note_herald(self._heralded, now)
         log, had_trouble = self._log, self._log.trouble
-        is_news = log.end_sync(error, now)
+        is_news = log.end_sync(error, now, disk_ns)
         for link in self._syncing if error is None else ():
             if self._links.use(link.end.link) is link:
                 try:

@@ -272,22 +272,23 @@ class NodeProcess(Process):
             self.note("syncs")
             self.syncs += 1
             self._writing = out.sync
-            self.loop.call_in(self._sync_ns(), self._finish_sync, out.sync)
+            self.loop.call_in(self._sync_ns(), self._finish_sync, out.sync, self.loop.now)
             yield Step.WRITTEN
 
     def _sync_ns(self) -> int:
         return self.timing.sync.draw(self.rng) + sum(self.slow_syncs_ns)
 
-    def _finish_sync(self, sync: Callable[[], None]) -> None:
-        """The disk goes on even while the process is paused."""
+    def _finish_sync(self, sync: Callable[[], None], began_at: int) -> None:
+        """The disk goes on even while the process is paused, but its thread must run to time it."""
         if self._writing is sync:
             self._writing, error = None, None
             try:
                 sync()
             except DiskError as cause:
                 error = cause
-            self.post(self._synced, error)
+            took_ns = self.loop.now - began_at + (self.cpus.turn_ns if self.cpus else 0)
+            self.post(self._synced, error, took_ns if self.running else NEVER)
 
-    def _synced(self, error: DiskError | None) -> None:
+    def _synced(self, error: DiskError | None, took_ns: int) -> None:
         self._just_synced = True
-        self.node.synced(error, self.now())
+        self.node.synced(error, self.now(), took_ns)

@@ -64,6 +64,7 @@ class SharedLog(metaclass=Slotted):
         self._sync_at = now  # The first sync only times the disk.
         self._began_at: int | None = None
         self._stalled_ns = self._stalls_at = 0
+        self._disk_ns = NEVER, NEVER  # the last two syncs, as their own thread timed them
         self._jobs: Jobs | None = None  # of the checkpoint that is under way
         self._job: Job | None = None  # the next of those, until it has begun
         self._was_due_at = 0  # This is 0 if the last sync was urgent.
@@ -203,7 +204,7 @@ class SharedLog(metaclass=Slotted):
         self._waited_ns, self._urgent_since = now - (self._urgent_since or now), 0
         return self.ledger.begin_sync()
 
-    def end_sync(self, error: DiskError | None, now: int) -> bool:
+    def end_sync(self, error: DiskError | None, now: int, disk_ns: int = NEVER) -> bool:
         """Returns whether the disk's speed has changed by much, or more of it can be read."""
         assert self._began_at is not None
         took_ns, self._began_at = now - self._began_at, None
@@ -226,6 +227,7 @@ class SharedLog(metaclass=Slotted):
                 then()
             del self._followers[: self._followers_taken]
         self.syncs += 1
+        self._disk_ns = self._disk_ns[1], min(disk_ns, took_ns)
         before = self._times.delay
         has_changed = self._times.add(took_ns, now)
         is_news = (
@@ -249,10 +251,12 @@ class SharedLog(metaclass=Slotted):
                 idle_ns += min(_REST_PER_SLACK * self._load.slack_ns, _RETIME_WITHIN_NS)
             self._sync_at = min(self._sync_at, now + idle_ns)
         was = self.disk
-        sync_ns = min(took_ns, self._times.delay.slow_ns)  # One slow sync may have been a pause.
+        sync_ns = min(self._disk_ns[1], self._times.delay.slow_ns)  # One may have been a pause.
+        if self._load.strain.waits.slow_ns:  # Then every sync seems slow to the loop.
+            sync_ns = min(self._disk_ns)
         if stalled_ns >= ANSWER_PATIENCE_NS > sync_ns:
-            sync_ns, self._sync_at = took_ns, min(self._sync_at, now)
-        sync_ns -= self._load.sync_excuse_ns(now)
+            sync_ns, self._sync_at = self._disk_ns[1], min(self._sync_at, now)
+        sync_ns -= self._load.strain.waits.slow_ns  # That thread has to wake too.
         self.disk = (
             SOUND_DISK if sync_ns < _DELAYS_ORDERS_NS else DiskState(sync_ns=coarse(sync_ns))
         )

@@ -323,7 +323,7 @@ class Admissions:
 
     def _answer(self, ticket: Ticket, quote: Quote, now: int) -> None:
         end = self._end
-        if self.timings.is_due_to_cpu(quote.cause):
+        if self.timings.is_due_to_cpu(quote.cause, now):
             quote = replace(quote, cause=Cause.CPU)
         if origin_of(ticket.name) == end.config.peer:
             end.peer.send(Answer(ticket.name, quote), Pace.TWICE)

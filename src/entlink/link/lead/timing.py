@@ -46,13 +46,15 @@ class Timings:
             if channel.usual_rtt_ns > SLOW_ROUND_TRIP_NS:
                 self._end.alarms.setdefault((self._retime_channels, None), now)
 
-    def is_due_to_cpu(self, cause: Cause | None) -> bool:
+    def is_due_to_cpu(self, cause: Cause | None, now: int) -> bool:
         """Waits for a CPU make every delay long, but a sync only by a few of its own end's."""
         load, ration = self._end.host.load, self._end.ration
         if cause is Cause.DISK:
             ends = (load.syncs.delay, load.strain), (self._follower.sync, ration.theirs)
             sync, strain = max(ends, key=lambda end: end[0].slow_ns)
-            return sync.slow_ns < _WAITS_PER_SYNC * strain.waits.slow_ns
+            wait_ns = max(strain.waits.slow_ns, strain.stalls.mean_ns)
+            is_disk_slow = self._end.disks.slowest_sync_ns(now) > 0
+            return sync.slow_ns < _WAITS_PER_SYNC * wait_ns and not is_disk_slow
         if cause not in FOR_DELAYS:
             return False
         return ration.strain.waits.slow_ns > 0 or (cause is Cause.DELAY and ration.strain.was_late)

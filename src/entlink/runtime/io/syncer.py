@@ -10,15 +10,20 @@ from entlink.storage.interface import DiskError
 from entlink.storage.jobs import Job, attempt
 
 
-class Syncer(SideThread[DiskError | None]):
-    """One sync at a time. `done` is called on the loop's thread, with its error and the time."""
+class Syncer(SideThread[tuple[DiskError | None, int]]):
+    """One sync at a time. On the loop's thread, `done` gets its error, the time and its length."""
 
-    def __init__(self, loop: Loop, done: Callable[[DiskError | None, int], None]) -> None:
-        super().__init__(loop, "syncs", done)
+    def __init__(self, loop: Loop, done: Callable[[DiskError | None, int, int], None]) -> None:
+        super().__init__(loop, "syncs", lambda result, now: done(result[0], now, result[1]))
 
     def run(self, sync: Job) -> None:
         """Here and now, for a process that cannot have another thread."""
-        self._done(attempt(sync), now_ns())
+        self._done(_timed(sync), now_ns())
 
     def start(self, sync: Job) -> None:
-        self.submit(partial(attempt, sync))
+        self.submit(partial(_timed, sync))
+
+
+def _timed(sync: Job) -> tuple[DiskError | None, int]:
+    began_at = now_ns()
+    return attempt(sync), now_ns() - began_at
