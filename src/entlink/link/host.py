@@ -62,7 +62,7 @@ class Host:
 class Applications(Protocol):
     """The side of one link that faces clients. The end calls it when something has happened."""
 
-    def objection(self, ticket: Ticket) -> Reason | None:
+    def objection(self, ticket: Ticket, now: int) -> Reason | None:
         """Why this end's receiver would not take the order."""
 
     def answered(self, name: str, quote: Quote, now: int) -> None:

@@ -123,7 +123,8 @@ class ServedLink(metaclass=Slotted):
         self.placing.ask_again(now)
         self.end.peer_word.ask_if_due(now)
         if not self.verdicts.listening_since:
-            self.verdicts.listening_since = self.receiving.listening_since = now
+            self.verdicts.listening_since = now
+            self.receiving.start_listening(now)
         self.verdicts.recall_strays(now)
         self.removal.caught_up(now)
         self.claims.reconsider(now)

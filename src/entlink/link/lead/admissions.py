@@ -199,7 +199,7 @@ class Admissions:
         reason = Reason.CATCHING_UP if is_unready else None
         if reason is None and request.holder is not None:
             if origin_of(ticket.name) == end.config.peer:
-                reason = end.applications.objection(ticket)
+                reason = end.applications.objection(ticket, now)
             if book.has(ticket.name):
                 reason = Reason.ID_IN_USE
             elif (

@@ -4,6 +4,7 @@ from collections import Counter
 
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
+from entlink.model.limits import VERDICT_GRACE_NS
 from entlink.model.orders import Reason
 from entlink.model.time import MS, NEVER
 from entlink.node.clients import Clients, has_room_for, takes_periods
@@ -21,18 +22,29 @@ class Receiving:
         self._end = end
         self._readers = readers
         self._clients = clients
-        self.listening_since = 0
-        """When this end first caught up."""
+        self._listening_since = self._awaits_clients_until = 0
         self._unwanted: set[LinkOrder] = set()  # No connection accepts these.
         self._put_off: dict[LinkOrder, None] = {}
         self._asked: Counter[str] = Counter()  # It counts connections, by application.
         self._asked_since = -NEVER
 
-    def objection(self, ticket: Ticket) -> Reason | None:
+    def start_listening(self, now: int) -> None:
+        """This end has first caught up. If the link has served before, clients are on their way."""
+        self._listening_since = now
+        if self._end.book.epoch:
+            self._awaits_clients_until = now + VERDICT_GRACE_NS
+
+    def objection(self, ticket: Ticket, now: int) -> Reason | None:
         receiver = self._clients.receiver(
             ticket.receiver, ticket.name, ticket.terms, reserves=False
         )
-        return receiver if isinstance(receiver, Reason) else None
+        return self._reason(receiver, ticket, now) if isinstance(receiver, Reason) else None
+
+    def _reason(self, reason: Reason, ticket: Ticket, now: int) -> Reason:
+        """A node that has just restarted cannot yet know who accepts orders."""
+        is_awaited = now < self._awaits_clients_until and reason is Reason.NOT_ACCEPTING
+        is_known = ticket.receiver in self._clients.config.applications
+        return Reason.CATCHING_UP if is_awaited and is_known else reason
 
     def admitted(self, order: LinkOrder, now: int) -> None:
         """Accept a new order for its receiver, or have it failed. `Synced` carries the news."""
@@ -40,7 +52,7 @@ class Receiving:
         if self._end.host.draining:  # The lead did not know yet.
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
-            self._end.cancel(order, receiver, now)
+            self._end.cancel(order, self._reason(receiver, order.record.ticket, now), now)
         elif not self._end.leads and not self._has_time(order.record.ticket, now):
             self._end.cancel(order, Reason.OVERLOADED, now)
         else:
@@ -123,7 +135,7 @@ class Receiving:
         if own and _wants(own, order) and takes_periods(own, terms):
             return own
         is_ready = newcomer and _wants(newcomer, order) and has_room_for(newcomer, terms)
-        at = offered_at(seat, order, self.listening_since, is_newcomer=bool(is_ready))
+        at = offered_at(seat, order, self._listening_since, is_newcomer=bool(is_ready))
         heir = newcomer if is_ready and not at else self._search(order, now)
         if heir and now < at:
             self._look_again(order, at)
