@@ -11,10 +11,10 @@ from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
     "set": (37_200, 4_200, 24.5, 28, 4.1),
-    "one by one": (40_780, 5_200, 28, 32.5, 4.1),
+    "one by one": (40_880, 5_200, 28, 32.5, 4.1),
     "single": (36_200, 2_800, 23, 26.5, 4.1),
-    "measured": (61_250, 13_000, 48, 50, 8.5),
-    "refused": (4_740, 100, 2, 2, 0),
+    "measured": (61_400, 13_000, 48, 50, 8.5),
+    "refused": (4_770, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""
 

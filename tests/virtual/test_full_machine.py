@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from entlink.lab.scenario.blocks import arrivals
 from entlink.lab.virtual.cluster import Cluster
 from entlink.model.orders import Terms
-from entlink.model.time import US
+from entlink.model.time import MS, US
 from tests.support.virtual import SENSING, audited, key, link, run_to_end
 
 FOUR_PAIRS = Terms("keep", 4, 0.9, 200, hold_ms=5)
@@ -175,3 +175,34 @@ def test_an_extreme_weight_on_a_full_machine_harms_no_other_application(weight):
     cpus.turn_ns = 20 * US
     cluster.run(3)
     assert share_fulfilled(offer(cluster, 20, for_s=1, links=LINKS[:1])) == 1
+
+
+def failures_and_stated(orders):
+    admitted = [order for order in orders if order.chance]
+    failures = sum(str(order.outcome) != "fulfilled" for order in admitted)
+    return failures, sum(1 - order.chance for order in admitted)
+
+
+def test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen():
+    links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)]
+    orders = []
+    for life in range(6):
+        cluster, random = Cluster(links, seed=life), Random(life)
+        cpus = cluster.confine(2, turn_ns=200 * US)
+        for at_ms in random.sample(range(6000), 200):  # a third of both CPUs' time
+            cluster.at(at_ms / 1000, cpus.book, "host", 20 * MS, cluster.start_ns + at_ms * MS)
+        orders += offer(cluster, 1, for_s=6, links=links)
+    failures, stated = failures_and_stated(orders)
+    assert failures < 3 * stated
+    assert share_fulfilled(orders) > 0.5
+
+
+@pytest.mark.xfail(reason="only timers show a flood", raises=AssertionError, strict=True)
+def test_a_flood_after_light_traffic_fails_no_more_orders_than_stated():
+    links = [link(f"n{n:02}", f"n{n + 1:02}", decay_ms=260) for n in range(40)]
+    for life in range(4):
+        cluster = Cluster(links, seed=life)
+        cluster.confine(2, turn_ns=200 * US)
+        offer(cluster, 3, for_s=3, links=links)
+        failures, stated = failures_and_stated(offer(cluster, 60, for_s=0.7, links=links))
+        assert failures < stated + 3

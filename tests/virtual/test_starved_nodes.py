@@ -191,14 +191,14 @@ def test_soon_after_a_machine_was_full_each_link_admits_its_first_order(turn_ms,
     assert run_to_end(cluster, *orders) == ["fulfilled"] * len(links)
 
 
-@pytest.mark.parametrize(
-    ("turn_ms", "sync_ms", "terms"), [(30, 400, SENSING), (400, 1500, key(10, 20_000))]
-)
-def test_long_stalls_do_not_take_the_blame_for_a_slow_disk(turn_ms, sync_ms, terms):
-    causes = []
-    for seed in range(4):
+@pytest.mark.parametrize("turn_ms", [100, 400])
+def test_long_stalls_do_not_take_the_blame_for_a_slow_disk(turn_ms):
+    causes, terms = [], key(10, 20_000)
+    for seed in range(8):
         cluster = starved("a", turn_ms, seed)
-        cluster.inject("disk_slow", "a", for_s=600, value=sync_ms)
+        cluster.inject("disk_slow", "a", for_s=600, value=1500)
         offer(cluster, terms, per_s=2, for_s=8)
-        causes += [order.declined.cause for order in offer(cluster, terms, per_s=2, for_s=15)]
-    assert causes.count("cpu") < len(causes) / 4
+        orders = offer(cluster, terms, per_s=2, for_s=15)
+        causes += [order.declined.cause for order in orders if order.declined]
+    # Such turns get a quarter of the orders refused even with a sound disk.
+    assert causes.count("cpu") < len(causes) * (0.5 if turn_ms == 400 else 0.1)

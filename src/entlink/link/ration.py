@@ -96,7 +96,9 @@ class Ration:
         """A gap lapses unless it is renewed, so a busy node never has to tell all of its peers."""
         if _calms(self.theirs, strain):
             self._calm(now)
-        is_calm = not (strain.gap_ns or strain.waits.slow_ns or strain.was_late or any(strain.stalls))
+        is_calm = not (
+            strain.gap_ns or strain.waits.slow_ns or strain.was_late or any(strain.stalls)
+        )
         self.theirs, self._heard_at = CALM if is_calm else strain, now
         self._shares_machine = self._load.is_own_machine(strain.machine)
         self._theirs_until = now + min(2 * strain.gap_ns + _HEAD_START_NS, _LONGEST_LEASE_NS)

@@ -16,7 +16,7 @@ _PAUSE_NS, _FORGIVEN = 100 * MS, 1
 """Neither so long a wait nor one lone stall foretells another."""
 _MEMORY_NS, _MOST_TIMERS = 2 * SECOND, 512
 _USUAL_NS = MS // 4
-"""With CPU to spare, stalls add less than this to the mean timer. Links allow for so much anyway."""
+"""With CPU to spare, stalls add less than this to the mean timer. Margins cover that anyway."""
 _UNLIKELY = 6
 """A spell is over once so many stalls should have come, and none has."""
 _WOBBLE = 1.5

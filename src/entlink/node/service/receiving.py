@@ -31,7 +31,7 @@ class Receiving:
     def start_listening(self, now: int) -> None:
         """This end has first caught up. If the link has served before, clients are on their way."""
         self._listening_since = now
-        if self._end.book.epoch:
+        if self._end.book.epoch > 1:
             self._awaits_clients_until = now + VERDICT_GRACE_NS
 
     def objection(self, ticket: Ticket, now: int) -> Reason | None:
