@@ -7,7 +7,7 @@ from entlink import Client, Terms
 from entlink.client import events
 from entlink.client.calls import questions
 from entlink.client.reader import BaseOrder, Reader
-from entlink.model.orders import Reason
+from entlink.model.orders import Lost, Reason
 from entlink.model.time import SECOND
 from entlink.wire import client_messages as wire
 from tests.support.scripted_node import INCOMING, KEEP, MEASURE, Script, lost, measured
@@ -28,6 +28,33 @@ def replaced(script):
     offered(script, MEASURE, NEW)
     script.sent()
     return old
+
+
+def revived(script, opened):
+    script.say(wire.Incoming(INCOMING, "b", MEASURE, (), doubted=True, opened=opened))
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_an_earlier_order_that_old_disks_revive_is_declined(has_ended):
+    script = Script()
+    order = offered(script, MEASURE, NEW)
+    script.say(measured(INCOMING, 0, 6))
+    script.take(order)
+    if has_ended:
+        script.say(wire.Status(INCOMING, "unknown"))
+    script.sent()
+    for _ in range(2):
+        revived(script, OLD)
+        script.say(measured(INCOMING, 0, 8), wire.Void(INCOMING, (Lost(0, 6, "", ""),)))
+        assert [(type(each), each.opened) for each in script.sent()] == [(wire.LetGo, OLD)]
+    assert order.is_over and not (order.void or script.take(order))
+    revived(script, NEW)  # A good disk has returned.
+    assert len(script.told(events.OrderIncoming)) == 1
+
+
+def test_a_new_order_is_taken_though_old_disks_have_set_the_stamps_back():
+    script = Script()
+    assert offered(script, MEASURE, NEW) is not offered(script, MEASURE, OLD)
 
 
 def test_a_late_acknowledgement_says_which_order_it_means():

@@ -71,6 +71,5 @@ def test_an_order_that_both_histories_have_archived_counts_once(seed):
         assert total(cluster, end)[:5] in [(len(orders) + n, 0, 0, 0, 0) for n in (0, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a later namesake")
 def test_a_receiver_is_not_offered_the_earlier_admission_of_its_order():
     assert run_seed(88000030, "turmoil", split=False).failures == []

@@ -148,6 +148,19 @@ class OrderBook:
         self._finish(order)
         return order
 
+    def declines_as_earlier(self, name: str, opened: int) -> bool:
+        """Whether old disks offer an order from before one of that name which has ended here.
+
+        If so, the later one is put away, or it would get the earlier one's pairs and voids.
+        """
+        later = self.known.get(name) or self.past.get(name)
+        if later is None or later.opened <= opened:
+            return False
+        if isinstance(later, LiveOrder):
+            self.remove(later)
+            self._put_away(later)
+        return True
+
     def mend(self) -> None:
         """An interrupt has broken off a step. File every order, and set every timer, anew."""
         self._timers.clear()
@@ -243,7 +256,7 @@ class OrderBook:
 
     def _put_away(self, order: LiveOrder) -> None:
         stream, outcome = order.stream, order.outcome
-        if outcome and order.opened and order.holding == order.is_requester:
+        if outcome and stream.terms and order.opened and order.holding == order.is_requester:
             place = stream.acknowledged, stream.saved_lost, stream.settled, stream.last_seen
             past = Past(order.peer, order.opened, order.submitted_ns, order.terms, outcome, *place)
             self.past.forget_before(outcome.at_ns - self.follow_ns)

@@ -439,6 +439,9 @@ class Session:
         if order:  # The nodes have forgotten it, and its name is now another order's.
             order.end("unknown", Reason.FORGOTTEN, now)
             self._orders.review(order)
+        if incoming.doubted and self._orders.declines_as_earlier(name, incoming.opened):
+            self._out.send(wire.LetGo(name, incoming.peer, opened=incoming.opened, now=now))
+            return
         order = self._orders.add(name, incoming.peer, False, kind_of(incoming.terms))
         order.offered(incoming, now)
         self.events.append(events.OrderIncoming(now, order, order.stream.reported))
