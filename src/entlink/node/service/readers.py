@@ -63,7 +63,6 @@ class Readers(metaclass=Slotted):
         self._tally = tally
         self._lags = lags
         self._readers: dict[str, _Reader] = {}
-        self._in_flight: dict[str, list[Hold]] = {}  # by order, for a client that may be back
         self._watchers: dict[str, list[_Reader]] = {}
         """Clients whose place another has taken. They hear only voids and the outcome."""
 
@@ -128,15 +127,11 @@ class Readers(metaclass=Slotted):
             _say_whether_more_may_follow(order, last, False)
             if is_another and last.announced and not held:
                 self.watch(order, last.connection, now)
-        holds = self._in_flight.pop(order.name, []) + (last.untaken + last.unsent if last else [])
         self._unlink(order.name)
         is_own = order.side == RECEIVER and order.seat.client == connection.client
         if is_afresh and is_own and order.standing:
             self._note_seat(order, connection)
         self.open(order, connection, resume_from)
-        if resume_from is not None:
-            own = [hold for hold in holds if hold.sent_to == connection.client and hold.halves]
-            self._readers[order.name].unsent = [h for h in own if h.position >= resume_from]
         if order.stored and order.side == RECEIVER and order.seat.generation:
             self._readers[order.name].came_at = now
             self._end.peer_word.want(now, now)
@@ -144,10 +139,6 @@ class Readers(metaclass=Slotted):
         self._end.changed(order, now)
 
     def detach(self, order: LinkOrder, now: int) -> None:
-        if reader := self._readers.get(order.name):
-            is_open = self._end.book.open
-            self._in_flight = {name: h for name, h in self._in_flight.items() if name in is_open}
-            self._in_flight[order.name] = reader.untaken
         self._unlink(order.name)
         order.note_left(now)
         self._end.replica.flush()
@@ -187,9 +178,6 @@ class Readers(metaclass=Slotted):
             reader.unsent.append(hold)
             if reader.announced:
                 self._send_stored(order, reader, now)
-        elif order.name in self._in_flight:
-            hold.sent_to = order.seat.client
-            self._in_flight[order.name].append(hold)
 
     def taken(self, order: LinkOrder, through: int, lost: Runs, at: int) -> None:
         """The application had, or had lost, the stored pairs before `through` by that time.
