@@ -50,8 +50,6 @@ class Progress:
             taken_at = min(connection.clock.local_after(ack.now), now)
             self._readers.taken(order, through, lost, taken_at)
             for_good = bool(lost) and end.qubits.waive(order, lost, connection.client, now)
-        else:
-            self._readers.saved(order, through, now)
         if order.stored and not order.standing:
             acked = Acked(order.name, order.side, AckCursor(through, lost), for_good)
         else:

@@ -50,8 +50,6 @@ class _Reader(Struct):
     """A later client gets stored pairs only once the peer has heard of it, by its word since."""
     unsent: list[Hold] = field(default_factory=list)
     untaken: list[Hold] = field(default_factory=list)
-    last_sent_at: int = NEVER
-    """When the last pairs of a measured order were sent."""
     void: tuple[Lost, ...] = ()
     settled: int = 0
     more: bool = False
@@ -199,14 +197,6 @@ class Readers(metaclass=Slotted):
                 self._lags.taken(order.app, at - hold.since, at, in_time=True)
             elif order.record.ticket.terms.round is None:
                 self._lags.taken(order.app, at - hold.since, at, in_time=False)
-
-    def saved(self, order: LinkOrder, through: int, at: int) -> None:
-        """A measured order's outcome waits for its last pairs to be saved, so that is a lag."""
-        reader = self._readers.get(order.name)
-        if reader and reader.last_sent_at <= at and through >= reader.sent:
-            self._lags.taken(order.app, at - reader.last_sent_at, at, in_time=True)
-            self._lags.announce(order.app)
-            reader.last_sent_at = NEVER
 
     def announce(self, order: LinkOrder, now: int) -> None:
         if (reader := self._readers[order.name]).unsent:  # A herald has overtaken the peer's word.
@@ -439,8 +429,6 @@ class Readers(metaclass=Slotted):
                     self._count(order, max(commit.end - new_from, 0))
                     order.note_sent(pairs.position, commit.end)
                 reader.sent = commit.end
-                if commit.end >= order.record.ticket.terms.pairs and not is_backlog:
-                    reader.last_sent_at = now
         return True
 
     def _count(self, order: LinkOrder, pairs: int) -> None:
