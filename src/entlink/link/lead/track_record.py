@@ -55,7 +55,7 @@ class TrackRecord:
             debt.failed_at, debt.together = now, 0
         debt.together += 1
         debt.failures += debt.together <= _TOGETHER
-        if (by_the_link or record.ticket.terms.mode == "measure") and debt.failures > _MOST:
+        if by_the_link and debt.failures > _MOST:
             debt.rests_until = now + _REST_NS
         debt.failures = min(debt.failures, _MOST)
         self._debts.put(key, debt, now)
