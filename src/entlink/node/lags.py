@@ -99,7 +99,6 @@ class Lags:
         self._connections = connections
         self._load = load
         self._apps: dict[str, _LagSamples] = {}
-        self._clients: dict[ClientConnection, Samples] = {}
         self._pinging: dict[ClientConnection, _Pinging] = {}
         load.on_calm.append(self._retime_the_slow)
 
@@ -110,10 +109,6 @@ class Lags:
 
     def closed(self, connection: ClientConnection) -> None:
         self._pinging.pop(connection, None)
-        self._clients.pop(connection, None)
-
-    def taken_by(self, connection: ClientConnection, after_ns: int, now: int) -> None:
-        self._clients.setdefault(connection, Samples(_LEAST_NS)).add(max(after_ns, _LEAST_NS), now)
 
     def keep_only(self, applications: Container[str]) -> None:
         for app in [app for app in self._apps if app not in applications]:
@@ -170,10 +165,6 @@ class Lags:
 
     def ordered(self, connection: ClientConnection, reading: int, now: int) -> None:
         """An order that answers the welcome can overtake the first pong, and says as much."""
-        own, lag = self._clients.get(connection), self.by_app.get(connection.app)
-        if own and lag and lag.taking != own.delay:  # The order is judged by its own client.
-            self.by_app[connection.app] = Lag(own.delay, lag.overstay)
-            self.announce(connection.app)
         pinging = self._pinging.get(connection)
         if pinging and pinging.sent_at and not pinging.pause_ns:
             took_ns = connection.clock.answered_by(reading, now) - pinging.sent_at

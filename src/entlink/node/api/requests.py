@@ -191,7 +191,7 @@ class Requests:
             return
         name = order_name(self._clients.config.name, connection.app, request.id)
         link = self._links.to(request.peer)
-        if link:
+        if link and connection.owes_pong:
             self._clients.lags.ordered(connection, request.now, now)
             link.end.role.new_lags([connection.app], now)
         is_retry = request.submitted < connection.greeted_at

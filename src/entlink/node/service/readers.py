@@ -188,7 +188,6 @@ class Readers(metaclass=Slotted):
         while reader and reader.untaken and reader.untaken[0].end <= through:
             hold = reader.untaken.pop(0)
             in_time = not (lost and covers(lost, hold.position))
-            self._lags.taken_by(reader.connection, at - hold.since, at)
             if at >= hold.chosen_at:
                 hold.taken_at = hold.since
                 if order.side == RECEIVER and (in_time or not hold.is_early):
