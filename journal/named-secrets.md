@@ -34,10 +34,12 @@ mark in etcd. But a host may start and serve while etcd is down, which leaves th
 a copy of the clean stop, the mark fits an old disk. [The model](moves_model.py) loses a safe fact that way, without
 `NO_MARKS_IN_ETCD`. The price of a fix would be that no host starts without etcd.
 
-No other place for the mark helps. A standby's memory misses a start by `trust-files`, and the machine's own memory misses a start on
-a machine that replaces it. Take two runs in which `up` stops cleanly, and starts again once the neighbour's host is lost. In one,
-nothing happens between. In the other, a replacement starts by `trust-files` while it reaches neither etcd nor the standby, serves
-the link, and is switched off. The first machine, etcd and the standby are the same in both, but in the second only the lost host has the latest orders.
+We once claimed that no other place for the mark helps. That proof needed a replacement machine that starts by `trust-files`, and a first
+machine that then returns unbooted, which [the guarantees exclude](start-without-etcd.md). So this is an open bug, with an expected failure.
+
+A mark in the machine's memory was weighed, and not built. It misses a run of the same host in a container, on a replacement or with 0.4.0.
+The first folder would then vouch for orders that it lacks, where today the link waits. The mark would have to count only if etcd's last report of the host
+has the same `run`, which the warden would have to tell the supervisor before any node starts.
 
 **A host whose folder is restored can still start while etcd is down, if no standby that it asks has heard of a move.** The idea was
 for `entlink move` to wait until those standbys have recorded the move. A part that moves to its standby needs no wait, since that

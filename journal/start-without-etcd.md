@@ -38,3 +38,6 @@ container, or if it has not yet run this release. 0.4.0 started then, provided t
 
 **What remains.** `trust-files` on a restored folder is a false word of the operator. A machine whose memory is put back, or that returns
 unbooted after another has served under its name, is like a second running host of that name.
+
+A review found two ways for the note to go stale. An ordinary user could not remove root's note. Each user now has their own, and none counts while another's exists.
+Release 0.4.0 leaves the note as it is, and leaves no trace outside the folder, so the steps for going back now delete it. If that is skipped, only the standbys' word protects the start, as in 0.4.0.

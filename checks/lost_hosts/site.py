@@ -16,7 +16,9 @@ from checks.independent.recorder.network import Layout as Described
 from entlink.lab.bench.etcd import LocalEtcd
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import locks
+from entlink.runtime.takeover import recall
 
 from .firewall import Firewall
 
@@ -114,6 +116,8 @@ class Site:
             up.wait()
         for member in self.members.values():
             member.kill()
+        if self._ups:
+            recall.forget(load_network(Layout(self.first)))
 
     def start(self, machine: str) -> None:
         with self.firewall.starting(machine):

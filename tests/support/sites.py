@@ -50,7 +50,7 @@ class Site:
         self.running = {}
         self._folder = folder
         self._network = load_network(self.first)
-        stack.callback(self.forget, "*")
+        stack.callback(recall.forget, self._network)
         stack.callback(lambda: [self.kill(host) for host in list(self.running)])
         for host in (*hosts, *spares):
             self.export(host)
@@ -82,8 +82,7 @@ class Site:
 
     def forget(self, host):
         """What a reboot does to a host that is down."""
-        for note in recall.FOLDER.glob(recall.note_of(self._network, host, "*").name):
-            note.unlink()
+        recall.forget(self._network, host)
 
     def lapse(self, *hosts, what="leases"):
         keys = (f"/entlink/{self.latest.id}/notices/{what}/{host}" for host in hosts)

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+from contextlib import suppress
 from datetime import UTC, datetime
 from unittest.mock import Mock
 
@@ -21,6 +22,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover.timers import Timers
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.sites import SPARE, A, B, C, start_etcd
 from tests.takeover.test_etcd import is_admitted, links_file
 from tests.takeover.test_lost_hosts import TRIANGLE, waits
@@ -230,3 +232,14 @@ def test_a_removal_fails_while_a_running_host_has_not_heard_of_it(site, monkeypa
     assert A in said.partition("serve as before")[2]
     os.kill(warden, signal.SIGCONT)
     eventually(is_denied)
+
+
+@fails_if("is_cut_off", "a host hears of a removal only from etcd, or by an export")
+def test_a_removed_applications_token_works_on_no_host(site, monkeypatch, is_cut_off):
+    credential = Credential.load(site.first.credential("a", "alice"))
+    monkeypatch.setattr(reload, "TIMEOUT_S", 1 if is_cut_off else PATIENCE_S)
+    if is_cut_off:  # Only its warden talks to etcd.
+        os.kill(warden_of(site.running[A]), signal.SIGSTOP)
+    command(site.first, "app", "remove", "alice")
+    with suppress(Denied), Client(credential, timeout_s=PATIENCE_S):
+        raise AssertionError("the token still works")

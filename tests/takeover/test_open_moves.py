@@ -1,10 +1,15 @@
-"""Where `entlink move` still holds orders up. It is a known issue."""
+"""Where `entlink move` still loses outcomes, or holds orders up. Each is a known issue."""
 
 import subprocess
 import sys
 
+from entlink.runtime.config import upkeep
+from entlink.runtime.config.board import Board
+from entlink.runtime.config.etcd import EtcdDown
 from tests.support.cluster import eventually
+from tests.support.commands import command
 from tests.support.open_bugs import fails_if
+from tests.support.sites import C
 
 KILLED_AT = """
 import os, sys
@@ -21,3 +26,22 @@ def test_a_move_that_is_killed_leaves_no_lasting_drain(site, at_its_write):
     words = sys.executable, "-c", KILLED_AT, step, "move", "c", "--dir", site.first.directory
     assert subprocess.run(words, check=False).returncode == 9
     assert not eventually(lambda: site.report("c")).is_moving
+
+
+@fails_if("disk_fails", "with etcd, a move goes ahead without its note for a restart")
+def test_a_node_that_restarts_while_etcd_holds_its_move_up_is_drained(
+    site, monkeypatch, disk_fails
+):
+    def time_out(*_):
+        raise EtcdDown("etcd does not answer")
+
+    monkeypatch.setattr(Board, "append", time_out)
+    note = site.layout(C).move_note("c", upkeep.life_of(site.layout(C), site.latest, "c"))
+    if disk_fails:
+        note.mkdir()  # It cannot be written as a file.
+    command(site.first, "move", "c")
+    site.running[C].kill("c")
+    if disk_fails:
+        note.rmdir()
+    site.running[C].start("c")
+    assert eventually(lambda: site.report("c")).draining

@@ -2,10 +2,14 @@
 
 import errno
 import threading
+import time
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.cli import copies, steering
+from entlink.cli.errors import CommandError
 from entlink.runtime.config import files
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import EtcdDown
@@ -16,7 +20,7 @@ from tests.runtime.test_moves import NEW, OLD, OTHER, client, make_hosts
 from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C
-from tests.takeover.test_lost_hosts import finished_order, state_of
+from tests.takeover.test_lost_hosts import TRIANGLE, finished_order, state_of
 
 __all__ = ["make_hosts"]
 
@@ -75,7 +79,7 @@ def test_a_node_stays_drained_while_etcd_holds_its_move_up(site, monkeypatch, re
 @pytest.mark.parametrize("together", [False, True])
 def test_no_nodes_orders_stand_still_while_another_node_drains(site, monkeypatch, together):
     def watched_drain(operator, *args, **options):
-        if operator.credential.node == "c" and not options["is_move"]:
+        if operator.credential.node == "c" and not options["pause"]:
             was_paused.append(eventually(lambda: site.report("a")).links[0].is_paused)
         return drain(operator, *args, **options)
 
@@ -115,3 +119,80 @@ def test_a_removed_links_orders_come_back_with_either_of_its_former_disks(make_s
     eventually(lambda: command(site.first, "move", "a") == 0)
     for node in "ab":
         eventually(lambda node=node: state_of(site, node, earlier) == "fulfilled")
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_move_from_a_host_that_is_off_waits_for_the_copy_or_says_to_keep_the_disk(
+    make_site, capsys, is_stopped
+):
+    site = make_site(TRIANGLE)
+    await_link(site.first, "a", "c")
+    await_link(site.first, "b", "c")
+    finished_order(site, "a", "c")
+    assert command(site.first, "link", "remove", "a:c") == 0
+    if is_stopped:
+        assert command(site.layout(C), "stop", "c") == 0
+        eventually(lambda: site.board.notices().reports[C].holds)
+    site.running.pop(C).close()
+    said = site.said(capsys, "move", "--from", C, "--now", status=0)
+    ends = *site.report("a").removed_links, *site.report("b").links
+    assert [end.copied_by == 1 for end in ends if end.peer == "c"] == [not is_stopped] * 2
+    assert (copies.KEEP_DISKS in said) == is_stopped != ("Waiting until" in said)
+
+
+@pytest.mark.parametrize("grows", [True, False])
+def test_a_move_is_patient_only_while_the_copy_grows(site, monkeypatch, grows):
+    def slow_copy(readings):
+        ends = real_ends(readings)
+        for key in ends.keys() & {("b", "c")} if clock.now < 100 else ():
+            ends[key] = replace(ends[key], copied_by=None, is_lending_archive=True, hears_peer=True)
+            ends["c", "b"] = replace(ends[key], incarnation=1, kept_orders=1 + grows * clock.now)
+        clock.now += 10 * (clock.now < 100)
+        return ends
+
+    real_ends = copies._ends
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=time.sleep)
+    monkeypatch.setattr(copies, "_ends", slow_copy)
+    monkeypatch.setattr(copies, "time", clock)
+    await_link(site.first, "b", "c")
+    assert command(site.first, "move", "c") == (0 if grows else 2)
+
+
+@pytest.mark.parametrize("has_ended", [True, False])
+def test_no_node_stays_paused_while_another_waits_for_an_absent_application(
+    site, monkeypatch, has_ended
+):
+    def watched_wait(obstacles, timeout_s, complaint):
+        def watched():
+            if any("no application has saved" in what for what in obstacles()):
+                was_paused.append(site.report("c").links[0].is_paused)
+                raise CommandError("it gives up")
+            return obstacles()
+
+        wait_for(watched, timeout_s, complaint)
+
+    wait_for, was_paused = steering.wait_for, []
+    await_link(site.first, "a", "b")
+    with client(site.first, "a", "alice") as alice, client(site.first, "b", "bob") as bob:
+        bob.accept("*/alice")
+        terms = {"min_fidelity": 0.9, "deadline_ms": 3_600_000, "auto_ack": False}
+        order = alice.create_measure("b", "bob", pairs=100_000, **terms)
+        next(iter(order))
+        if has_ended:
+            order.cancel()
+            eventually(lambda: site.report("a").links[0].ended_outcomes)
+        monkeypatch.setattr(steering, "wait_for", watched_wait)
+        assert command(site.first, "move", "a", "c") == 2
+    assert was_paused == [False]
+
+
+def test_a_move_waits_for_a_standing_orders_gap_before_it_pauses(site, monkeypatch):
+    def period_s(_, found):
+        was_paused.append(found.links[0].is_paused)
+        return 0.1
+
+    was_paused = []
+    monkeypatch.setattr(steering, "_standing_qubits", lambda _: 1)
+    monkeypatch.setattr(steering, "_longest_period_s", period_s)
+    assert command(site.first, "move", "c") == 0
+    assert was_paused == [False]

@@ -12,6 +12,9 @@ from entlink.cli import main
 from entlink.lab.bench.etcd import LocalEtcd
 from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.scenario import Fault, Link, Order, Scenario, write_scenario
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.takeover import recall
 from tests.support.sites import need_etcd
 
 LINKS = [Link(leaf, "z", 8, 8, 5, 100_000, 5e-4, 0.98, 5000) for leaf in "abcd"]
@@ -52,6 +55,9 @@ def test_a_replay_across_machines_follows_a_host_that_is_lost_for_good(tmp_path,
         assert (
             main(["multihost", "prepare", scenario, "--out", kits, "--etcd", etcd.url, *options])
             == 0
+        )
+        stack.callback(
+            recall.forget, load_network(Layout(next(tmp_path.rglob("network.json")).parent))
         )
         running = {}
         for host in hosts:

@@ -7,7 +7,8 @@ import pytest
 
 from entlink.runtime.config.network_file import load_network, save_network
 from entlink.runtime.errors import NotReady
-from entlink.runtime.takeover import rules
+from entlink.runtime.setup import create_network
+from entlink.runtime.takeover import recall, rules
 from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C
@@ -36,7 +37,7 @@ def back_up(site, host, backup):
     [("move", False), ("by_hand", True), ("no_spare", False), ("no_spare", True)],
 )
 def test_a_restored_host_does_not_start_on_the_word_of_hosts_that_were_away(
-    make_site, capsys, tmp_path, way, reboots
+    make_site, capfd, tmp_path, way, reboots
 ):
     spares = () if way == "no_spare" else (SPARE,)
     site = make_site({("a", "b"): FAST}, hosts=(A, B), spares=spares)
@@ -47,7 +48,7 @@ def test_a_restored_host_does_not_start_on_the_word_of_hosts_that_were_away(
     else:
         for host in (A, SPARE):
             site.running.pop(host).close()
-        start_new_standby_of_a(site, capsys)
+        start_new_standby_of_a(site, capfd)
     if way == "move":
         assert command(site.first, "move", "--from", A) == 0
     elif way == "by_hand":
@@ -65,8 +66,25 @@ def test_a_restored_host_does_not_start_on_the_word_of_hosts_that_were_away(
     if reboots:
         site.forget(B)
     site.start(*spares, A, B)
-    with pytest.raises(NotReady, match="have confirmed"):
+    why = "has no note of its version" if reboots else "its folder is a restored one"
+    logs = []
+    eventually(lambda: logs.append(capfd.readouterr().err) or why in "".join(logs))
+    assert "trust-files" in "".join(logs).partition(why)[2].splitlines()[0]
+    with pytest.raises(NotReady, match=r"have confirmed.*trust-files"):
         site.running[B].wait_ready(3)
+
+
+def test_a_note_does_not_count_once_another_user_has_run_the_host(tmp_path, monkeypatch):
+    network = load_network(create_network(tmp_path / "network", {("a", "b"): FAST}))
+    monkeypatch.setattr(recall, "FOLDER", tmp_path)
+    recall.remember(network, A)
+    with monkeypatch.context() as other_user:
+        other_user.setattr(recall.os, "geteuid", lambda: 54321)
+        other_user.setattr(recall, "forget", lambda *_: None)  # It may not remove the first note.
+        recall.remember(network, A)
+    assert recall.last_revision(network, A) is None
+    recall.remember(network, A)
+    assert recall.last_revision(network, A) == network.revision
 
 
 def test_a_new_standby_takes_both_ends_over_although_the_former_one_is_lost(make_site):

@@ -14,6 +14,7 @@ from entlink.runtime.config.etcd import Etcd, Put
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.supervisor import Supervisor
+from entlink.runtime.takeover import recall
 from tests.fixtures import write_site as fixture
 from tests.fixtures.write_network import client
 from tests.support import kept_folders as kept
@@ -65,6 +66,7 @@ def test_its_orders_usage_moves_and_drains_are_all_there(name, from_backup, tmp_
     with ExitStack() as stack:
         etcd = stack.enter_context(start_etcd(tmp_path / "etcd"))
         fill_etcd(etcd.url, expected["etcd"], released, folder)
+        stack.callback(recall.forget, load_network(first))
         if from_backup:
             shutil.rmtree(folder / B / "data")
             assert command(Layout(folder / B), "restore", "b", released / "b.zip") == 0

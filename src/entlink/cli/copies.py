@@ -22,31 +22,44 @@ _POLL_S = 0.2
 def await_copies(
     layout: Layout, moved: Collection[str], before: Mapping[str, Reading], timeout_s: float
 ) -> None:
-    """The neighbours that answered `before` are asked. Time runs out only while none is copying."""
+    """The neighbours that answered `before` are asked. Time runs out only while no copy grows."""
     network, patience_s = load_network(layout), max(timeout_s, LEAST_PATIENCE_S)
+    stopped = {node for node, arrival in network.arrivals.items() if "stopped" in arrival.holds}
+    lenders = {key: end for key, end in _ends(before).items() if key[1] in moved}
     awaited = {
-        (node, peer)
-        for (node, peer), end in _ends(before).items()
-        if peer in moved and node not in moved
-        if end.copied_by is not None or end.is_lending_archive
+        (node, peer): 0  # the most orders that the moved node has had
+        for (node, peer), end in lenders.items()
+        if node not in moved and peer not in stopped and _will_report_copy(node, end, before)
     }
-    print("Waiting until the moved nodes have copied their links' orders.", flush=True)
+    if any(node not in moved for node, _ in lenders.keys() - awaited.keys()):
+        print(KEEP_DISKS)
+    if awaited:
+        print("Waiting until the moved nodes have copied their links' orders.", flush=True)
     active_at_s = time.monotonic()
     while awaited:
         if time.monotonic() > active_at_s + patience_s:
             lacks = [f"{peer} has not copied {link_name(node, peer)}" for node, peer in awaited]
             raise CommandError(f"the move is made, but {listed(sorted(lacks))}.\n{KEEP_DISKS}")
         time.sleep(_POLL_S)
-        nodes = {node for node, _ in awaited}
+        nodes = {node for key in awaited for node in key}
         ends = _ends(
             asyncio.run(ask_each(layout, nodes, NodeProbe.inspect_afresh, DEFAULT_TIMEOUT_S))
         )
-        for key in awaited & ends.keys():
-            end = ends[key]
-            if (end.copied_by or 0) >= network.incarnation(end.peer).number:
-                awaited.remove(key)
-            elif end.is_lending_archive and end.hears_peer:
-                active_at_s = time.monotonic()
+        for node, peer in awaited.keys() & ends.keys():
+            end, copy = ends[node, peer], ends.get((peer, node))
+            number = network.incarnation(peer).number
+            copied = copy.kept_orders if copy and copy.incarnation >= number else 0
+            if (end.copied_by or 0) >= number:
+                del awaited[node, peer]
+            elif end.is_lending_archive and copied > awaited[node, peer]:
+                awaited[node, peer], active_at_s = copied, time.monotonic()
+
+
+def _will_report_copy(node: str, end: LinkReport, before: Mapping[str, Reading]) -> bool:
+    if isinstance(before.get(end.peer), Report):
+        return end.copied_by is not None or end.is_lending_archive
+    report = before[node]
+    return end.has_whole_history and isinstance(report, Report) and not report.awaits_upgrade
 
 
 def _ends(readings: Mapping[str, Reading]) -> dict[tuple[str, str], LinkReport]:

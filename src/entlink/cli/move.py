@@ -68,7 +68,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=numbers.not_negative,
         default=60,
         metavar="SECONDS",
-        help="for each node's drain (default: 60)",
+        help="for each wait (default: 60)",
     )
 
 
@@ -123,9 +123,9 @@ def run(args: argparse.Namespace) -> int:
             f"`entlink vouch {links}`."
         )
     reload_here(layout)
-    if running and network.takeover and not args.force:
-        copies.await_copies(layout, running, readings, args.timeout)
-    elif running:
+    if network.takeover and not args.force:
+        copies.await_copies(layout, running + silent, readings, args.timeout)
+    elif running or silent:
         print(copies.KEEP_DISKS)
     return 0
 

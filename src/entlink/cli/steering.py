@@ -2,11 +2,13 @@
 
 import argparse
 import fcntl
+import math
 import os
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from typing import Literal
 
 from msgspec.structs import replace
@@ -31,11 +33,15 @@ from entlink.wire.client_messages import LinkReport, Report
 POLL_S = 0.05
 LEAST_WAIT_S = 2
 NEIGHBOURS_ANSWER_S = 0.5
+SAVED_WITHIN_S = 1
+PAUSED_FOR_GAP_S = 1
+"""Paused orders wait at most this long for standing orders to let go of their qubits."""
 HEARD_WITHIN_S = 5
 """A neighbour that a node has not heard this long after its start counts as down."""
 UNHEARD = ("away", "interrupted")
 
 Until = Literal["closed"] | None
+Ends = Mapping[Client, Until]
 
 
 def add_node_options(parser: argparse.ArgumentParser, metavar: str = "node") -> None:
@@ -127,25 +133,27 @@ def drain(
     complaint: str,
     *,
     is_move: bool = False,
-    is_forced: bool = False,
+    pause: bool = False,
+    force_at_s: float = math.inf,
+    gap_by_s: float | None = None,
     until: Until = None,
 ) -> int:
     """Returns the qubits that running standing orders still hold.
 
-    Their sets go on coming, so it waits a period for a moment with none, and no longer.
+    Their sets go on coming, so it waits for a moment with none until `gap_by_s`, or for a period.
+    From `force_at_s` on, a move gives up the outcomes of orders that have ended.
     """
-    give_up_s = time.monotonic() + timeout_s
-    gap_by_s, standing = None, 0
+    give_up_s, standing = time.monotonic() + timeout_s, 0
 
     def drained_report() -> Report:
-        while not leaving.is_drained(found := client.inspect(), is_move=is_move):
+        while not leaving.is_drained(found := client.inspect(), is_move=pause):
             if time.monotonic() > give_up_s + LEAST_WAIT_S:
                 raise CommandError(f"after {timeout_s:g} s {found.node} does not stay drained")
-            _ask_to_drain({client: until}, pause=is_move)  # after a restart
+            _ask_to_drain({client: until}, pause=pause)  # after a restart
             time.sleep(POLL_S)
-        return found
+        return found if pause else leaving.without_open_outcomes(found)
 
-    client.drain(pause=is_move, until=until)  # Even a drained node then asks its neighbours anew.
+    client.drain(pause=pause, until=until)  # Even a drained node then asks its neighbours anew.
 
     def obstacles() -> list[str]:
         nonlocal gap_by_s, standing
@@ -153,7 +161,7 @@ def drain(
         in_use = leaving.obstacles(found, is_move=is_move)
         if leaving.obstacles(leaving.without_ended_outcomes(found), is_move=is_move):
             return in_use
-        if in_use and not (is_forced and time.monotonic() >= give_up_s):
+        if in_use and time.monotonic() < force_at_s:
             return [*in_use, "all of orders that have ended. To give them up, add --force"]
         standing = sum(_standing_qubits(link) for link in found.links)
         if standing and gap_by_s is None:
@@ -179,19 +187,43 @@ def drained(layout: Layout, args: argparse.Namespace) -> Iterator[None]:
 def draining(
     layout: Layout, args: argparse.Namespace, nodes: Iterable[str], *, is_move: bool = False
 ) -> Iterator[dict[str, Client]]:
-    """Drain running nodes on any machine, for as long as this command is connected to them.
-
-    A move pauses their long orders last and all at once, so that none waits behind other work.
-    """
+    """Drain running nodes on any machine, for as long as this command is connected to them."""
     with ExitStack() as stack:
         ends = dict(stack.enter_context(_for_a_drain(layout, args, node)) for node in nodes)
-        for pause in (False, True) if is_move else (False,):
-            _ask_to_drain(ends, pause=pause)
-            is_forced = pause and args.force
-            for client, until in ends.items():
+        force_at_s = time.monotonic() + args.timeout if is_move and args.force else math.inf
+        wait = partial(drain, is_move=is_move, force_at_s=force_at_s)
+        for awaited, pause in _steps(ends, is_move=is_move):
+            gap_by_s = time.monotonic() + PAUSED_FOR_GAP_S if pause else None
+            for client, until in awaited.items():
                 why = f"{client.credential.node} runs on, as it still has"
-                drain(client, args.timeout, why, is_move=pause, is_forced=is_forced, until=until)
+                wait(client, args.timeout, why, pause=pause, gap_by_s=gap_by_s, until=until)
         yield {client.credential.node: client for client in ends}
+
+
+def _steps(ends: Ends, *, is_move: bool) -> Iterator[tuple[Ends, bool]]:
+    """Begin each step, and yield the nodes to wait for and whether they are paused.
+
+    A move pauses long orders last, so that none stands still behind other work.
+    """
+    _ask_to_drain(ends, pause=False)
+    yield ends, False
+    if is_move:
+        _ask_to_drain(ends, pause=True)
+        if len(ends) > 1 and (slow := _slow_to_save(ends)):
+            _ask_to_drain({c: until for c, until in ends.items() if c not in slow}, pause=False)
+            yield slow, True
+            _ask_to_drain(ends, pause=True)
+        yield ends, True
+
+
+def _slow_to_save(paused: Ends) -> Ends:
+    """Only a pause shows whether the application of an open order is away."""
+    give_up_s = time.monotonic() + SAVED_WITHIN_S
+    while paused := {c: paused[c] for c in paused if leaving.unsaved_outcomes(c.inspect())}:
+        if time.monotonic() > give_up_s:
+            break
+        time.sleep(POLL_S)
+    return paused
 
 
 @contextmanager
@@ -213,7 +245,7 @@ def _for_a_drain(
             raise
 
 
-def _ask_to_drain(ends: Mapping[Client, Until], *, pause: bool) -> None:
+def _ask_to_drain(ends: Ends, *, pause: bool) -> None:
     for client, until in ends.items():
         client.drain(pause=pause, until=until)
     if pause and any(link.open_orders for client in ends for link in client.inspect().links):

@@ -136,7 +136,7 @@ def _await_links(supervisor: Supervisor) -> None:
         try:
             supervisor.wait_ready(PATIENCE_S)
         except NotReady as waiting:
-            print(f"Still waiting; {waiting}. `entlink status` says why.", file=sys.stderr)
+            print(f"Still waiting; {waiting}. See the log and `entlink status`.", file=sys.stderr)
         except PartFailed as failure:
             if str(failure) not in told:
                 told.add(str(failure))

@@ -3,7 +3,7 @@
 Every planned departure asks here: a stop, a move, and the return to a former host.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -49,11 +49,20 @@ def unsaved_outcomes(report: Report) -> list[str]:
 
 def without_ended_outcomes(report: Report) -> Report:
     """An application may never come back for an ended order, so an operator can give those up."""
+    return _with_outcomes(report, lambda link: link.unsaved_outcomes - link.ended_outcomes)
 
-    def rest(links: list[LinkReport]) -> list[LinkReport]:
-        return [replace(k, unsaved_outcomes=k.unsaved_outcomes - k.ended_outcomes) for k in links]
 
-    return replace(report, links=rest(report.links), removed_links=rest(report.removed_links))
+def without_open_outcomes(report: Report) -> Report:
+    """Until it is paused, an open order always has some that are unsaved."""
+    return _with_outcomes(report, lambda link: link.ended_outcomes)
+
+
+def _with_outcomes(report: Report, count: Callable[[LinkReport], int]) -> Report:
+    def recounted(links: list[LinkReport]) -> list[LinkReport]:
+        return [replace(link, unsaved_outcomes=count(link)) for link in links]
+
+    links, removed_links = recounted(report.links), recounted(report.removed_links)
+    return replace(report, links=links, removed_links=removed_links)
 
 
 def unshared_records(

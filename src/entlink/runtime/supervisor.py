@@ -129,7 +129,10 @@ class Supervisor:
         started_s = time.monotonic()
         while not self._call(Fleet.has_version):
             if time.monotonic() > started_s + timeout_s:
-                raise NotReady("neither etcd nor the other hosts have confirmed the network file")
+                raise NotReady(
+                    "neither etcd nor the other hosts have confirmed the network file (if this "
+                    "folder has not been restored, `entlink takeover trust-files` does)"
+                )
             time.sleep(POLL_S)
         waiting = self._poll(lambda status: not status.unready_links, timeout_s)
         if waiting:

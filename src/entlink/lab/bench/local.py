@@ -17,8 +17,10 @@ from entlink.lab.scenario import Scenario
 from entlink.model.time import MS
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Takeover
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.linux import now_ns
 from entlink.runtime.setup import TakeoverPlan
+from entlink.runtime.takeover import recall
 from entlink.simulator.clock import MachineClocks
 
 READY_TIMEOUT_S = 120
@@ -58,4 +60,6 @@ def _create_network(scenario: Scenario, work: Path, settings: Settings, stack: E
         return create_network_for(scenario, work / "network", settings)
     etcd = stack.enter_context(LocalEtcd(work / "etcd"))
     plan = TakeoverPlan(Takeover((etcd.url,)), hosting.spares)
-    return create_network_for(scenario, work / "network", settings, hosting.addresses, None, plan)
+    layout = create_network_for(scenario, work / "network", settings, hosting.addresses, None, plan)
+    stack.callback(recall.forget, load_network(layout))
+    return layout

@@ -4,6 +4,7 @@ A disk can be restored with no trace of that. This note is in the machine's memo
 true or gone.
 """
 
+import glob
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -16,19 +17,32 @@ from entlink.runtime.config.network import Network, Revision
 FOLDER = Path("/dev/shm")
 
 
-def note_of(network: Network, host: str, subject: str = "version") -> Path:
-    return FOLDER / f"entlink-{network.id}-{host}-{subject}"
-
-
 def remember(network: Network, host: str) -> None:
     """If this fails, nothing is remembered."""
+    forget(network, host)
     with suppress(OSError):
-        (note := note_of(network, host)).unlink(missing_ok=True)
-        files.write(note, msgspec.json.encode(network.revision), files.PRIVATE)
+        files.write(_own_note(network, host), msgspec.json.encode(network.revision), files.PRIVATE)
 
 
 def last_revision(network: Network, host: str) -> Revision | None:
+    """Another user's note could not be removed, so it is not known which of the two is true."""
     with suppress(OSError, msgspec.DecodeError):
-        if (note := note_of(network, host)).lstat().st_uid == os.geteuid():
+        note = _own_note(network, host)
+        if _notes(network, host) == [note] and note.lstat().st_uid == os.geteuid():
             return msgspec.json.decode(note.read_bytes(), type=Revision)
     return None
+
+
+def forget(network: Network, host: str | None = None) -> None:
+    """Without a host, this is for all that have run on this machine."""
+    for note in _notes(network, host):
+        with suppress(OSError):
+            note.unlink()
+
+
+def _own_note(network: Network, host: str) -> Path:
+    return FOLDER / f"entlink-{network.id}-{host}+{os.geteuid()}-version"
+
+
+def _notes(network: Network, host: str | None) -> list[Path]:
+    return [*FOLDER.glob(f"entlink-{network.id}-{glob.escape(host) if host else '*'}+*-version")]

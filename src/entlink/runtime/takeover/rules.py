@@ -225,7 +225,7 @@ def obstacle_to_start(
     `heard`, only spare the host a start with replaced parts or withdrawn secrets.
     """
     if remembered is None:
-        return "its machine has booted since it last ran, so its folder may be a restored one"
+        return "its machine has no note of its version, so its folder may be a restored one"
     if not network.revision.descends_from(remembered):
         return f"it has had version {remembered.number}, so its folder is a restored one"
     if ahead := [each for each in heard if not network.revision.descends_from(heard[each])]:

@@ -41,6 +41,7 @@ GATHER_FOR_S = 0.7
 ASK_AHEAD_S = 0.5
 """The witnesses are asked this long before a silent host's lease is due to lapse."""
 RENEWALS_A_LEASE = 5
+_TRUST_FILES = "If its folder has not been restored, run `entlink takeover trust-files` there"
 
 log = logging.getLogger(__name__)
 
@@ -105,7 +106,7 @@ class Warden:
                 network, host = self._network, self._host
                 remembered = recall.last_revision(network, host)
                 if why := rules.obstacle_to_start(network, host, remembered, self._probes.heard):
-                    trouble += f". This host does not start without etcd, as {why}"
+                    trouble += f". This host does not start without etcd, as {why}. {_TRUST_FILES}"
                 else:
                     self.start_without_etcd("as the other hosts have no later version")
         if trouble != self._trouble:
