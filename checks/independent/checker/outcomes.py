@@ -65,9 +65,6 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
             late = entry["t"] - order.deadline
             frozen = entry["client"].stalled_for(order.deadline - order.margin, entry["t"]) >= late
             frozen |= entry["client"].started > order.deadline - SECOND and entry not in own
-            # A stall within the call that places an order puts the library's deadline off.
-            called = order.deadline - round(order.terms["deadline_ms"] * MS)
-            frozen |= any(a <= called <= b - late - order.margin for a, b in order.client.stalls)
             # Nor can a successor that its dead node has kept from asking until then.
             asked = (e["t"] for e in order.requester["resumed"] if e["client"] is entry["client"])
             frozen |= min(asked, default=0) > order.deadline
