@@ -31,18 +31,18 @@ from entlink.runtime.parts import control, locks
 from entlink.runtime.parts.control import STOP_GRACE_S, Baton, PartOptions, PartStatus
 from entlink.runtime.parts.forking import fork
 from entlink.runtime.parts.part import run_part
-from entlink.runtime.supervision.affinity import LEAST_CPUS_TO_DIVIDE, CpuAffinity
+from entlink.runtime.supervision.affinity import CpuAffinity
 from entlink.runtime.supervision.batons import Batons
 from entlink.runtime.supervision.news import News, concerned_parts
 from entlink.system.paths import exists
 
-NODE_NICENESS, SMALL_MACHINE_NICENESS = 15, 7
+NODE_NICENESS, THRONG_NICENESS = 7, 15
 """On a full machine the nodes must be the ones to run late, as only they can refuse work.
 
-A small machine's nodes have no CPUs of their own, and would then wait for too long.
+At a still lower priority, any other busy program on the machine would starve them.
 """
 _THRONG_PER_CPU = 100
-"""So many nodes would together starve their stations, even on a small machine."""
+"""So many nodes would together starve their stations."""
 SIMULATED_PROCESSORS_NICENESS = 3
 """It is added to that of the nodes, so that a heavy program takes no CPU from an order."""
 STABLE_NS = 5 * SECOND
@@ -339,8 +339,8 @@ class Fleet:
         linux.close_files_except(reports.fileno())
         nodes = sum(not is_hardware(each) for each in self.parts)
         machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
-        is_small = self._cpus < LEAST_CPUS_TO_DIVIDE and nodes < _THRONG_PER_CPU * self._cpus
-        niceness = SMALL_MACHINE_NICENESS if is_small else NODE_NICENESS
+        is_throng = nodes >= _THRONG_PER_CPU * self._cpus
+        niceness = THRONG_NICENESS if is_throng else NODE_NICENESS
         if part == self._network.simulated_processors:
             os.nice(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
         elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
