@@ -39,3 +39,17 @@ def test_datagrams_are_read_in_every_turn_however_many_clients_are_ready(tmp_pat
             loop.wait(0)
             host.turn()
         assert reads == [1, 2, 3]
+
+
+def test_a_large_machines_nodes_give_way_no_more_than_a_small_ones(tmp_path, monkeypatch):
+    layout, lowered = create_network(tmp_path, {("hub", f"s{n}"): FAST for n in range(17)}), []
+    with closing(Loop()) as loop, socket.socket() as reports, monkeypatch.context() as patch:
+        patch.setattr(os, "nice", lowered.append)
+        patch.setattr(fleet.linux, "cpu_quota", lambda: 8)
+        patch.setattr(fleet.linux, "close_files_except", lambda _: None)
+        patch.setattr(fleet, "run_part", lambda *_: None)
+        for cores in 2, 8:
+            patch.setattr(os, "sched_getaffinity", lambda _, cores=cores: {*range(cores)})
+            parts = fleet.Fleet(loop, layout, None, PartOptions(), pin=False)
+            parts._become("s0", Baton(), reports)
+    assert lowered == [7, 7]
