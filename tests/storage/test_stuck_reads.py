@@ -1,6 +1,7 @@
 """A read that never returns. A named pipe with no writer stands for its file."""
 
 import os
+from tempfile import NamedTemporaryFile
 
 import pytest
 
@@ -42,3 +43,10 @@ def test_stuck_reads_take_only_a_few_threads(disk, tmp_path, monkeypatch):
     for number in range(2 * reads.MAX_STUCK):
         get_stuck(disk, tmp_path / str(number), monkeypatch)
     assert len(disk._reads.stuck) == reads.MAX_STUCK
+
+
+def test_a_file_in_memory_is_read_without_a_thread(monkeypatch):
+    monkeypatch.delattr(reads, "Thread")
+    with NamedTemporaryFile(dir="/dev/shm", buffering=0) as file:
+        file.write(b"data")
+        assert reads.BoundedReads().read(file.name, 1, 2) == b"at"

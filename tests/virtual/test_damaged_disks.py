@@ -94,6 +94,6 @@ def test_an_order_that_is_damaged_at_both_ends_is_said_to_be_so(cluster, past, s
     cluster.inject("rot", "*", for_s=0, value=200)
     for node in "ab":
         found = states(cluster, node, past[1])
-        assert set(found) == {"fulfilled", "both nodes' records of this order are damaged or gone"}
+        assert set(found) == {"fulfilled", "both nodes' records of this order cannot be read"}
         assert found.count("fulfilled") > 0.8 * ORDERS
     assert run_to_end(cluster, cluster.app("a").order("b", key(1))) == ["fulfilled"]

@@ -171,7 +171,7 @@ def test_a_receiver_that_closes_before_two_of_them_go_on_leaves_no_link_called_d
     assert client.of_type("ok")
     client.close()
     cluster.run(3)
-    late = cluster.app("a", "raw").order(HUB, key(1))
+    late = cluster.app("b", "raw").order(HUB, key(1))
     cluster.run(1)
     assert late.declined.reason == "not_accepting"
 

@@ -5,12 +5,14 @@ import os
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from errno import ETIMEDOUT
+from fcntl import fcntl
 from threading import Thread
 
 STEP_S, STEPS = 0.1, 10
 """The wait is counted in steps, so that a pause of the node is not blamed on its disk."""
 MAX_STUCK = 3
 """With so many files stuck, the disk is not asked for any other."""
+_F_GET_SEALS = 1034  # Not every build of Python names it.
 
 _log = logging.getLogger("entlink.storage")
 
@@ -57,8 +59,11 @@ def _cached(path: str, offset: int, size: int) -> bytes:
     with suppress(OSError):
         fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            count = os.preadv(fd, [data := bytearray(size)], offset, os.RWF_NOWAIT)
-            return bytes(memoryview(data)[:count])
+            with suppress(OSError):
+                count = os.preadv(fd, [data := bytearray(size)], offset, os.RWF_NOWAIT)
+                return bytes(memoryview(data)[:count])
+            fcntl(fd, _F_GET_SEALS)  # This fails unless the file is in memory, as on tmpfs.
+            return os.pread(fd, size, offset)
         finally:
             os.close(fd)
     return b""

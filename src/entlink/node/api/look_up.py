@@ -79,7 +79,7 @@ def look_up(
         if order is None and link.end.book.is_damaged(name):
             if link.end.link in link.end.book.lacking and not link.end.config.is_peer_gone:
                 return Status(name, "catching_up", ref)
-            return Error("busy", "both nodes' records of this order are damaged or gone", ref)
+            return Error("busy", "both nodes' records of this order cannot be read", ref)
         return Status(name, "catching_up" if link.end.book.may_lack(name) else "unknown", ref)
 
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
