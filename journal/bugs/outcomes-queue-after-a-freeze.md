@@ -55,4 +55,4 @@ We tried one, on a loop with a timer due every millisecond and 500 handshakes by
 | 1 | 22, 30 and 18 | 200, 178 and 175 |
 
 The thread helps only while a second core is free. Otherwise it competes with the loop, and about eight times as many outcomes are late. So we kept the lull.
-The single outcome that the independent check once saw 0.91 ms late (seed 55102) has not been traced.
+The single outcome that the independent check once saw 0.91 ms late (seed 55102) has [its own entry](stall-makes-a-running-holder-seem-late.md).

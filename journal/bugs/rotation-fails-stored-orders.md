@@ -28,6 +28,14 @@ earlier clients or earlier nodes, whereas both ignore a field of a `ping`.
 
 The library shows the token only if the rewritten file still trusts every certificate that the connection was made with. Otherwise whoever had once stolen a node's key could keep one connection open, and collect each later token on it.
 
+**An old TLS connection.** One that is older than the end of the previous rotation can show no token, so `retire` closed it at an arbitrary moment.
+The library now redials at the first such ping that finds no stored order open, if its file has the rotation's two certificates. Orders can be refused during that break, as they were at `retire`.
+`test_an_old_tls_connection_is_renewed_before_the_second_rotation_retires_it` shows it. A client that has a stored order open at every ping is still closed at `retire`.
+
+**An attempt to outlast the break.** In 227df450, a node keeps the pairs that are on their way when a connection closes, and sends them again when the same client resumes.
+We broke the receiver's connection during each of 150 orders for 60 stored pairs. The failures fell from 147 to 26, and from 145 to 24 for the requester's connection. The withdrawal of a link's secret failed 25 both before and after.
+A search of 1,200 seeds found no harm, but both expected failures still failed, and the remaining failures were not traced. So we kept the rule that a node hands a qubit over once.
+
 **What is left.** A client that has shown no new token, or a part that has missed `switch`, looks just like the thief that `retire` must shut out at once. So their stored orders can still fail, as after any cut.
 `test_a_withdrawn_token_fails_no_stored_order` and `test_the_withdrawal_of_a_secret_in_use_fails_no_stored_order` are the expected failures.
 
