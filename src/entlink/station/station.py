@@ -420,18 +420,22 @@ class Station:
     def _affordable_ns(self, first: _Open, now: int) -> int:
         """How long the grant's hand-over may last, if other applications are not to pay for it.
 
-        Pairs that wait for a late reader keep their qubits from the orders behind.
+        Pairs that wait for a late reader keep their qubits from the orders behind. That costs
+        little if half of the memory stays free, or while the hold would keep them anyway.
         """
-        arm, left_ns = first.arm, NEVER
+        arm, left_ns, taken = first.arm, NEVER, self._taken_by(first.arm)
         for other in self._open.values():
-            if other.arm.owners != arm.owners:
+            is_crowded = 2 * (taken + self._taken_by(other.arm)) > self._qubits
+            if is_crowded and other.arm.owners != arm.owners:
                 slot = other.arm.slot
                 due = slot.cadence.turn(other.period, now).closes if slot.cadence else slot.expires
                 left_ns = min(left_ns, due - now) if due > now else left_ns
-        recipe = arm.slot.recipe
-        taken = recipe.batch if arm.slot.cadence else min(len(arm.grant.bells), self._qubits)
         spare_ns = left_ns * self._qubits // (taken * _LEFT_IN_HAND_OVERS)
-        return max(spare_ns, _LEAST_HAND_OVER_NS + recipe.margin_ns)
+        return max(spare_ns, _LEAST_HAND_OVER_NS + arm.slot.recipe.margin_ns, arm.hold_ns)
+
+    def _taken_by(self, arm: Arm) -> int:
+        slot = arm.slot
+        return slot.recipe.batch if slot.cadence else min(len(arm.grant.bells), self._qubits)
 
     def _bind(
         self, first: _Open, pairs: list[tuple[int, int]], spare: int, turn: Turn | None, now: int
