@@ -231,3 +231,17 @@ def test_a_sender_that_floods_leaves_another_a_place_at_their_receiver(node, pee
         if step % 20 == 0:
             orders.append(cluster.app(node).order(peer, Terms("keep", 1, 0.8, 500, hold_ms=5)))
     assert set(run_to_end(cluster, *orders[2:])) == {"fulfilled"}
+
+
+def test_that_place_is_not_kept_for_a_sender_that_has_gone():
+    cluster = Cluster([link(success_prob=1e-4)], ["app", "gone"])
+    sender, receiver = cluster.app("a"), cluster.app("b")
+    receiver.post(lambda: receiver.session.accept(["*/*"], receiver.now(), max_open=2))
+    cluster.run(0.1)
+    sender.order("b", key(100_000, 3_600_000))
+    second = sender.order("b", key(100, 3000))
+    cluster.run(0.1)
+    refused = cluster.app("a", "gone").order("b", key(1, 3000), receiver="app")
+    cluster.run(6)
+    assert refused.declined.reason == "over_receiver_limit" and second.is_over
+    assert run_to_end(cluster, sender.order("b", key(1, 3000))) == ["fulfilled"]

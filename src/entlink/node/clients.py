@@ -14,6 +14,7 @@ from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.slotted import Slotted
+from entlink.model.time import NEVER, SECOND
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
@@ -21,6 +22,7 @@ from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request,
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
+_PLACE_KEPT_NS = 5 * SECOND
 _REPLACED = Error("busy", "this client has connected again")
 
 
@@ -50,14 +52,15 @@ def places_of(connection: ClientConnection, *, reserves: bool = False) -> int:
     return max(most - len(connection.incoming) - connection.incoming_elsewhere(reserves), 0)
 
 
-def _may_compete(connection: ClientConnection, order: str) -> bool:
-    """Once senders have kept another out, the last place is for one that has no place."""
+def _may_compete(connection: ClientConnection, order: str, now: int) -> bool:
+    """Once a sender is kept out, the last place is for senders with none, while they ask."""
     if not connection.incoming:
-        connection.is_contested = False
+        connection.contested_until = -NEVER
     elif (free := places_of(connection)) <= 1:
         if flow_of(order) in map(flow_of, connection.incoming):
-            return not connection.is_contested
-        connection.is_contested |= not free
+            return now >= connection.contested_until
+        if not free or now < connection.contested_until:
+            connection.contested_until = now + _PLACE_KEPT_NS
     return True
 
 
@@ -217,13 +220,13 @@ class Clients(metaclass=Slotted):
         ]
 
     def receiver(
-        self, app: str, order: str, terms: Terms, *, reserves: bool = True
+        self, app: str, order: str, terms: Terms, now: int, *, reserves: bool = True
     ) -> ClientConnection | Reason:
         """The connection that would take a new order, or why none would."""
         candidates = self.accepting(app, order)
         for connection in candidates:
             has_room = has_room_for(connection, terms, reserves=reserves)
-            if _may_compete(connection, order) and has_room:
+            if _may_compete(connection, order, now) and has_room:
                 return connection
         if any(self.unread_accepts):
             return Reason.LINK_DOWN

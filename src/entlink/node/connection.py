@@ -73,8 +73,8 @@ class ClientConnection(metaclass=Slotted):
         """The link of each order whose pairs go to this connection."""
         self.incoming: set[str] = set()
         """The orders that the client receives, and that have not ended or been read in full."""
-        self.is_contested = False
-        """Whether those orders have kept out a sender that had none of them."""
+        self.contested_until = -NEVER
+        """Until then, the last place is for a sender that has none of those orders."""
         self.incoming_elsewhere: Callable[[bool], int] = lambda _reserves: 0
         """It counts those that the node's other workers have, and may reserve a place first."""
         self.is_closed_elsewhere: Callable[[], bool] = bool

@@ -36,7 +36,7 @@ class Receiving:
 
     def objection(self, ticket: Ticket, now: int) -> Reason | None:
         receiver = self._clients.receiver(
-            ticket.receiver, ticket.name, ticket.terms, reserves=False
+            ticket.receiver, ticket.name, ticket.terms, now, reserves=False
         )
         return self._reason(receiver, ticket, now) if isinstance(receiver, Reason) else None
 
@@ -48,7 +48,7 @@ class Receiving:
 
     def admitted(self, order: LinkOrder, now: int) -> None:
         """Accept a new order for its receiver, or have it failed. `Synced` carries the news."""
-        receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms)
+        receiver = self._clients.receiver(order.app, order.name, order.record.ticket.terms, now)
         if self._end.host.draining:  # The lead did not know yet.
             self._end.cancel(order, Reason.DRAINING, now)
         elif isinstance(receiver, Reason):
