@@ -85,8 +85,8 @@ def test_slower_ones_with_no_pause_break_no_promise():
         counts.append(ends.count("fulfilled"))
         assert sum(end.startswith("failed") for end in ends) <= 4
         audited(cluster)
-    _, second_worst, median, *_ = sorted(counts)  # One life in twenty has a long run of refusals.
-    assert second_worst >= 14 and median >= 21
+    worst, _, median, *_ = sorted(counts)
+    assert worst >= 14 and median >= 21
 
 
 @pytest.mark.xfail(

@@ -15,7 +15,7 @@ def test_a_standing_order_keeps_its_share_when_another_application_first_reads_l
     assert violations_of(50953, unruly=True, life=life) == []
 
 
-@pytest.mark.parametrize("seed", [261427, 261924, 261996, 9100125])
+@pytest.mark.parametrize("seed", [261427, 261900, 261924, 261996, 9100125])
 def test_a_mix_that_once_failed_keeps_its_promises(seed):
     assert violations_of(seed, unruly=True) == []
 
