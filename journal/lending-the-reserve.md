@@ -30,3 +30,5 @@ Whether admitted orders keep their confidence is still worked out by `Queue.pass
 
 **Cost.** One application's several long orders get 56% of a link, where they got 75%. Once two flows have booked all that they can, a third's long order is refused, and is offered a part that ends within 30 s.
 A measured order takes about 100 bytecodes more, of 61,000.
+
+**Since then.** Refusing that third flow broke promise 5, so [small flows may keep a quarter of the reserve](bugs/two-bookings-shut-out-a-third-application.md).

@@ -126,9 +126,12 @@ def test_bookings_leave_the_reserve_to_newcomers(reserve):
     first, second = booked("a/first") + booked("a/first"), booked("a/second")
     assert first >= 100 * (1 - reserve) ** 2 - 1
     assert second >= 100 * reserve * (1 - reserve) - 2
-    assert 100 * (1 - reserve) - 6 <= first + second + booked("a/third") <= 100 * (1 - reserve)
+    assert 100 * (1 - reserve) - 6 <= first + second <= 100 * (1 - reserve)
+    third = booked("a/third")
+    assert third >= 1
+    assert first + second + third <= 100 * (1 - 0.75 * reserve)
     brief = key(int(0.75 * reserve * (1 - reserve) * 200 * 20), 20_000)
-    assert policy.admit(job(brief, "a/third"), NOW).reason is None
+    assert policy.admit(job(brief, "a/fourth"), NOW).reason is None
 
 
 LASTING = {
@@ -152,16 +155,39 @@ def test_a_key_order_that_would_keep_the_reserve_for_hours_is_offered_a_part_of_
     policy = policy_for()
     assert policy.admit(job(key(1_200_000, 3 * HOUR_MS), "a/first"), NOW).reason is None
     assert policy.admit(job(key(400_000, 3 * HOUR_MS), "a/second"), NOW).reason is None
-    quote = policy.admit(job(key(50_000, 3 * HOUR_MS)), NOW)
+    quote = policy.admit(job(key(150_000, 3 * HOUR_MS)), NOW)
     (offer,) = quote.counter_offers
     assert quote.cause is Cause.RESERVE and offer.terms.pairs > 800
     assert policy.admit(job(offer.terms), NOW).reason is None
 
 
-def test_holds_of_a_minute_leave_a_quarter_of_the_qubits_however_many_flows_have_them():
+def test_holds_of_a_minute_leave_most_of_the_reserve_however_many_flows_have_them():
     policy, held = policy_for(), Terms("keep", 1, 0.5, 900, hold_ms=60_000)
     quotes = [policy.admit(job(held, f"a/app{n // 5}"), NOW) for n in range(20)]
-    assert sum(quote.reason is None for quote in quotes) == 15
+    assert [quote.reason is None for quote in quotes] == [True] * 17 + [False] * 3
+
+
+def test_a_hoarder_leaves_a_newcomer_a_small_long_hold():
+    policy = policy_for()
+
+    def is_admitted(pairs, flow):
+        return (
+            policy.admit(job(Terms("keep", pairs, 0.5, 900, False, 60_000), flow), NOW).reason
+            is None
+        )
+
+    assert is_admitted(15, "a/hoarder")
+    assert not is_admitted(1, "a/hoarder") and not is_admitted(3, "a/new")
+    assert is_admitted(1, "a/new") and is_admitted(1, "a/next")
+
+
+@pytest.mark.parametrize("kind", LASTING)
+def test_two_bookings_leave_a_newcomer_a_small_long_order(kind):
+    policy = policy_for()
+    for flow, part in ("a/first", 0.5), ("a/second", 0.245):
+        assert policy.admit(job(key(int(part * 2_160_000), 3 * HOUR_MS), flow), NOW).reason is None
+    for flow in "a/third", "a/fourth":
+        assert policy.admit(job(LASTING[kind](0.015), flow), NOW).reason is None
 
 
 def test_a_chance_allows_for_the_heralds_flight():

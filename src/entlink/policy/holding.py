@@ -4,7 +4,7 @@ from entlink.policy.bookings import ROUND_NS
 from entlink.policy.entries import Entry
 from entlink.policy.hoards import beside_ration, long_held
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
-from entlink.policy.reserve import LENT_NS, leaves_the_reserve
+from entlink.policy.reserve import FOR_SMALL_FLOWS, LENT_NS, leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many
 from entlink.policy.standing import Booking
@@ -22,7 +22,20 @@ def takes_the_reserve(schedule: Schedule, entry: Entry, now: int) -> bool:
             return True
         if not leaves_the_reserve(schedule, entry.job, entry.work.time[0] / limit, limit, now):
             return True
-    return entry.plan.kept_ns > BRIEF_HOLD_NS and takes_reserved_qubits(schedule, entry, now)
+    if entry.plan.kept_ns <= BRIEF_HOLD_NS:
+        return False
+    if entry.plan.kept_ns > LENT_NS and _outlasts_a_loan(schedule, entry, now):
+        return True
+    return takes_reserved_qubits(schedule, entry, now)
+
+
+def _outlasts_a_loan(schedule: Schedule, entry: Entry, now: int) -> bool:
+    """Whether the entry would keep qubits that are only for brief loans."""
+    qubits, reserve = schedule.link.qubits, schedule.reserve_for(entry.job)
+    own, others = long_held(schedule.queue, entry.job.flow, now + LENT_NS, LENT_NS, entry)
+    if own < qubits * reserve * FOR_SMALL_FLOWS + 1:
+        reserve *= 1 - FOR_SMALL_FLOWS
+    return holds_too_many(qubits, own + others, 0, reserve)
 
 
 def takes_reserved_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
@@ -33,10 +46,6 @@ def takes_reserved_qubits(schedule: Schedule, entry: Entry, now: int) -> bool:
         return holds_too_many(schedule.link.qubits, *held, reserve)
     if plan.kept_ns <= NEWCOMER_WAITS_NS:
         return False
-    if plan.kept_ns > LENT_NS:
-        lasting = sum(long_held(queue, "", now + LENT_NS, LENT_NS, entry))
-        if holds_too_many(schedule.link.qubits, lasting, 0, reserve):
-            return True
     held = long_held(queue, entry.job.flow, now + NEWCOMER_WAITS_NS, NEWCOMER_WAITS_NS, entry)
     return holds_too_many(schedule.link.qubits, *held, reserve)
 

@@ -1,6 +1,7 @@
 """The check that ends the admission of every kind of order: the reserve of time is still there.
 
-The reserve is for newcomers, whose own orders may be long. So it can be lent, but only briefly.
+The reserve is for newcomers, whose own orders may be long. So small ones may keep a part of it,
+and the rest can be lent, but only briefly.
 A flow's long orders also leave room outside the reserve for another flow's, as those cannot use it.
 """
 
@@ -13,6 +14,8 @@ from entlink.policy.schedule import Schedule
 
 LENT_NS = 30 * SECOND
 """All flows together may borrow the whole reserve for this long, or a part of it for longer."""
+FOR_SMALL_FLOWS = 0.25
+"""Flows that ask for little may together keep this part of the reserve for any time."""
 
 
 class _Promise(NamedTuple):
@@ -38,6 +41,8 @@ def leaves_the_reserve(schedule: Schedule, job: Job, part: float, for_ns: float,
     # No single order shuts out other flows' long ones. Beside a huge one, they use the reserve.
     largest = max([each.part for each in promises])
     most = max(1 - reserve, min(largest, 1 - reserve) + reserve * (1 - reserve))
+    # A flow that keeps some of the reserve leaves half as much as it has for the next small one.
+    most += max(FOR_SMALL_FLOWS * (1 - most) - sum([each.part for each in own]) / 2, 0)
     lent_ns = _time_above(others, most, for_ns)
     return _time_above(promises, most, for_ns) - lent_ns <= _loan_ns(reserve, lent_ns)
 
