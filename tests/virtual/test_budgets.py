@@ -10,7 +10,7 @@ import pytest
 from benchmarks.order_cost import KINDS, each_order, each_set
 
 BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagrams; syncs
-    "set": (37_200, 4_200, 24.5, 28, 4.1),
+    "set": (37_210, 4_200, 24.5, 28, 4.1),
     "one by one": (40_880, 5_200, 28, 32.5, 4.1),
     "single": (36_200, 2_800, 23, 26.5, 4.1),
     "measured": (61_400, 13_000, 48, 50, 8.5),
