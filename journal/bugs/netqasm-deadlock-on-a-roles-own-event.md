@@ -6,10 +6,10 @@
 
 **Cause.** `Deadlocks` took that thread for a running one. Only threads that waited for a pair or a message looked for deadlocks at all.
 
-**Fix.** A wait on a `Condition` with no timeout is registered, which covers events, queues, semaphores and barriers. The runner's own thread looks too.
+**A fix that was undone.** 8fcfa57d registered each wait on a `Condition` with no timeout, and had the runner's own thread look too. It [failed sound applications](netqasm-event-of-an-unseen-thread-is-a-deadlock.md).
 
 **What failed.** The first version read the threads' frames, to need no patch. That kept the roles' old sockets alive, and their late finalisers closed the new ones. The CHSH example showed it.
 
-**What is left.** A plain lock and a `SimpleQueue` wait inside C. To Python such a thread looks the same as one in a long `sleep` or a long read, which must not be ended. Only replacing the interpreter's locks could tell them apart, and that was not built. Such an application hangs on every back end, in no call of the SDK.
+**Still open.** Any such wait may yet be ended by a thread that Python cannot see. A plain lock and a `SimpleQueue` also wait inside C. To Python such a thread looks the same as one in a long `sleep` or a long read, which must not be ended. Only replacing the interpreter's locks could tell them apart, and that was not built. Such an application hangs on every back end, in no call of the SDK.
 
-**Test.** `test_a_deadlock_ends_though_a_role_waits_on_its_own_queue` and `test_an_event_that_a_timer_will_set_is_no_deadlock`.
+**Test.** `test_a_deadlock_ends_though_a_role_waits_on_its_own_queue_or_lock` is an expected failure.

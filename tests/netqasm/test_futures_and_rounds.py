@@ -96,6 +96,29 @@ def test_a_flush_inside_a_block_is_refused(tmp_path):
         assert "not served inside a loop" in error
 
 
+def test_a_flush_inside_a_try_block_runs_all_that_came_before(tmp_path):
+    body = """
+        earlier = bit(1)
+        with conn.try_until_success(max_tries=3):
+            m = bit(1)
+            conn.flush()
+            return int(earlier), int(m)
+    """
+    assert result_of(tmp_path, body) == [1, 1]
+
+
+def test_a_copy_of_a_future_is_a_future(tmp_path):
+    body = """
+        from copy import copy
+        early = copy(m := bit(1)), copy(conn.builder.new_register(1))
+        conn.flush(), int(m)
+        late = copy(m)
+        bit(0, m), (values := [each.value for each in early]), conn.flush()
+        return *values, late.value, m.value
+    """
+    assert result_of(tmp_path, body) == [1, 1, 1, 0]
+
+
 def test_a_gate_on_a_spent_qubit_strikes_no_other(tmp_path):
     uses = "spent.X()", "Qubit(conn).cnot(target=spent)", "get_qubit_state(spent)"
     for error in errors_of(tmp_path, "(spent := Qubit(conn)).measure(), Qubit(conn)\n", uses):

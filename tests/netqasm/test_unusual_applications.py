@@ -1,5 +1,8 @@
 """Applications that use callbacks, threads, or all of their processor."""
 
+import sys
+from subprocess import PIPE, Popen, TimeoutExpired
+
 import pytest
 
 from entlink.model.processor import ProcessorSettings
@@ -59,17 +62,28 @@ def test_a_deadlock_ends_though_a_role_joins_its_own_thread(tmp_path):
     assert done.returncode == 1 and "all others wait" in done.stderr
 
 
-@pytest.mark.parametrize("his", [f"{HIS}.recv()", f"line = {HIS}"])
-def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue(tmp_path, his):
-    done = command(pair_of(tmp_path, f"import queue; line = {HERS}; queue.Queue().get()", his))
-    assert done.returncode == 1 and "all others wait" in done.stderr
+@pytest.mark.xfail(reason="such a wait is not watched", raises=TimeoutExpired, strict=True)
+@pytest.mark.parametrize("wait", ["Queue().get()", "(lock := Lock()).acquire(), lock.acquire()"])
+def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue_or_lock(tmp_path, wait):
+    hers = f"from queue import Queue; from threading import Lock; line = {HERS}; {wait}"
+    folder = pair_of(tmp_path, hers, f"{HIS}.recv()")
+    with Popen([sys.executable, "-m", "entlink", "netqasm", "run", folder], stderr=PIPE) as running:
+        try:
+            assert b"all others wait" in running.communicate(timeout=8)[1]
+        finally:
+            running.terminate()
+            running.communicate()
 
 
-def test_an_event_that_a_timer_will_set_is_no_deadlock(tmp_path):
+@pytest.mark.parametrize("start", ["Thread(target=late).start()", "start_new_thread(late, ())"])
+def test_an_event_that_a_timer_will_set_is_no_deadlock(tmp_path, start):
     hers = f"""
-        from threading import Event, Timer
+        from _thread import start_new_thread
+        from threading import Event, Thread
+        from time import sleep
         line, event = {HERS}, Event()
-        Timer(2.5, event.set).start(), event.wait(), line.send("late")
+        late = lambda: (sleep(3.5), event.set())
+        {start}, event.wait(), line.send("late")
     """
     assert "late" in run(pair_of(tmp_path, hers, f"return {HIS}.recv()"))[0].values()
 

@@ -2,9 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
-from typing import Any
-from weakref import WeakKeyDictionary
+from contextlib import contextmanager, nullcontext
 
 DEADLOCK_AFTER_S = 1
 """A thread looks for a deadlock once it has waited so long."""
@@ -17,34 +15,16 @@ class Deadlocks:
         self._runners_threads = {*threading.enumerate()}
         self._waits: dict[threading.Thread, Callable[[], object]] = {}
 
-    def watch_threads(self) -> None:
-        """From now on, a `join` or a `Condition`'s wait counts too, unless it has a timeout.
+    def watch_joins(self) -> None:
+        """From now on, a `join` without a timeout is a wait for that thread."""
+        join = threading.Thread.join
 
-        Events, queues, semaphores, barriers and a pool's futures all wait on a `Condition`.
-        """
-        join, wait = threading.Thread.join, threading.Condition.wait
-        callers = WeakKeyDictionary[threading.Condition, int]()  # Its own lock guards each count.
-
-        def watched_join(thread: threading.Thread, timeout: float | None = None) -> None:
-            with self._watching(timeout, lambda: thread in self._threads()):
+        def watched(thread: threading.Thread, timeout: float | None = None) -> None:
+            wait = self.waiting(lambda: thread in self._threads())
+            with wait if timeout is None else nullcontext():
                 join(thread, timeout)
 
-        def watched_wait(condition: Any, timeout: float | None = None) -> bool:
-            callers[condition] = callers.get(condition, 0) + 1
-            try:  # A caller that has been notified is no longer among the waiters.
-                with self._watching(timeout, lambda: len(condition._waiters) == callers[condition]):
-                    return wait(condition, timeout)
-            finally:
-                callers[condition] -= 1
-
-        threading.Thread.join = watched_join  # type: ignore[assignment]
-        threading.Condition.wait = watched_wait  # type: ignore[assignment]
-
-    def _watching(
-        self, timeout: float | None, is_stuck: Callable[[], object]
-    ) -> AbstractContextManager[None]:
-        is_new = timeout is None and threading.current_thread() not in self._waits
-        return self.waiting(is_stuck) if is_new else nullcontext()
+        threading.Thread.join = watched  # type: ignore[assignment]
 
     @contextmanager
     def waiting(self, is_stuck: Callable[[], object]) -> Iterator[None]:

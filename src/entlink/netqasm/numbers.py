@@ -52,6 +52,10 @@ class _Future:
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
         return numpy.array(int(self), dtype)
 
+    def __copy__(self) -> "_Future":
+        vars(twin := object.__new__(_Future)).update(vars(self))
+        return twin
+
     def __reduce__(self) -> tuple[Any, ...]:
         return int, (int(self),)
 

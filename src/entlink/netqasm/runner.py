@@ -4,9 +4,8 @@ import importlib
 import os
 import sys
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
-from queue import Empty, SimpleQueue
+from queue import SimpleQueue
 from threading import Thread, current_thread
 from typing import Any
 
@@ -18,7 +17,6 @@ from netqasm.sdk.connection import DebugConnection
 
 from entlink.netqasm.application import Application, ApplicationError
 from entlink.netqasm.connection import NetqasmConnection, get_qubit_state
-from entlink.netqasm.deadlocks import DEADLOCK_AFTER_S
 from entlink.netqasm.pairs import PairSource
 from entlink.netqasm.results import plain
 from entlink.netqasm.sdk import mend_sdk
@@ -49,16 +47,6 @@ def run(application: Application, source: PairSource, logs: Path) -> dict[str, A
             fail(role, error)
         source.end(source.role(role))
 
-    def next_end() -> tuple[str, Any, BaseException | None]:
-        """It looks twice, so that a role which waits for another can say so first."""
-        looks = 0
-        while looks < 2:
-            with suppress(Empty):
-                return ended.get(timeout=DEADLOCK_AFTER_S)
-            looks = looks + 1 if source.deadlocks.are_all_stuck(ended.empty) else 0
-        stuck = next(role.name for role in source.roles if not role.has_ended)
-        return stuck, None, ApplicationError("it waits for another thread, and all others wait")
-
     _install(source, fail)
     sys.dont_write_bytecode = True  # The folder may be inside an installed package.
     sys.path.insert(0, os.fspath(application.folder))
@@ -69,7 +57,7 @@ def run(application: Application, source: PairSource, logs: Path) -> dict[str, A
         for role in mains:  # If one fails, the others may be anywhere.
             Thread(target=play, args=[role], name=role, daemon=True).start()
         for _ in mains:
-            role, results[role], error = next_end()
+            role, results[role], error = ended.get()
             if error:
                 raise RoleFailed(role) from error
     finally:

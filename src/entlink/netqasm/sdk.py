@@ -5,6 +5,7 @@ import functools
 import inspect
 import itertools
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any
 
 from netqasm.lang.encoding import REG_INDEX_BITS, RegisterName
@@ -74,6 +75,10 @@ class Builder(builder.Builder):
         pending = super().subrt_pop_pending_subroutine()
         self.subrt_add_pending_command(self._first)
         return pending
+
+    def sdk_try_context(self, max_tries: int = 1) -> AbstractContextManager[None]:
+        """The SDK's block adds no instruction, so it need not set the earlier commands aside."""
+        return nullcontext()
 
     def hook(self, run: Callable[[], None]) -> Any:
         """A command that only calls `run`."""

@@ -32,7 +32,7 @@ class SocketHub(_SocketHub):
         self._deadlocks = deadlocks
 
     def install(self) -> None:
-        self._deadlocks.watch_threads()
+        self._deadlocks.watch_joins()
         ThreadSocket._SOCKET_HUB = self
         ThreadSocket.wait = lambda socket: self._wait_until_lost(socket)
         ThreadBroadcastChannel._socket_class = staticmethod(_socket_of_channel)
