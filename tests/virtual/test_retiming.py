@@ -3,11 +3,15 @@
 import pytest
 
 from benchmarks.policy.lines import play
+from entlink.client.errors import Refused
+from entlink.client.groups import gathering
+from entlink.lab.virtual.application import LIMITS
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS
 from entlink.node.lags import Lags
+from tests.support.groups import group_terms, run_groups, star, successes
 from tests.support.virtual import delivered, link, run_to_end
 from tests.virtual.test_true_chances import fulfilled
 
@@ -102,3 +106,22 @@ def test_no_herald_overtakes_a_slow_follower_s_word_by_more_than_its_pairs_last(
 @pytest.mark.parametrize("life", range(4))
 def test_a_slow_reader_s_tight_orders_get_their_share(life):
     assert play(50876, unruly=True, life=life)[0] == []
+
+
+@pytest.mark.parametrize("slow", ["hub", "sensors"])
+def test_groups_are_admitted_again_once_slow_hand_overs_have_passed(slow, monkeypatch):
+    (cluster, peers), terms = star(3, seed=1), group_terms(4, 500, 0.95, use_within_ms=5)
+    monkeypatch.setattr(gathering, "_by_peer", lambda _: dict.fromkeys(peers, "other"))
+    sensors = [cluster.app(peer, "other") for peer in peers]
+    cluster.run(0.1)
+    for each in sensors:
+        each.post(lambda each=each: each.session.accept(["h/app"], each.now(), **LIMITS))
+    run_groups(cluster, peers, terms, 0.5, pause_s=0.1)
+    for peer in peers * 4:
+        node, app = (cluster.nodes["h"], "app") if slow == "hub" else (cluster.nodes[peer], "other")
+        lags = node.node.links.get(":".join(sorted((peer, "h")))).end.host.lags
+        lags.taken(app, 10 * MS, node.now(), in_time=True)
+        lags.announce(app)
+        cluster.run(0.02)
+    first, *later = run_groups(cluster, peers, terms, 2.5, pause_s=0.25)
+    assert isinstance(first, Refused) and successes(later) == len(later) > 3

@@ -160,6 +160,8 @@ class Admissions:
         """A failure counts against the stated chances if the link has served throughout."""
         end, record, epoch = self._end, order.record, self._epochs.current
         reason = record.failure or (record.verdict and record.verdict.reason)
+        if reason == Reason.CANCELLED and record.ticket.terms.round == 0:
+            self.timings.retime(record.ticket, now)  # A link sees no more of a group's refusal.
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         is_of_this_epoch = epoch and record.opened >> STAMP_BITS == epoch.number
         if not (is_plain and is_of_this_epoch and record.chance) or troubles.of_link(end, now):
