@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from entlink.client.errors import GroupFailed
 from entlink.client.groups import handing, rounds
-from entlink.client.groups.gathering import Gathering
 from entlink.client.groups.handing import Group
 from entlink.client.leg import Leg
 from entlink.lab.audit import records
@@ -155,18 +154,6 @@ def test_a_receiver_that_takes_no_turns_gets_its_sets_at_once(monkeypatch):
         cluster.app("h").group(peers, replace(group_terms(1, 400), min_fidelity=0.3))
     cluster.run(1)
     assert len(cluster.app(peers[1]).notebook.received) == 2
-    audited(cluster)
-
-
-def test_a_group_with_rounds_to_spare_chooses_none_that_it_may_not_finish(monkeypatch):
-    def choose(original, gathering, legs):
-        left_ns.append(legs[0].fail_at - gathering._clock())
-        original(gathering, legs)
-
-    wrap(monkeypatch, Gathering, "_choose", choose)
-    (cluster, peers), left_ns = star(3, seed=1), []
-    results = run_groups(cluster, peers, group_terms(5, 750, 0.9), 6, pause_s=0.1)
-    assert successes(results) == len(results) > 20 and min(left_ns) > 14 * MS
     audited(cluster)
 
 

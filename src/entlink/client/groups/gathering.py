@@ -35,8 +35,6 @@ _HEAD_START_NS = 20 * MS
 _TOO_SLOW = Quote(0.0, Reason.OVERLOADED, 250.0, cause=Cause.DELAY)
 _BUSY = 0.9
 """A round met busy links if it has less than this part of its chance on free ones."""
-_MOST_COST_OF_SPARING = 0.005
-"""A group makes no late choice, if that takes no more off its chance."""
 _IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
 _MAY_HAVE_OFFERS = *_IMPOSSIBLE, Reason.HOPELESS, Reason.OVERLOADED
 
@@ -76,9 +74,6 @@ class Gathering:
         self._hurry_at = 0
         self._winner: list[Leg] = []
         self._probes: list[int] = []  # the refs of the quotes for a leg on each link, when free
-        self._short_probes: list[int] = []  # the same, for a leg without its spare time
-        self._spare_ns = 0
-        self._admitted_at: tuple[list[float], float] = [], 0.0  # the arguments of `chance_of`
 
     def run(self) -> GroupSteps[Group]:
         """However this ends, it leaves no order open, and no qubit held but the result's."""
@@ -178,11 +173,7 @@ class Gathering:
                     self._abandon(legs)
 
     def _count_a_round(self) -> Group | None:
-        if self._short_probes and not (
-            self._spare_ns or self._asker.unanswered(self._short_probes)
-        ):
-            self._spare_time_if_cheap()
-        if not (legs := next(filter(self._may_count, self._rounds), None)):
+        if not (legs := next(filter(_is_whole, self._rounds), None)):
             return None
         if not legs[0].is_chosen:
             self._choose(legs)
@@ -195,12 +186,6 @@ class Gathering:
             self._count_the_winner(now)
             self._dismiss_the_rest(now)
         return group
-
-    def _may_count(self, legs: Sequence[Leg]) -> bool:
-        """A round that is whole only in its spare time is left to fail, unless it is the last."""
-        is_late = self._clock() > legs[0].fail_at - self._spare_ns and not legs[0].is_chosen
-        later = (leg for leg in self.legs if leg.terms.start_ns > legs[0].terms.start_ns)
-        return _is_whole(legs) and (not is_late or all(leg.is_over for leg in later))
 
     def _choose(self, legs: Sequence[Leg]) -> None:
         last = max(legs, key=lambda leg: leg.waiting_set.born[-1] if leg.waiting_set else 0)
@@ -253,27 +238,15 @@ class Gathering:
         chances, allow_for = [], self._receivers.allow_for
         for legs in self._rounds:
             chances.append((yield from allow_for(_chance(legs), legs[0].terms)))
-        if_free = yield from allow_for(self._chance_if_free(self._probes), self.legs[0].terms)
+        if_free = yield from allow_for(self._chance_if_free(), self.legs[0].terms)
         chance = rounds.chance_of(chances, if_free or 1.0)  # Without quotes, assume the worst.
         if chance >= self._terms.confidence and chance > 0:
-            self.chance, self._admitted_at = chance, (chances, if_free)
-            if rounds.has_rounds_to_spare(len(chances), if_free):
-                first = self.legs[0].terms
-                short = rounds.on_a_free_link(first, rounds.spare_ms(first))
-                self._short_probes = self._asker.ask_quotes([*self._links], short)
+            self.chance = chance
         elif is_final:
             raise (yield from self._refusal(chances, if_free, chance))
 
-    def _spare_time_if_cheap(self) -> None:
-        chances, if_free = self._admitted_at
-        part = min(self._chance_if_free(self._short_probes) / self._chance_if_free(self._probes), 1)
-        lower = rounds.chance_of([each * part for each in chances], if_free * part)
-        cost = rounds.chance_of(chances, if_free) - lower
-        if part and lower >= self._terms.confidence and cost <= _MOST_COST_OF_SPARING:
-            self.chance, self._spare_ns = lower, int(rounds.spare_ms(self.legs[0].terms) * MS)
-
-    def _chance_if_free(self, probes: Sequence[int]) -> float:
-        quotes = self._asker.quotes(probes)
+    def _chance_if_free(self) -> float:
+        quotes = self._asker.quotes(self._probes)
         return rounds.chance_if_free([quote.chance for quote in quotes] or [0.0])
 
     def _refusal(

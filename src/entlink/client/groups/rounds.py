@@ -20,7 +20,6 @@ _FIRST_START_MS, _FIRST_START_MS_PER_LINK = 3, 0.5
 """The links need this long to admit the first round."""
 _GAP_MS = 3
 """The receivers need this long to hear that a round has failed, and to release its sets."""
-_MOST_SPARE_MS = 20
 _AFTER_A_ROUND = 0.1
 """A leg's risk is this much higher while the last round's sets are still being released."""
 
@@ -84,15 +83,6 @@ def needed_of_a_leg(confidence: float, rounds: int, links: int) -> float:
 
 def length_ms(leg: Terms) -> float:
     return leg.deadline_ms - leg.verdict_margin_ns / MS - (leg.start_ms or 0)
-
-
-def has_rounds_to_spare(rounds: int, if_free: float) -> bool:
-    return rounds > 1 and chance_of([if_free] * rounds, if_free) == MOST_CONFIDENT
-
-
-def spare_ms(leg: Terms) -> float:
-    """A round that is chosen so near its end may fail after a receiver has its set."""
-    return min(length_ms(leg) / 4, _MOST_SPARE_MS)
 
 
 def on_a_free_link(leg: Terms, shorter_ms: float = 0) -> Terms:
