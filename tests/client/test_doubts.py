@@ -8,7 +8,7 @@ import pytest
 import entlink
 from entlink.client.calls import qubits, rounds
 from entlink.client.leg import Leg
-from entlink.model.time import NEVER
+from entlink.model.time import MS, NEVER
 from entlink.wire.client_messages import Measurement
 from tests.client.test_groups import (
     RECEIVERS,
@@ -40,6 +40,8 @@ def in_doubt(clients, monkeypatch):  # noqa: F811
 def test_asking_for_an_overdue_outcome_keeps_no_sensor_from_another_group(in_doubt, monkeypatch):
     hub, sensor, group = in_doubt
     monkeypatch.setattr(rounds, "after", lambda timeout_s: NEVER)
+    readings = iter([began := entlink.now_ns()])  # The call's clock stops 400 ms after it began.
+    monkeypatch.setattr(rounds, "now_ns", lambda: next(readings, began + 400 * MS))
     with ThreadPoolExecutor() as pool, closing(sensor):
         asking = pool.submit(sensor.group_outcome, group)
 

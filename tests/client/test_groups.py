@@ -14,6 +14,7 @@ import pytest
 
 import entlink
 from entlink.client.calls import groups, rounds
+from entlink.client.calls.absence import Absence
 from entlink.client.leg import Leg
 from entlink.client.live_order import LiveOrder
 from entlink.model.orders import group_of
@@ -131,12 +132,15 @@ def test_asking_for_an_outcome_lets_no_void_bit_out(clients):
 
 
 @pytest.mark.parametrize("way", ["measures", "computes"])
-def test_another_client_of_a_sensor_gets_no_void_bit(clients, cluster, monkeypatch, way):
+@pytest.mark.parametrize("given", ["block", "pickled pairs"])
+def test_another_client_of_a_sensor_gets_no_void_bit(clients, cluster, monkeypatch, way, given):
     hub, (sensor, _) = clients
     monkeypatch.setattr(Leg, "release", lambda *_: None)  # The measurement comes first.
     with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
         ordering = pool.submit(failed_group, hub)
-        pairs = pickle.loads(pickle.dumps([*sensor.receive_group(timeout_s=PATIENCE_S).blocks[0]]))
+        pairs = sensor.receive_group(timeout_s=PATIENCE_S).blocks[0]
+        if given == "pickled pairs":
+            pairs = pickle.loads(pickle.dumps([*pairs]))
         if way == "measures":
             bits = other.measure(pairs)
         else:
@@ -175,10 +179,30 @@ def test_a_hub_is_refused_while_a_sensor_stays_away_after_a_void_set(clients):
         eventually(lambda: answer() is entlink.Group)
 
 
-@pytest.fixture
-def undecided(clients, monkeypatch):
-    """A round has counted, but its sensor does not hear of that."""
+def test_a_sensor_with_a_waiting_call_is_not_taken_to_be_away(clients, monkeypatch):
     hub, (sensor, _) = clients
+    waiting = groups.receive_group(sensor, provisional=True)
+    sensor._act(lambda: next(waiting))  # Its task is stalled from here on.
+    with ThreadPoolExecutor() as pool:
+        receiving = pool.submit(sensor.receive_group, timeout_s=PATIENCE_S, provisional=True)
+        failed_group(hub)
+    assert not sensor.group_outcome(receiving.result()).fulfilled
+    wrap(monkeypatch, Absence, "note_end", lambda call, *args: call(*args[:3], 0, args[4]))
+
+    def is_refused():
+        with pytest.raises((entlink.GroupFailed, entlink.Refused)) as raised:
+            once_admitted(lambda: hub.create_group(RECEIVERS[:1], **TERMS))
+        return raised.value.reason == "over_receiver_limit"
+
+    assert not any(is_refused() for _ in range(3))
+    waiting.close()
+    eventually(is_refused)
+
+
+@pytest.fixture
+def undecided(clients, monkeypatch, request):
+    """A round has counted, but its sensor does not hear of that."""
+    hub, sensor = clients[0], clients[1][number := getattr(request, "param", 0)]
 
     def receive(original, leg, *args):
         if leg.is_requester or not leg.block:
@@ -187,7 +211,7 @@ def undecided(clients, monkeypatch):
     wrap(monkeypatch, Leg, "receive", receive)
     with ThreadPoolExecutor() as pool:
         receiving = pool.submit(sensor.receive_group, timeout_s=PATIENCE_S)
-        group = once_admitted(lambda: hub.create_group(RECEIVERS[:1], **TERMS))
+        group = once_admitted(lambda: hub.create_group([RECEIVERS[number]], **TERMS))
     return hub, sensor, receiving.result().blocks[0], hub.measure(group.blocks[0], phi_plus=True)
 
 
@@ -223,13 +247,16 @@ def test_an_overdue_outcome_keeps_no_sensor_from_another_group(undecided):
 
 
 @pytest.mark.parametrize("provisional", [False, True])
+@pytest.mark.parametrize("undecided", [1], ids=["second in turn"], indirect=True)
 def test_a_provisional_sensor_waits_for_no_turn(undecided, monkeypatch, provisional):
     """That holds once it has called again without awaiting its last round's outcome."""
-    (_, sensor, *_), asked = undecided, set()
+    (hub, sensor, *_), asked = undecided, set()
     wrap(monkeypatch, groups, "next_chosen", lambda call, *args: asked.add(args[1]) or call(*args))
-    with pytest.raises(entlink.NoOrder):
-        sensor.receive_group(timeout_s=0, provisional=provisional)
-    assert asked == {not provisional}
+    with ThreadPoolExecutor() as pool:
+        ordering = pool.submit(failed_group, hub)
+        group = sensor.receive_group(timeout_s=PATIENCE_S, provisional=provisional)
+        ordering.result()
+    assert len(group.blocks[0]) == 4 and asked == {not provisional}
 
 
 @pytest.mark.parametrize("provisional", [False, True])

@@ -69,11 +69,17 @@ def receive_group(
     results wait for that outcome. A void set's are None, and a later call raises `GroupFailed`.
     Raises `NoOrder` after `timeout_s`. From the first call on, `receive` passes over groups' legs.
     """
-    session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     client._receives_groups = True
     last = client._absence.last_leg
     takes_turns = not (provisional and last and not last.is_over)
-    client._absence.end(session, now_ns())
+    with client._absence.during_call(client.session, now_ns()):
+        return (yield from _next_group(client, timeout_s, provisional, takes_turns))
+
+
+def _next_group(
+    client: BaseClient, timeout_s: float | None, provisional: bool, takes_turns: bool
+) -> Steps[Group]:
+    session, give_up_at = client.session, NEVER if timeout_s is None else after(timeout_s)
     while True:
         _report_a_void_set(client._trusted_legs)
         while leg := next_chosen(client._incoming, takes_turns):
