@@ -13,6 +13,6 @@ Of 1,000 timers, 176 missed a margin of 4 ms, and two of those had no recorded s
 Wider margins do not mend that: 57 missed one of 6 ms, and 12 one of 8 ms, though the watch explained all of those.
 
 **An attempt in the check.** 34eaa509 leaves an outcome undecided if a long enough stall covers the order's submission. It was not kept, as it makes a fault check less strict and has had no review.
-It also scans every stall for every order, which is far too slow for such a run.
+It also scans every stall for every order. It did not finish with that run's records in 60 s, so its effect on them is unverified.
 
 **What is left.** Neither way shows a fault in the library. We cannot tell which of them, if either, caused the first case.
