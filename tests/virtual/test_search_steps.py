@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.search.sweep import case_of, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.link import drain
+from entlink.link.history import catch_up
 from entlink.link.lead import lead
 from entlink.link.usage.exchange import UsageExchange
 from entlink.model import failed_orders
@@ -19,7 +20,7 @@ def kinds_found(draw, seeds=SEEDS):
     return (f.kind for result in sweep(range(seeds), 1, draw) for f in result.failures)
 
 
-@pytest.mark.parametrize("draw", ["histories", "upkeep"])
+@pytest.mark.parametrize("draw", ["histories", "returns", "upkeep"])
 def test_no_seed_breaks_a_promise(draw):
     assert [result for result in sweep(range(SEEDS), 1, draw) if result.failures] == []
 
@@ -48,6 +49,11 @@ def test_it_finds_a_station_that_keeps_only_the_latest_failures(monkeypatch):
 def test_it_finds_usage_that_ignores_the_other_history(monkeypatch):
     monkeypatch.setattr(UsageExchange, "corrections", lambda _: [])
     assert "wrong_usage" in kinds_found("histories", 200)
+
+
+def test_it_finds_a_returning_disk_that_keeps_its_archive_to_itself(monkeypatch):
+    monkeypatch.setattr(catch_up, "_may_have_filed_more", catch_up._may_have_more)
+    assert "archives_differ" in kinds_found("returns")
 
 
 def test_it_finds_an_unanswered_order_that_is_billed_as_failed(monkeypatch):

@@ -290,10 +290,14 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     count = len(answers) + sum(both_disks_lost(case.strikes, links[name]) for name in damaged)
     if count < 2 * len(links):
         yield Failure("look_up_unanswered", f"{count} of {2 * len(links)} were answered")
+    may_expire = case.retention_s < DEFAULT_RETENTION_S
+    kept = {each.order for each in answers if each.state == "fulfilled" and not may_expire}
     for answer in answers:
         detail = f"{answer.node} says that {answer.order} is {answer.state}"
         if answer.state in ("running", "catching_up"):
             yield Failure("order_leaked", detail)
+        elif answer.state == "unknown" and answer.order in kept:
+            yield Failure("archives_differ", f"{detail}, and its peer that it is fulfilled")
 
 
 def orders_stay_known(case: Case, cluster: Cluster) -> Iterator[Failure]:

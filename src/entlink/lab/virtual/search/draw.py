@@ -20,7 +20,7 @@ from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
 from entlink.lab.virtual.search.drains import with_drains
-from entlink.lab.virtual.search.histories import with_histories
+from entlink.lab.virtual.search.histories import with_histories, with_returning_disk
 from entlink.lab.virtual.search.hosts import with_host_outages
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
@@ -208,6 +208,10 @@ def draw_histories_case(seed: int) -> Case:
     return with_histories(Random(f"histories/{seed}"), _draw_plain_case(seed))
 
 
+def draw_returns_case(seed: int) -> Case:
+    return with_returning_disk(Random(f"returns/{seed}"), _draw_plain_case(seed))
+
+
 def draw_upkeep_case(seed: int) -> Case:
     return with_upkeep(Random(f"upkeep/{seed}"), _draw_plain_case(seed))
 
@@ -240,6 +244,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
         _DRAWS
         | {"drains": draw_drains_case, "starts": draw_starts_case, "groups": draw_groups_case}
         | {"histories": draw_histories_case, "upkeep": draw_upkeep_case}
+        | {"returns": draw_returns_case}
     ).items()
 }
 

@@ -18,10 +18,37 @@ from entlink.runtime.setup import DEFAULT_RETENTION_S
 _DEADLINE_MS = 30_000
 _NEWS_S = 0.5
 """By then the station has heard of a failure, or a restarted link serves."""
+_ARCHIVED_S = 5
+"""By then an order has usually ended and gone into the archive."""
 
 
 def with_histories(rng: Random, case: Case) -> Case:
-    case = rng.choice((_many_failures, _meeting_histories))(rng, case, rng.choice(case.links))
+    draw = rng.choice((_many_failures, _meeting_histories))
+    return _remembered(draw(rng, case, rng.choice(case.links)))
+
+
+def with_returning_disk(rng: Random, case: Case) -> Case:
+    """Both histories archive orders of their own. Then one end gets its good disk back."""
+    link, app, requests = rng.choice(case.links), case.requests[0].app, list[CaseOrder]()
+
+    def serve(at_s: float) -> float:
+        for _ in range(rng.randint(1, 3)):
+            requests.append(_order(rng, link, app, at_s + _NEWS_S, len(requests)))
+            at_s += rng.uniform(_ARCHIVED_S, 2 * _ARCHIVED_S)
+        return at_s
+
+    parted_s = serve(case.requests[0].at_s)
+    back_s = serve(parted_s)
+    meet_s = serve(back_s)
+    node, peer = rng.sample((link.a, link.b), 2)
+    faults = [Fault(back_s, "rollback", end, 0.01, back_s - parted_s) for end in (node, peer)]
+    faults.append(Fault(meet_s, "rollback", node, _length_s(rng), meet_s - back_s + 0.001))
+    if rng.random() < 0.7:
+        faults.append(Fault(meet_s, rng.choice(("kill", "power_cut")), peer, _length_s(rng)))
+    return _remembered(_with_only(case, requests, faults))
+
+
+def _remembered(case: Case) -> Case:
     habits = {who: replace(each, retries=False) for who, each in case.habits.items()}
     return replace(case, habits=habits, retention_s=DEFAULT_RETENTION_S)
 
