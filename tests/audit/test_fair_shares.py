@@ -124,6 +124,21 @@ def test_one_hiccup_is_no_lock_out(until_s, is_found):
     assert bool(denied(scenario, lambda o: None if 1 < o.at_s < until_s else 0.01)) == is_found
 
 
+@pytest.mark.parametrize(
+    ("times_s", "is_found"),
+    [
+        pytest.param([1] * 25 + [7], False, id="a burst and one more"),
+        pytest.param([1] * 25 + [7] * 25, True, id="two bursts"),
+        pytest.param([1] * 25 + [*range(7, 13)], True, id="a burst and six more"),
+        pytest.param([1 + n / 100 for n in range(25)] + [7], True, id="a flood and one more"),
+    ],
+)
+def test_only_one_burst_counts_as_one_order(times_s, is_found):
+    order = poisson({"modest": 1}, ONE_PAIR).orders[0]
+    scenario = Scenario([LINK], [structs.replace(order, at_s=at_s) for at_s in times_s])
+    assert bool(denied(scenario, lambda _: None)) == is_found
+
+
 @pytest.mark.parametrize("load", [1.1, 1.5, 3])
 @pytest.mark.parametrize("applications", [1, 6, 20, 1000])
 @pytest.mark.parametrize(

@@ -291,6 +291,22 @@ def test_an_unconfirmed_order_stands_still_only_if_it_lacks_pairs(run, pairs, is
     assert ("standstill" in run.found()) == is_found
 
 
+@pytest.mark.parametrize(
+    ("pairs", "last_pair_s", "state", "is_found"),
+    [
+        (40, 2, "unconfirmed", False),
+        (39, 2, "unconfirmed", True),
+        (40, 20, "unconfirmed", True),
+        (40, 2, "running", True),
+    ],
+)
+def test_so_does_one_whose_new_client_hears_that_late(run, pairs, last_pair_s, state, is_found):
+    run.measure(at := last_pair_s * SECOND, name := run.submit(SECOND, KEY), pairs)
+    run.history += r.Killed(at + MS, "a", "x"), r.Resumed(at + SECOND, "a", "x", name, pairs)
+    run.history.append(r.LookedUp(30 * SECOND, "a", "x", name, 30 * SECOND, state))
+    assert ("standstill" in run.found()) == is_found
+
+
 def test_but_not_until_it_fails(run):
     name = run.submit(SECOND, structs.replace(KEY, pairs=1000, deadline_ms=20_000))
     run.end(21 * SECOND - MS, name, "failed", "deadline")

@@ -90,6 +90,5 @@ def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, see
         assert run_case(replace(case, seed=life)).failures == [], life
 
 
-@pytest.mark.xfail(reason="it has not been traced", raises=AssertionError, strict=True)
-def test_an_application_at_a_hub_gets_its_share():
+def test_one_refused_burst_at_a_hub_is_no_lock_out():
     assert run_seed(97002111, "mixed", split=True).failures == []

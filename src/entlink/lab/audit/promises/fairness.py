@@ -32,6 +32,8 @@ PERIOD_S = 20
 """Each period is tested by itself too, so that a long run does not hide a lock-out."""
 HICCUP_S = 1.0
 """Orders that are all lost within this time are one event."""
+BURST_S = 0.002
+"""So are those of the worst burst, placed within this time, even if others are lost later."""
 HINDSIGHT_S = 60
 """An order with a shorter deadline counts against its application's earlier ones too."""
 NOT_ABOUT_SHARING = frozenset(
@@ -332,4 +334,5 @@ def _chance_of_losses(owed: Sequence[_Claim], risk: float) -> float:
     lost = [claim.at for claim in owed if claim.unserved]
     if not lost or lost[-1] - lost[0] <= HICCUP_S:
         return 1.0
-    return binomial_tail(len(owed), risk, len(lost))
+    repeats = max(bisect(lost, at + BURST_S) - first for first, at in enumerate(lost)) - 1
+    return binomial_tail(len(owed) - repeats, risk, len(lost) - repeats)

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate, pairwise
 
-from entlink.lab.audit.evidence.clocks import Clocks
+from entlink.lab.audit.evidence.clocks import FOREVER, Clocks
 from entlink.lab.audit.evidence.disruptions import Disruptions, applications
 from entlink.lab.audit.evidence.links import MS, SECOND, LinkPhysics
 from entlink.lab.audit.evidence.spells import Interval, Spells
@@ -121,7 +121,7 @@ class ProgressChecker:
         if story.verdict is None:  # a new client that comes too late to take it over
             answers = (each.answer for each in story.lookups)
             over += (each.at for each in answers if self._has_stopped(story, each))
-        last = min(disruptions.ended, *map(clocks.earliest, over))
+        last = min(disruptions.ended, self._orphaned_at(story), *map(clocks.earliest, over))
         if last - clocks.latest(story.acknowledged_at) <= BATCH_GAP_NS:
             return
         absences = disruptions.absences(story)
@@ -136,14 +136,19 @@ class ProgressChecker:
                     yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
 
     def _has_stopped(self, story: Story, answer: Told) -> bool:
-        """Its last pair or two lost disks stop an order, even if nobody can tell its outcome."""
-        assert story.terms is not None
+        """Two lost disks stop an order, even if nobody can tell its outcome."""
         if answer.state == "unconfirmed" and answer.reason == "history_lost":
             return self._disruptions.history_lost(story, answer.at)
-        if answer.state == "unconfirmed" and story.shared >= story.terms.pairs:
-            handed = filter(None, (end.last_handed_at for end in story.ends))
-            return all(self._clocks.elapsed(at, answer.at)[1] >= 0 for at in handed)
         return answer.state in ("failed", "fulfilled")
+
+    def _orphaned_at(self, story: Story) -> int:
+        """When an order got its last pair, if its holder was lost and it is `unconfirmed`."""
+        assert story.terms is not None
+        is_unconfirmed = any(each.answer.state == "unconfirmed" for each in story.lookups)
+        if story.verdict or not is_unconfirmed or story.shared < story.terms.pairs:
+            return FOREVER
+        handed = filter(None, (end.last_handed_at for end in story.ends))
+        return max(map(self._clocks.earliest, handed), default=FOREVER)
 
     def _shortfall(self, story: Story) -> str:
         """Empty if it kept its pace for as long as its link and its readers were well."""
