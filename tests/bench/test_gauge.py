@@ -35,6 +35,26 @@ def test_the_load(monkeypatch, quota, ran_ms, waited_ms, turns, loads):
 
 
 @pytest.mark.parametrize(
+    ("waited_ms", "state", "peer_ran_ms", "paused"),
+    [
+        pytest.param(950, "", 10, {"a"}, id="hardly runs"),
+        pytest.param(0, "R", 10, {"a"}, id="still waits"),
+        pytest.param(0, "S", 10, set(), id="sleeps"),
+        pytest.param(800, "", 10, set(), id="is only slowed"),
+        pytest.param(950, "", 900, set(), id="waits for its peer"),
+    ],
+)
+def test_a_node_that_other_work_starves_is_on_record(
+    monkeypatch, waited_ms, state, peer_ran_ms, paused
+):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
+    times = {1: Times("a", 0, waited_ms * MS, 0, state), 2: Times("b", peer_ran_ms * MS, 0, 9)}
+    watch = Gauge(None, {}, [], print, has_all_nodes=True)
+    seen = watch.between(Sample(0, 0, {}), Sample(SECOND, 0, times), MS, 0)
+    assert {each.target for each in seen if isinstance(each, Fault)} == paused
+
+
+@pytest.mark.parametrize(
     ("sent", "is_scheduled", "paused"),
     [
         (signal.SIGSTOP, 0, {"a"}),

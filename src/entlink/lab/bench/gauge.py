@@ -26,6 +26,8 @@ MOST_OWN_LOAD = 0.8
 """One busy part may just be slow, so it leaves a refusal unverified, and excuses none."""
 LONG_WAIT_NS = 300 * US
 """A process that waits less for each of its turns may only be waking an idle CPU."""
+STARVED = 0.9
+"""A process that other work keeps from a CPU for this part of the time counts as paused."""
 
 
 class Times(NamedTuple):
@@ -35,7 +37,8 @@ class Times(NamedTuple):
     ran_ns: int
     waited_ns: int
     turns: int
-    is_stopped: bool = False
+    state: str = ""
+    """The kernel's letter, if it has not run since the last sample."""
 
 
 class Sample(NamedTuple):
@@ -88,7 +91,8 @@ class Gauge:
         """A busy station counts for all nodes, as it may hold up any of their links."""
         spell, span_ns = (before.at, after.at), after.at - before.at
         loads: dict[str, float] = {}
-        all_waits_ns = all_turns = 0
+        all_ran_ns = all_waits_ns = all_turns = 0
+        starved = set()
         for pid, now in after.processes.items():
             then = before.processes.get(pid, Times(now.part, 0, 0, 0))
             waited_ns, turns = now.waited_ns - then.waited_ns, now.turns - then.turns
@@ -97,12 +101,18 @@ class Gauge:
             load = min(max(wanted_ns / span_ns, crowding), MOST_OWN_LOAD)
             loads[now.part] = max(loads.get(now.part, 0), load)
             all_waits_ns, all_turns = all_waits_ns + waited_ns, all_turns + turns
-            if now.is_stopped:
+            all_ran_ns += now.ran_ns - then.ran_ns
+            if now.state in ("T", "t"):
                 yield from self._pauses_of(now.part, *spell)
+            elif now.state == "R" or waited_ns >= STARVED * span_ns:
+                starved.add(now.part)
         nodes = () if self._has_all_nodes else tuple(p for p in loads if not is_hardware(p))
         if not (nodes or (self._has_all_nodes and loads)):
             return
         cores = len(self._cpus) - (after.idle_ns - before.idle_ns) / span_ns
+        if all_ran_ns / span_ns < cores / 2:  # Otherwise the service may have starved itself.
+            for part in starved:
+                yield from self._pauses_of(part, *spell)
         of_stations = (load for part, load in loads.items() if is_hardware(part))
         share = max(cores / min(len(self._cpus), self._quota), 0.0, *of_stations)
         yield records.Timed(after.at, sync_ns, all_waits_ns // max(all_turns, 1), nodes, chore_ns)
@@ -129,18 +139,17 @@ class Gauge:
             for pid in linux.family_of(first):
                 try:
                     counts = Path(f"/proc/{pid}/schedstat").read_bytes().split()
-                    has_run = pid not in earlier or earlier[pid].turns != int(counts[2])
-                    is_stopped = not has_run and _is_stopped(pid)
+                    has_run = pid not in earlier or earlier[pid].ran_ns != int(counts[0])
+                    state = "" if has_run else _state_of(pid)
                 except OSError:  # The process has ended.
                     continue
                 ran_ns, waited_ns, turns = map(int, counts[:3])
-                sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, is_stopped)
+                sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, state)
         return sample
 
 
-def _is_stopped(pid: int) -> bool:
-    """A process that has crashed is not."""
-    return b"\nstate:\tt" in Path(f"/proc/{pid}/status").read_bytes().lower()
+def _state_of(pid: int) -> str:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
 
 
 def _time_chore() -> int:
