@@ -1,4 +1,4 @@
-"""The draws of two histories and of planned work pass, and find each bug that is put back."""
+"""The draws of histories, absences and planned work pass, and find each bug that is put back."""
 
 import pytest
 from msgspec.structs import replace
@@ -7,10 +7,13 @@ from entlink.lab.virtual.search.sweep import case_of, sweep
 from entlink.lab.virtual.search.trial import run_case
 from entlink.link import drain
 from entlink.link.history import catch_up
+from entlink.link.history.replica import Replica
 from entlink.link.lead import lead
 from entlink.link.usage.exchange import UsageExchange
 from entlink.model import failed_orders
+from entlink.model.time import NEVER
 from entlink.node.service import statements
+from entlink.node.service.last_words import OwedReports
 from entlink.station.station import Station
 
 SEEDS = 40
@@ -20,7 +23,7 @@ def kinds_found(draw, seeds=SEEDS):
     return (f.kind for result in sweep(range(seeds), 1, draw) for f in result.failures)
 
 
-@pytest.mark.parametrize("draw", ["histories", "returns", "upkeep"])
+@pytest.mark.parametrize("draw", ["absences", "histories", "returns", "upkeep"])
 def test_no_seed_breaks_a_promise(draw):
     assert [result for result in sweep(range(SEEDS), 1, draw) if result.failures] == []
 
@@ -54,6 +57,21 @@ def test_it_finds_usage_that_ignores_the_other_history(monkeypatch):
 def test_it_finds_a_returning_disk_that_keeps_its_archive_to_itself(monkeypatch):
     monkeypatch.setattr(catch_up, "_may_have_filed_more", catch_up._may_have_more)
     assert "archives_differ" in kinds_found("returns")
+
+
+def test_it_finds_a_receiver_that_never_hears_of_an_offer_that_it_missed(monkeypatch):
+    monkeypatch.setattr(OwedReports, "_offer", lambda *_: 0)
+    assert "unreported_pair" in kinds_found("absences")
+
+
+def test_it_finds_a_lone_end_that_acknowledges_what_only_its_disk_has(monkeypatch):
+    def go_alone_and_presume(replica):
+        go_alone(replica)
+        replica.shared_stamp = NEVER
+
+    go_alone = Replica.go_alone
+    monkeypatch.setattr(Replica, "go_alone", go_alone_and_presume)
+    assert "order_forgotten" in kinds_found("absences", 200)
 
 
 def test_it_finds_an_unanswered_order_that_is_billed_as_failed(monkeypatch):

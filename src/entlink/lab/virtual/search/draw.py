@@ -15,6 +15,7 @@ from entlink.lab.scenario import Link
 from entlink.lab.virtual.injector import APPLICATION_ACTIONS
 from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.search import amnesia
+from entlink.lab.virtual.search.absences import with_absence
 from entlink.lab.virtual.search.archives import with_emptied_end, with_slow_copies
 from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
@@ -212,6 +213,10 @@ def draw_returns_case(seed: int) -> Case:
     return with_returning_disk(Random(f"returns/{seed}"), _draw_plain_case(seed))
 
 
+def draw_absences_case(seed: int) -> Case:
+    return with_absence(Random(f"absences/{seed}"), _draw_plain_case(seed))
+
+
 def draw_upkeep_case(seed: int) -> Case:
     return with_upkeep(Random(f"upkeep/{seed}"), _draw_plain_case(seed))
 
@@ -244,7 +249,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
         _DRAWS
         | {"drains": draw_drains_case, "starts": draw_starts_case, "groups": draw_groups_case}
         | {"histories": draw_histories_case, "upkeep": draw_upkeep_case}
-        | {"returns": draw_returns_case}
+        | {"returns": draw_returns_case, "absences": draw_absences_case}
     ).items()
 }
 
