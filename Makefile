@@ -19,7 +19,7 @@ demo: $(NATIVE) $(VENV)/.installed
 
 # Many images forbid bytecode files, and each process that a test starts would then compile entlink.
 test: check
-	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -n $(JOBS) --dist worksteal
+	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rfEs -n $(JOBS) --dist worksteal
 
 # The bugs that have no fix yet, and that take long to show. Each script gets three cores.
 open-bugs: $(NATIVE) $(VENV)/.installed-dev

@@ -13,20 +13,27 @@ from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
 
 # These depend on how promptly the machine runs the processes, so only the long runs judge them.
-NEED_A_QUIET_MACHINE = ("3.2 ", "3.29 ", "5.2 ", "5.3 ", "5.5 ", "5.6 ", "6.2 ", "11.3 ")
-SO_DO_THESE_WITH_HEIRS = ("3.17 ", "3.25 ", "3.26 ", "5.7 ", "5.19 ", "10.3 ", "10.5 ")
+NEED_A_QUIET_MACHINE = ("2.9 ", "3.2 ", "3.29 ", "6.2 ", "11.3 ")
+NEED_A_QUIET_MACHINE += ("5.2 ", "5.3 ", "5.5 ", "5.6 ", "5.7 ", "5.19 ")
+SO_DO_THESE_WITH_HEIRS = ("3.17 ", "3.25 ", "3.26 ", "10.3 ", "10.5 ")
+SOME_WORK = "0.1 the run did some work"
+
+
+def sound_records(folder, exercised, seconds, calm_s, timed=(), **options):
+    """No run may break a check. A slow machine gets a longer one if some had nothing to judge."""
+    for length_s in (calm_s, 20, 60):
+        run.whole_network(out := folder / str(length_s), 1, seconds, calm_s=length_s, **options)
+        findings = judge(records := files.read([out]))
+        ignored = *NEED_A_QUIET_MACHINE, *timed, SOME_WORK
+        assert all(check.startswith(ignored) for check in findings.broken), str(findings)
+        if all(findings.passed[check] for check in (SOME_WORK, *exercised)):
+            return records
+    pytest.fail(f"the run did too little:\n{findings}")
 
 
 def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
-    run.whole_network(tmp_path, seed=1, seconds=6, fault_gap_s=0.7, link_count=1, calm_s=5)
-    records = files.read([tmp_path])
-
-    findings = judge(records)
-    broken = [check for check in findings.broken if not check.startswith(NEED_A_QUIET_MACHINE)]
-    assert not broken, str(findings)
-    assert findings.passed["1.3 ends agree"] and findings.passed["2.1 above the minimum"]
-
-    assert findings.passed["11.1 usage counts orders once"]
+    exercised = "1.3 ends agree", "2.1 above the minimum", "11.1 usage counts orders once"
+    records = sound_records(tmp_path, exercised, 6, 5, fault_gap_s=0.7, link_count=1)
 
     forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check < "2.4"]
     results = doctor.trial(records, forgeries)
@@ -37,15 +44,9 @@ def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
 
 
 def test_promises_hold_while_orders_pass_between_clients(tmp_path):
-    run.whole_network(tmp_path, 1, 10, fault_gap_s=0.4, link_count=1, calm_s=5, heirs=True)
-    records = files.read([tmp_path])
-
-    findings = judge(records)
-    timed = NEED_A_QUIET_MACHINE + SO_DO_THESE_WITH_HEIRS
-    assert not [check for check in findings.broken if not check.startswith(timed)], str(findings)
-    assert (
-        findings.passed["10.1 a refusal stands"] and findings.passed["3.24 nothing is taken back"]
-    )
+    exercised = "10.1 a refusal stands", "3.24 nothing is taken back"
+    options = {"fault_gap_s": 0.4, "link_count": 1, "heirs": True}
+    records = sound_records(tmp_path, exercised, 10, 5, SO_DO_THESE_WITH_HEIRS, **options)
 
     planted = ("1.16", "1.17", "1.18", "2.14", "3.9", "3.22", "3.24", "3.29", "4.3", "10.1")
     results = doctor.trial(
@@ -56,11 +57,8 @@ def test_promises_hold_while_orders_pass_between_clients(tmp_path):
 
 
 def test_promises_hold_with_every_node_split(tmp_path):
-    run.whole_network(tmp_path, 1, 6, fault_gap_s=0.4, link_count=2, calm_s=3, split=True)
-    findings = judge(files.read([tmp_path]))
-    broken = [check for check in findings.broken if not check.startswith(NEED_A_QUIET_MACHINE)]
-    assert not broken, str(findings)
-    assert findings.passed["1.3 ends agree"] and findings.passed["7.3 one node across its links"]
+    exercised = "1.3 ends agree", "7.3 one node across its links"
+    sound_records(tmp_path, exercised, 6, 3, fault_gap_s=0.4, link_count=2, split=True)
 
 
 def test_timers_run_while_a_record_is_synced(tmp_path, monkeypatch):

@@ -11,6 +11,8 @@ from .record import Record, now
 APPS = ["probe", "stranger"]
 TIMEOUT_S = 20
 RETRIES_S = 10
+QUOTE_TRIES = 3
+LAWFUL_FLOOD_S = 9  # a node that takes so long over 100,000 requests sees them within its limit
 ONE_PAIR = {"mode": "keep", "pairs": 1, "min_fidelity": 0.5, "deadline_ms": 10_000}
 STREAM = {"mode": "measure", "pairs": 2000, "min_fidelity": 0.9, "deadline_ms": 600_000}
 
@@ -70,6 +72,14 @@ class Line:
             if quote.get("reason") != "overloaded" or time.monotonic() > give_up:
                 return answer
             time.sleep(min(quote["retry_after_ms"] / 1000, RETRIES_S))
+
+    def quote(self, peer: str, terms: dict) -> dict:
+        """A request that is held up on its way has less time left, so it gets a few tries."""
+        for _ in range(QUOTE_TRIES):
+            answer = self.ask("get_quote", peer=peer, terms=terms)
+            if answer.get("quote", {}).get("reason") != "overloaded":
+                break
+        return answer
 
     def order_once(self, peer: str, terms: dict, **changes) -> dict:
         request = {"id": f"{now()}", "peer": peer, "receiver": "probe", "terms": terms}
@@ -153,9 +163,7 @@ class Probes:
             offers = answer.get("quote", {}).get("counter_offers")
             self._record.observe(check, offers, f"no counter-offer in {answer}")
             for offer in offers or ():
-                self.expect(
-                    check, offer, alice.ask("get_quote", peer=b, terms=offer["terms"]), "quoted"
-                )
+                self.expect(check, offer, alice.quote(b, offer["terms"]), "quoted")
         bob.ask("accept", senders=[])
 
     def patterns(self) -> None:
@@ -315,10 +323,14 @@ class Probes:
             (b" " * 66_000 + b"\n", "too_large"),
             (b'{"type":"pong","now":1}\n' * 100_000, "too_fast"),
         ]:
-            line = self.connect(a)
+            line, began = self.connect(a), time.monotonic()
             line.write(data)
-            self.expect(check, code, line.wait("error"), code)
-            self.expect(check, f"after {code}", line.wait("closed"), "closed")
+            answer = line.ask("get_links")
+            is_lawful = code == "too_fast" and time.monotonic() - began > LAWFUL_FLOOD_S
+            if not (is_lawful and answer["type"] == "links"):
+                self.expect(check, code, answer, code)
+            if answer["type"] != "links":
+                self.expect(check, f"after {code}", line.wait("closed"), "closed")
         self.expect(check, "still serving", self.connect(a).ask("get_links"), "links")
 
     def silence(self) -> None:
