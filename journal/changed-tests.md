@@ -321,3 +321,24 @@ Readers who wrote none of these changes judged them. They planted no faults.
 | A start without etcd needs the neighbour's host too. H7 of checks/lost_hosts gives the present host its token first. | The rules have changed. | H7 is sound, but a part may now go to a standby that lacks a secret which no host has. |
 | The stand-in of test_fresh_answers.py says that its link is not too slow. | A report now asks that. | Nobody else has read this. The assertions are the same. |
 | `flip_bits` reads empty logs a second time. | A checkpoint between its two reads probably made it fail once. | It is as strict. |
+
+### The third batch
+
+Readers who wrote none of these changes judged them, mostly by reading.
+
+| Change | Why | The second reading |
+|---|---|---|
+| The tests of waiting for new standbys are gone. Five expected failures became tests of a restored host. | [The machine's memory](start-without-etcd.md) replaced that rule. | It is acceptable. The test now also asserts why the host waits. |
+| The expected failures for a neighbour's restarted `up`, and for a cut-off host's token, asserted limits. | They were thought to be proved. | Neither proof covered its test. Both expected failures are back. |
+| Two expected failures for a removed link became a test that either disk brings its records back. | Both copies were on lost hosts. | The limit is shown. |
+| The test of a move of several nodes watched only the first drain. | A move has two. | It was weaker, and hid [a bug](bugs/move-pauses-all-behind-one-nodes-old-outcomes.md), which now has its own test. |
+| The expected failures for a hub's partial report and for a repeat in a container were dropped. | They were taken for limits. | The first is no shown limit. Both are back. |
+| The test of a stuck read blocks a real one, in a directory alone. | The old one demanded one design. | It was weaker, so test_stuck_disks.py now tries a real node. |
+| The tests of hang-ups and releases at a hub moved, and pass. | Those bugs are fixed. | They are as strict. |
+| Three tests of NetQASM's futures demand an error, and not a value. | Those uses are refused. | `test_an_array_begins_with_the_outcome_as_of_its_call` is weaker, as it had passed with the right value. |
+| Three tests of groups lost a set's delivery, a time bound and a way of passing pairs. | Their calls changed. | They were weaker. All three checks are back. |
+| The test of a handler's error raises its signal inside the library. | Generators now run outside the lock. | It is stricter. |
+| The test of bookings lets one flow reach 56%, and had dropped its third flow's long order. | The reserve is only lent. | That hid [a regression](lending-the-reserve.md). The assertion is back. |
+| The test of 1,000-pair orders takes five seeds, and had let one fall under the floor. | Its seed flipped. | It was weaker. Every life has the floor again. |
+| Three seeds and three mixes left the expected failures, for plain tests of few lives. | They passed in 32 to 2,000 lives. | It is acceptable, but so few lives would often miss a relapse. |
+| The bytecode budgets rose by 10 to 450, which is up to 3.5%. | The new checks cost that. | They are looser, by the measured cost. |

@@ -74,6 +74,24 @@ The small networks ran for 8 s on the seed 20902, at 72a7385b. The host withheld
 | `pulse` | orders, % | 99.2, 99.4, 99.6 | 99.5, 99.5, 99.5 |
 | all seven | CPU seconds, with the load and the audit | 257, 259, 246 | 273, 288, 272 |
 
+## After the third batch of fixes
+
+The small networks ran for 8 s on the seed 30902, at 3e5b95a4. No run had a violation. The host withheld CPU time in spells, which hit the third pass of 0.4.0 and the second with the fixes.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| all seven | CPU time withheld, s | 26, 5, 92 | 9, 102, 23 |
+| | CPU seconds, with the load and the audit | 283, 263, 281 | 291, 305, 290 |
+| `rough` | share of capacity | 0.925, 0.944, 0.946 | 0.943, 0.924, 0.946 |
+| `uneven` | share of capacity | 0.930, 0.929, 0.935 | 0.937, 0.925, 0.871 |
+| `fleeting` | orders, % | 83.2, 91.3, 91.7 | 91.5, 89.3, 91.4 |
+| `crowded` | share of capacity | 0.777, 0.790, 0.609 | 0.790, 0.790, 0.793 |
+| | modest orders, % | 92.5, 92.2, 70.8 | 93.0, 92.8, 92.8 |
+| `tunable` | sets a second on a good link | 69.4, 69.8, 55.3 | 69.2, 54.5, 69.8 |
+| | orders on weak links, % | 96.2, 94.2, 65.4 | 80.8, 40.4, 96.2 |
+| `bright` | sensing orders, % | 98.9, 98.9, 98.8 | 99.0, 57.2, 97.6 |
+| `pulse` | orders, % | 99.6, 99.6, 99.4 | 99.7, 99.6, 99.6 |
+
 ## What follows
 
 Goodput is unchanged wherever CPU time is not the limit. An order costs 10 to 20% more CPU, nearly all of it because

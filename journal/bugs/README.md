@@ -285,6 +285,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [The ends disagreed on a reopened order that only a returning disk had](returning-disks-reopened-order-is-ignored.md)
 - [An order that was never acknowledged came back `unconfirmed`](unacknowledged-order-returns-unconfirmed.md)
 - [A running station or receiver forgot a failure that old disks could undo](witnesses-forget-failures.md)
+- [A returning disk's archive was not sent](returning-disks-archive-is-not-sent.md)
 
 ## Removed links
 
@@ -745,6 +746,52 @@ Setting up, editing, reloading, draining and moving.
 - [A kept drain ends if the node's new host is lost before it reports](second-move-drops-a-kept-drain.md)
 - [An undo claimed to end the drain of a suspended command](suspended-command-keeps-node-drained.md)
 - [A take-over during a move left the successor drained](take-over-in-a-move-leaves-node-drained.md)
+- [A link that lacked tests waited far too long for new ones](absent-end-slows-later-tests.md)
+- [Beside other busy programs, a large machine's nodes fulfilled almost nothing](busy-neighbours-starve-nodes.md)
+- [A closed receiver left a sound link called down](closed-receiver-leaves-link-called-down.md)
+- [A host that is cut off from etcd accepts a revoked token (partly open)](cut-off-host-keeps-a-revoked-token.md)
+- [A drained node stopped before its holder heard `complete`](drained-node-stops-before-complete.md)
+- [An earlier admission was offered as a new order](earlier-admission-is-offered-as-a-new-order.md)
+- [An application's first late read failed another application's orders](first-late-read-fails-others.md)
+- [A node that kept hanging fired no alert](flapping-node-fires-no-alert.md)
+- [A paused worker's full door dropped other clients](full-door-drops-clients.md)
+- [A handler's call deadlocked the client](handlers-call-deadlocks-client.md)
+- [A handler that raised one of entlink's errors hung the client](handlers-entlink-error-hangs-client.md)
+- [A follower's orders lost their pairs if its messages to the lead were slow](herald-overtakes-slow-followers-word.md)
+- [An idle link did not notice that its messages had turned slow](idle-link-misses-slow-spell.md)
+- [An interrupted backup left a copy of the disk](interrupted-backup-leaves-a-copy.md)
+- [An interrupted restore counted as planned work for good](interrupted-restore-stays-maintenance.md)
+- [An ID that the library made named two orders](librarys-id-names-two-orders.md)
+- [A look-up read and dropped the order's pairs](look-up-eats-the-orders-pairs.md)
+- [A move succeeded while only the neighbours had the finished orders](move-ends-before-the-copy.md)
+- [A move from a stopped host did not wait for the copy](move-from-a-stopped-host-skips-the-copy.md)
+- [A move paused all its nodes while one waited for an absent application](move-pauses-all-behind-one-nodes-old-outcomes.md)
+- [A move paused long orders for a standing order's whole period](move-pauses-for-a-standing-orders-period.md)
+- [One move paused each node's long orders while later nodes drained](move-pauses-nodes-in-turn.md)
+- [A move waited for ever for a stalled copy](move-waits-for-ever-for-a-stalled-copy.md)
+- [A range of old failures stopped a new order](old-range-stops-a-new-order.md)
+- [One hoarder shut out every long hold](one-hoarder-shuts-out-every-long-hold.md)
+- [One refusal took a receiver's place for hours](one-refusal-takes-a-receivers-place-for-hours.md)
+- [An order between two epochs was refused as `link_noisy`](order-between-epochs-is-called-noisy.md)
+- [A paused worker held up reports, and orders on other links](paused-worker-holds-up-reports-and-ids.md)
+- [A flood of quotes cost a modest application half of its orders](quote-flood-refuses-modest-orders.md)
+- [A removed link's orders are unknown after both its nodes are taken over (a limit)](removed-link-lost-with-both-hosts.md)
+- [A node that restarted before its move served again](restart-undoes-the-drain-of-a-move.md)
+- [A restarted node refused orders as `not_accepting` while their receivers reconnected](restarted-node-says-not-accepting.md)
+- [The first order after a fault was judged on stale figures](restored-standing-orders-are-judged-stale.md)
+- [A returning disk had an order billed twice](returning-disk-bills-order-twice.md)
+- [Each command waited for a silent member of etcd several times](silent-member-slows-every-command.md)
+- [A silent node that moves leaves an application's removal behind (a limit)](silent-node-moves-without-its-removal.md)
+- [One slow client lowers its whole application's chances (open)](slow-client-lowers-its-applications-chances.md)
+- [A crowd's slow ping had orders refused after the crowd had passed](slow-ping-lingers.md)
+- [A slow reader's tight orders failed far more often than stated](stale-halves-fail-slow-readers-orders.md)
+- [A stall makes a running holder seem late (open)](stall-makes-a-running-holder-seem-late.md)
+- [On a machine that was short of CPU, admitted orders failed far more often than stated](stalls-fail-admitted-orders.md)
+- [A starved node called its slow disk a shortage of CPU](starved-node-hides-slow-disk.md)
+- [A read that never returned froze its node](stuck-read-freezes-node.md)
+- [A tiny standing order failed another application's late reads](tiny-standing-order-fails-a-late-reader.md)
+- [Two bookings shut out a third application's long orders](two-bookings-shut-out-a-third-application.md)
+- [Workers that asked at once all gave up a receiver's last place](workers-all-give-up-the-last-place.md)
 
 ## Processes and the machine
 
@@ -854,6 +901,12 @@ Status, metrics, logs, the dashboard and `explain`.
 - [Usage was only presumed after a clean upgrade](usage-is-presumed-after-clean-upgrade.md)
 - [Words and colours misled operators](words-and-colours-mislead.md)
 - [One wrong wall clock billed the wrong hours, and displaced kept days](wrong-wall-clock-bills-wrong-hours.md)
+- [The page's heading forgot a mass restart](dashboard-forgets-a-mass-restart.md)
+- [An earlier network file hid a link's usage](earlier-file-hides-a-links-usage.md)
+- [A link that refused every order fired no alert](impaired-link-refuses-all-and-is-healthy.md)
+- [A link stayed down for 4 s after a cut, on a machine with late timers](link-stays-down-after-a-cut-on-a-late-machine.md)
+- [Usage was complete after both disks were lost](usage-is-complete-after-two-lost-disks.md)
+- [A usage row had a negative figure after many old disks (open)](usage-is-negative-after-many-old-disks.md)
 
 ## Hardware drivers
 
@@ -995,6 +1048,14 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [An outcome that was read still changes in conditions and sums](netqasm-read-outcome-changes-in-a-condition.md)
 - [A request for pairs takes a future's old value](netqasm-request-takes-an-old-outcome.md)
 - [The release of a moved qubit waits for its former link's worker](release-of-moved-qubit-waits-for-its-link.md)
+- [A copy of a future was no future](netqasm-copy-of-a-future-is-no-future.md)
+- [A deadlock on a role's own event or queue was not ended](netqasm-deadlock-on-a-roles-own-event.md)
+- [A wait for a signal or an unseen thread was ended as a deadlock](netqasm-event-of-an-unseen-thread-is-a-deadlock.md)
+- [A flush inside a block escaped it](netqasm-flush-in-a-block-escapes-it.md)
+- [A flush inside `try_until_success` was refused](netqasm-flush-in-a-try-block-is-refused.md)
+- [An outcome of 1 counted as 0 beside a float](netqasm-outcome-times-a-float-is-0.md)
+- [A receiver in a loop repeated its first bit](netqasm-receiver-in-a-loop-repeats-its-first-bit.md)
+- [A second `instantiate` was ignored](netqasm-second-instantiate-is-ignored.md)
 
 ## Groups
 
@@ -1025,3 +1086,8 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Turns outlasted the hand-over](turns-outlast-the-hand-over.md)
 - [Asking about a round in doubt blocks the sensor](asking-about-a-doubt-blocks-the-sensor.md)
 - [`RoundInDoubt` hides an unfinished call](round-in-doubt-hides-an-unfinished-call.md)
+- [Groups stay refused for `delay`](groups-stay-refused-for-delay.md)
+- [A lost hub cost its sensors their bits](lost-hub-costs-sensors-their-bits.md)
+- [A paused worker failed a group that could have waited](paused-worker-fails-a-patient-group.md)
+- [Provisional sensors of two groups blocked each other](provisional-sensors-block-each-other.md)
+- [A waiting sensor refused groups for good](waiting-sensor-refuses-groups-for-good.md)
