@@ -21,6 +21,7 @@ from entlink.runtime.parts import desk, disk_swap
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.supervision import backups, disks
 from entlink.runtime.supervision.disks import Snapshot
+from entlink.system.paths import matching
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -57,7 +58,7 @@ def _scratch_in(folder: Path, owner: str) -> Iterator[Path]:
     ending = f"{owner.replace('/', '-')}.entlink-backup"
     scratch = folder / f".{threading.get_native_id()}.{ending}"
     files.make_private_directory(folder)
-    for left in folder.glob(f".*.{ending}"):
+    for left in matching(folder, f".*.{ending}"):
         if left == scratch or files.is_abandoned(left):
             shutil.rmtree(left, ignore_errors=True)
     with tidying_on_signals():

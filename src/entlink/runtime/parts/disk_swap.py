@@ -16,7 +16,7 @@ from pathlib import Path
 from entlink.runtime.config import files
 from entlink.runtime.errors import NetworkError
 from entlink.storage.directory import LOCK
-from entlink.system.paths import exists
+from entlink.system.paths import exists, matching
 
 STAGING, _INCOMING, _OUTGOING, _REPLACED = "staging", "incoming", "outgoing", "replaced-"
 RESTORED = "restored"
@@ -73,7 +73,7 @@ def data_in(disk: Path) -> list[Path]:
 
 
 def replaced_in(disk: Path) -> list[Path]:
-    return sorted(disk.glob(f"{_REPLACED}*"))
+    return matching(disk, f"{_REPLACED}*")
 
 
 @contextmanager

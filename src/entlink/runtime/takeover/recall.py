@@ -13,6 +13,7 @@ import msgspec
 
 from entlink.runtime.config import files
 from entlink.runtime.config.network import Network, Revision
+from entlink.system.paths import matching
 
 FOLDER = Path("/dev/shm")
 
@@ -45,4 +46,8 @@ def _own_note(network: Network, host: str) -> Path:
 
 
 def _notes(network: Network, host: str | None) -> list[Path]:
-    return [*FOLDER.glob(f"entlink-{network.id}-{glob.escape(host) if host else '*'}+*-version")]
+    """A note that cannot be seen is as good as gone."""
+    hosts = glob.escape(host) if host else "*"
+    with suppress(OSError):
+        return matching(FOLDER, f"entlink-{network.id}-{hosts}+*-version")
+    return []
