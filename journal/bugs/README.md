@@ -589,6 +589,7 @@ A node is short of CPU, or one client costs it too much.
 - [A starved node took a few punctual timers for the end of its spell](spell-of-stalls-ends-early.md)
 - [A lead refuses orders long after its follower's stalls have ended](followers-stalls-never-lapse.md)
 - [One node's stalls get orders refused at its machine's other nodes](one-nodes-stalls-cost-other-nodes.md)
+- [Short stalls get most orders on weak links refused](short-stalls-shut-weak-links.md)
 - [Many standing orders stalled the lead](standing-orders-stall.md)
 - [A node that was starved of CPU blamed its peer and its disk, and overstated its chances](starved-node-blames-others.md)
 - [A crowd of TLS applications is slow to come back](tls-crowd-barely-reconnects.md)
