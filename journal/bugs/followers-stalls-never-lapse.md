@@ -11,3 +11,5 @@ The follower would correct that at its next order, but the lead refuses those wi
 **Fix.** None yet. A peer's stalls could lapse, as its gap does.
 
 **Test.** `test_a_lead_serves_again_after_its_followers_stalls` is an expected failure.
+
+**Since then,** [the pooling has been undone](stalls-fail-admitted-orders.md), and that test passes. No release had this bug.

@@ -9,3 +9,5 @@
 **Fix.** None yet. The pool could need stalls from two nodes.
 
 **Test.** `test_one_nodes_stalls_cost_other_nodes_no_orders` is an expected failure.
+
+**Since then,** [the pooling has been undone](stalls-fail-admitted-orders.md), and that test passes. No release had this bug.

@@ -10,3 +10,5 @@ In a fourth run it was 8 and 38 of 56, but f5ec66ef also failed 7, so some refus
 **Fix.** None yet.
 
 **Test.** `test_a_weak_link_serves_through_short_stalls` is an expected failure.
+
+**Since then,** [the pooling has been undone](stalls-fail-admitted-orders.md), and that test passes. No release had this bug.

@@ -6,7 +6,10 @@
 
 **Cause.** A link fits one exponential tail to the ninth decile of its last 32 hand-overs. Stalls are rarer and far longer than that.
 
-**Fix.** `link/stalls.py` pools the late timers of a machine's nodes, and `policy/hand_over.py` gives them a tail of their own.
+**This bug is open, as its fix was undone.** An independent test found that the fix [refused a link's orders for good](followers-stalls-never-lapse.md), [refused those of other nodes](one-nodes-stalls-cost-other-nodes.md), and
+[shut weak links](short-stalls-shut-weak-links.md) that had fulfilled 123 of 129 orders. Those outages were worse than the false chances. Commit c5e87304 has the code.
+
+**The attempt.** `link/stalls.py` pools the late timers of a machine's nodes, and `policy/hand_over.py` gives them a tail of their own.
 We pool timers and not hand-overs, so that one slow application costs no other. The kernel's count of waits was not used, as it gives a mean and no tail.
 
 These are eight virtual lives each. Pairs last 30 ms, or 45 ms in the last two rows.
@@ -47,4 +50,4 @@ These are three alternating runs of 8 s on real processes, on four cores for eac
 Timers show a shortage only once it has begun. Half of the third row's failures came in its first second. When light traffic jumps twentyfold, 81 of 755 orders fail
 where 1 is stated. In the life that we traced, all were admitted in the first 0.1 s, and half before any timer had stalled. When the CPUs turn five times slower at once, 147 fail where 22 are stated, against 163 before.
 
-**Test.** `test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen` in tests/virtual/test_full_machine.py. The jump is an expected failure beside it.
+**Test.** `test_quiet_links_allow_for_the_stalls_that_their_machine_has_seen` in tests/virtual/test_full_machine.py. It is an expected failure, and so is the jump's test beside it.

@@ -113,4 +113,4 @@ def test_packed_delays_come_back_nearly_as_they_were(seed):
     for was, back in zip(delays, Reservation(packed, 25, 0).delays, strict=True):
         assert type(back) is type(was)
         assert back == (was if isinstance(was, bool) else pytest.approx(was, rel=0.06, abs=1))
-    assert len(packed) <= 20
+    assert len(packed) <= 18

@@ -9,7 +9,7 @@ docs/protocol.md has the whole rule, and journal/booking-time.md has the reasons
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-from entlink.model.machine import CAPACITY_CELLS
+from entlink.model.machine import SHARED_CELLS
 from entlink.model.time import MS, NEVER, SECOND, US
 
 
@@ -36,7 +36,7 @@ CROWDED_MACHINE = Aims(600 * US, 0.25, 0.45, 10 * MS, 7 * MS, 2)
 MACHINE = CROWDED_MACHINE._replace(late_ns=1200 * US)
 
 _LATE, _CPU, _ORDERS, _FLOWS, _REVIEWED_AT, _SHARE, _RATE, _EXCUSED_TO, _TIMED_AT = range(9)
-_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(9, CAPACITY_CELLS)
+_HANDED, _ALLOWED, _COST, _BOOKED_TO, _ASKED_TO, _PRICE, _BURST, _NAME = range(9, SHARED_CELLS)
 _REVIEW_EVERY_NS, _WINDOW_NS = 20 * MS, 60 * MS
 _REVIEW_CPU_NS, _IDLE_REVIEW_EVERY_NS = 5 * MS, 200 * MS
 _FOLLOWING_NS, _FORGETTING_NS = 100 * MS, 5 * SECOND

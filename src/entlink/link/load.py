@@ -8,7 +8,6 @@ from collections import deque
 from collections.abc import Callable
 
 from entlink.link.capacity import CROWDED_MACHINE, MACHINE, PROCESS, Capacity, Excess
-from entlink.link.stalls import StallMeter
 from entlink.model.delays import Delay, Samples, coarse
 from entlink.model.machine import SHARED_CELLS, Machine
 from entlink.model.slotted import Slotted
@@ -38,7 +37,7 @@ class Load(metaclass=Slotted):
     def __init__(self) -> None:
         self.strain = CALM
         self.own_strain = CALM
-        """This leaves out the machine's gap and stalls, which the machine's other nodes know."""
+        """This leaves out the machine's gap, which the machine's other nodes know."""
         self.slack_ns = 0
         """So much later than usual an answer may come, without having been lost."""
         self.began_at = 0
@@ -54,8 +53,7 @@ class Load(metaclass=Slotted):
         self.syncs = Samples(in_spells=True)
         self.cpu_ns: Callable[[], int] = int
         """A stopwatch of the node's CPU time. Without one, orders cost nothing."""
-        cells = [0.0] * SHARED_CELLS
-        self._own, self._stalls = Capacity(PROCESS, 1, cells), StallMeter(cells)
+        self._own = Capacity(PROCESS, 1, [0.0] * SHARED_CELLS)
         self._machine: Capacity | None = None
         self._handed_at = self._calm_until = self._probing_since = self._punctual_timers = 0
         self._part = 1.0  # the weight of this node's timers among the machine's
@@ -69,7 +67,6 @@ class Load(metaclass=Slotted):
 
     def share(self, machine: Machine) -> None:
         """One node's timers say little of a machine, so nodes that share cores share a capacity."""
-        self._stalls = StallMeter(machine.cells)
         if machine.cores < 1:
             self._nodes_per_core, self._review_at = 1 / machine.cores, 0
             aims = CROWDED_MACHINE if machine.is_crowded else MACHINE
@@ -109,7 +106,6 @@ class Load(metaclass=Slotted):
             self._review(now)
         if self._spent_ns:
             self._own.timer_ran(late_ns, weight)
-            self._stalls.timer_ran(late_ns)
             if self._machine:
                 least = self._machine.weight_of_timer(now)
                 self._machine.timer_ran(late_ns, max(weight * self._part, least))
@@ -211,8 +207,6 @@ class Load(metaclass=Slotted):
             if self._was_late and self._machine.share > _BUSY_SHARE and not self._probes:
                 self.probe_at = now + _BUSY_LOOK_NS
         self.slack_ns = int(_SLACK_PER_WAIT * late_ns) if late_ns > _PUNCTUAL_NS / 2 else 0
-        if self._stalls.review(now):
-            self._restate(self.strain.waits)
         if self.strain.gap_ns:
             self._follow_gap(now)
 
@@ -271,5 +265,5 @@ class Load(metaclass=Slotted):
     def _restate(self, waits: Delay) -> None:
         gap_ns, own_ns = self._gaps_ns
         name = self._machine.name if self._machine else 0
-        self.strain = Strain(gap_ns, waits, self._was_late, name, self._stalls.stalls)
+        self.strain = Strain(gap_ns, waits, self._was_late, name)
         self.own_strain = Strain(own_ns, waits, self._was_late, name)

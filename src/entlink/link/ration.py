@@ -4,7 +4,6 @@ An order is refused at its requester's own node, before any planning or message.
 cause equally much work for its weight, so those that ask most are refused first.
 """
 
-import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from zlib import crc32
@@ -71,8 +70,7 @@ class Ration:
         if theirs is CALM:
             return own
         waits, was_late = slower(own.waits, theirs.waits), own.was_late or theirs.was_late
-        stalls = max(own.stalls, theirs.stalls, key=math.prod)
-        return Strain(max(own.gap_ns, theirs.gap_ns), waits, was_late, stalls=stalls)
+        return Strain(max(own.gap_ns, theirs.gap_ns), waits, was_late)
 
     def new_session(self) -> None:
         self.theirs = self._told = CALM
@@ -96,9 +94,7 @@ class Ration:
         """A gap lapses unless it is renewed, so a busy node never has to tell all of its peers."""
         if _calms(self.theirs, strain):
             self._calm(now)
-        is_calm = not (
-            strain.gap_ns or strain.waits.slow_ns or strain.was_late or any(strain.stalls)
-        )
+        is_calm = not (strain.gap_ns or strain.waits.slow_ns or strain.was_late)
         self.theirs, self._heard_at = CALM if is_calm else strain, now
         self._shares_machine = self._load.is_own_machine(strain.machine)
         self._theirs_until = now + min(2 * strain.gap_ns + _HEAD_START_NS, _LONGEST_LEASE_NS)

@@ -45,18 +45,6 @@ def slower(one: Delay, other: Delay) -> Delay:
     return one if one[1] >= other[1] else Delay(one[0], other[1])
 
 
-class Stalls(NamedTuple):
-    """The long waits for a CPU that some of a machine's wake-ups have."""
-
-    per_mille: int = 0
-    mean_ns: int = 0
-
-
-NO_STALLS = Stalls()
-LEAST_STALL_NS = 2 * MS
-"""Shorter waits are so common that a link's own delays show them."""
-
-
 class Lag(NamedTuple):
     """What one application adds."""
 
@@ -99,9 +87,6 @@ class Delays(NamedTuple):
     """A measured order is safe at the follower first, so a holder there hears a hop sooner."""
     jitter_ns: int = 0
     """For a measured order, the standard deviation of a round trip between the ends."""
-    stalls_per_mille: int = 0
-    stall_ns: int = 0
-    """These two are the `Stalls` of the worse end's machine."""
 
     @property
     def hand_over_ns(self) -> int:

@@ -3,7 +3,7 @@
 from collections.abc import MutableSequence
 from typing import NamedTuple
 
-CAPACITY_CELLS, SHARED_CELLS = 17, 22
+SHARED_CELLS = 17
 
 
 class Machine(NamedTuple):
@@ -11,7 +11,7 @@ class Machine(NamedTuple):
     """The node's share of it, up to one."""
     nodes: int
     cells: MutableSequence[float]
-    """Its nodes' shared capacity, and then their stalls. A lost update does no harm."""
+    """The state of its nodes' shared capacity. An update that is overwritten does no harm."""
 
     @property
     def is_crowded(self) -> bool:

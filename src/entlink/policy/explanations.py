@@ -236,9 +236,6 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
         1.0, delays, is_warm, schedule.calibrated
     ):
         return Cause.NOISY
-    no_stalls = delays._replace(stalls_per_mille=0, stall_ns=0)
-    if no_stalls != delays and would_do(schedule.rate, no_stalls, is_warm):
-        return Cause.CPU
     no_disk = delays._replace(sync=Delay(), saving=Delay())
     return _slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
 

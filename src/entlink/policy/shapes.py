@@ -47,8 +47,6 @@ class _Shape:
             and new.overstay.slow_ns in self.overstay
             and new.grace_ns == old.grace_ns
             and new.is_cpu_short == old.is_cpu_short
-            and new.stalls_per_mille == old.stalls_per_mille
-            and new.stall_ns == old.stall_ns
             and new.is_sealed_at_holder == old.is_sealed_at_holder
         )
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from entlink.hardware.device import Occupied, Stream
-from entlink.model.delays import NO_STALLS, Delay, Lag, Stalls
+from entlink.model.delays import Delay, Lag
 from entlink.model.orders import Quote, Reason
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
@@ -159,7 +159,6 @@ class Strain(Struct, frozen=True, array_like=True, tag=36):
     """Whether its timers have lately run late, which swells the delays that it measures."""
     machine: int = 0
     """Names the capacity that the sender shares. A peer that shares it too knows that gap."""
-    stalls: Stalls = NO_STALLS
 
 
 # To the lead

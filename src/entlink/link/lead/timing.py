@@ -52,9 +52,8 @@ class Timings:
         if cause is Cause.DISK:
             ends = (load.syncs.delay, load.strain), (self._follower.sync, ration.theirs)
             sync, strain = max(ends, key=lambda end: end[0].slow_ns)
-            wait_ns = max(strain.waits.slow_ns, strain.stalls.mean_ns)
             is_disk_slow = self._end.disks.slowest_sync_ns(now) > 0
-            return sync.slow_ns < _WAITS_PER_SYNC * wait_ns and not is_disk_slow
+            return sync.slow_ns < _WAITS_PER_SYNC * strain.waits.slow_ns and not is_disk_slow
         if cause not in FOR_DELAYS:
             return False
         return ration.strain.waits.slow_ns > 0 or (cause is Cause.DELAY and ration.strain.was_late)
@@ -99,11 +98,7 @@ class Timings:
             bool(is_stalling or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
         )
-        if ticket.terms.mode == "measure":
-            return self._when_measured(delays, ticket)
-        if with_stalls and (stalls := strain.stalls).per_mille:
-            return delays._replace(stalls_per_mille=stalls.per_mille, stall_ns=stalls.mean_ns)
-        return delays
+        return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
 
     def are_in_doubt(self, terms: Terms, now: int) -> bool:
         """Whether messages may have turned slow unseen. If so, this has them timed again."""

@@ -1,4 +1,4 @@
-"""Open bugs: a node's stalls count where and when they foretell nothing."""
+"""A node's stalls cost no orders where and when they foretell nothing."""
 
 from random import Random
 
@@ -39,7 +39,6 @@ def throttle_b(cluster):
         cluster.run(0.083)
 
 
-@pytest.mark.xfail(reason="a peer's stalls never lapse", raises=AssertionError, strict=True)
 def test_a_lead_serves_again_after_its_followers_stalls():
     for cluster in map(idle_machine, range(4)):
         throttle_b(cluster)
@@ -47,14 +46,12 @@ def test_a_lead_serves_again_after_its_followers_stalls():
         assert fulfilled_of_five(cluster, "a", "b") >= 3
 
 
-@pytest.mark.xfail(reason="one node's stalls fill the pool", raises=AssertionError, strict=True)
 def test_one_nodes_stalls_cost_other_nodes_no_orders():
     for cluster in map(idle_machine, range(4)):
         throttle_b(cluster)
         assert fulfilled_of_five(cluster, "c", "d") >= 4
 
 
-@pytest.mark.xfail(reason="stalls are given too much weight", raises=AssertionError, strict=True)
 def test_a_weak_link_serves_through_short_stalls():
     weak = replace(make_link(0, 1, 12, 12, 40, 10), a="a", b="b", best_fidelity=1.0)
     cluster, random = Cluster([weak, link("c", "d")], seed=1), Random(1)
