@@ -130,7 +130,7 @@ def test_a_dead_lead_fires_no_alert_for_its_link(tmp_path):
     ("facts", "alerts"),
     [
         ({"cause": Cause.DIM}, ["LinkServesNobody"]),
-        ({"reason": Reason.OVER_RECEIVER_LIMIT}, ["LinkServesNobody"]),
+        ({"reason": Reason.OVER_RECEIVER_LIMIT}, []),
         ({"reason": Reason.HOPELESS}, []),
         ({"cause": Cause.QUBITS}, []),
         ({"cause": Cause.QUEUE, "pairs": 1}, []),

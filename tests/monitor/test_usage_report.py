@@ -70,10 +70,3 @@ def test_orders_that_a_wrong_clock_has_put_outside_the_period_are_named():
 def test_a_name_stays_text_in_a_spreadsheet(name):
     (row,) = written(usage_of(f"market/{name}"), "total", "csv")
     assert (row["node"], row["app"]) == ("market", f"'{name}")
-
-
-@pytest.mark.parametrize(("early", "state"), [(0, "complete"), (1, "presumed")])
-def test_hours_before_the_records_began_are_only_presumed_to_have_no_orders(early, state):
-    usage = usage_of(hours=range(24 * DAYS[0] - early, 1 << 20))
-    assert usage.state == state
-    assert [row["state"] for row in written(usage, "month")["rows"]] == [state, "complete"]

@@ -162,7 +162,7 @@ def test_filters_choose_rows(make_cluster, capsys):
         assert_serves(layout, node, peer)
     for words, nodes in {
         "": "abc",
-        "--app alice --receiver bob": "abc",
+        "--app alice --receiver bob --since 2020-01": "abc",
         "--app b/alice --app c/alice": "bc",
         "--app bob": "",
         "--receiver alice": "",
@@ -173,9 +173,6 @@ def test_filters_choose_rows(make_cluster, capsys):
         assert (
             "".join(row["node"] for row in usage(layout, capsys, *words.split())["rows"]) == nodes
         )
-    assert command(layout, "usage", "--json", "--per", "total", "--since", "2020-01") == 3
-    rows = json.loads(capsys.readouterr().out)["rows"]
-    assert [(row["node"], row["state"]) for row in rows] == [(n, "presumed") for n in "abc"]
 
 
 @pytest.mark.parametrize(

@@ -6,8 +6,8 @@ entlink usage --since 2027-01 --until 2027-02 --per total --csv      January's b
 An order counts for the application that placed it, in the hour (UTC) in which it was admitted.
 
 Exit status: 0 if every link's figures are complete; 1 if some are not, which the output names;
-2 if the nodes could not be asked; 3 if they are complete unless both ends of a link got old or
-empty disks, which they cannot tell.
+2 if the nodes could not be asked; 3 if they are complete unless old disks were put back, which a
+link's ends cannot tell once they have restarted together.
 """
 
 import argparse

@@ -126,11 +126,11 @@ groups:
           summary: "{{ $labels.link }} is out of service for over a fifth of the time."
           action: The dashboard's events show which part comes and goes, and why.
 
-      # Refusals that an order's own terms or an absent receiver explain do not count.
+      # Refusals that an order's own terms or its receiver explain do not count.
       - alert: EntlinkLinkServesNobody
         expr: |
           sum without (application, node, reason, cause) (increase(entlink_application_orders_refused_total{
-            reason!~"hopeless|fidelity_unreachable|too_few_qubits|not_accepting|id_in_use|draining",
+            reason!~"hopeless|fidelity_unreachable|too_few_qubits|not_accepting|over_receiver_limit|id_in_use|draining",
             cause!~"qubits|reserve"
           }[15m])) > clamp_min(sum without (node) (increase(entlink_orders_acknowledged_total[15m])), 5)
           and sum without (node) (increase(entlink_pairs_total[5m])) == 0

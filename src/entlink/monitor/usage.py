@@ -61,7 +61,7 @@ class LinkUsage(Struct):
     def state(self) -> LinkState:
         if not self.is_verified:
             return "unverified" if self.pages else "unavailable"
-        return "incomplete" if self.gaps else "presumed" if self.presumed else "complete"
+        return "incomplete" if self.gaps else "presumed" if self.restarts else "complete"
 
     @property
     def since_s(self) -> int | None:
@@ -87,14 +87,6 @@ class LinkUsage(Struct):
     def restarts(self) -> list[Gap]:
         """The times that were asked for, and that lack orders if both disks were rolled back."""
         return self._asked_for([gap for page in self.pages[-1:] for gap in page.restarts])
-
-    @property
-    def presumed(self) -> list[Gap]:
-        """Those, and any before the records began, as two lost disks look like a new link."""
-        if self.since_s is None or self.hours.start == ALL_HOURS.start:
-            return self.restarts
-        first_s, began_s = self.hours.start * HOUR_S, self.pages[-1].gaps[0][1]
-        return [(first_s, began_s), *self.restarts] if first_s < began_s else self.restarts
 
     def _asked_for(self, gaps: list[Gap]) -> list[Gap]:
         """A question that names no first hour is about the time that the records cover."""

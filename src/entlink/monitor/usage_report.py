@@ -162,7 +162,7 @@ def _doubts(usage: LinkUsage) -> Iterator[tuple[Gap, LinkState]]:
     """The times whose rows have a worse state than the link's other rows, the worst first."""
     for gap in usage.gaps:
         yield gap, "incomplete"
-    for gap in usage.presumed if usage.is_verified else ():
+    for gap in usage.restarts if usage.is_verified else ():
         yield gap, "presumed"
 
 
@@ -218,6 +218,6 @@ def _described(usage: LinkUsage) -> dict[str, object]:
         "why": usage.why,
         "since": None if usage.since_s is None else moment(usage.since_s),
         "gaps": [{"from": moment(start), "to": moment(end)} for start, end in usage.gaps],
-        "presumed": [{"from": moment(start), "to": moment(end)} for start, end in usage.presumed],
+        "presumed": [{"from": moment(start), "to": moment(end)} for start, end in usage.restarts],
         "misdated": [moment(day * DAY_S)[:10] for day in usage.misdated_days],
     }
