@@ -14,7 +14,7 @@ BUDGETS = {  # bytecodes of the service, and of the simulator; wake-ups; datagra
     "one by one": (40_880, 5_200, 28, 32.5, 4.1),
     "single": (36_200, 2_800, 23, 26.5, 4.1),
     "measured": (61_400, 13_000, 48, 50, 8.5),
-    "refused": (4_770, 100, 2, 2, 0),
+    "refused": (4_740, 100, 2, 2, 0),
 }
 """The datagrams include second copies, and the wake-ups a node's second pass after a sync."""
 
