@@ -37,6 +37,9 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Taking lines out without changing behaviour](simplifying.md)
 - [A sensor's results wait for their round, and shared sensors take turns](results-wait-for-their-round.md)
 - [Who owns a node's drain](drains-of-commands.md)
+- [When a host may start without etcd](start-without-etcd.md)
+- [Lending the reserve](lending-the-reserve.md)
+- [Room for named starts, and beside them](room-for-named-starts.md)
 - [A model of moves to new standbys](standbys_model.py)
 
 ## Admission and physics
@@ -126,6 +129,9 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Checks of lost hosts, with cuts and drains](checks-of-lost-hosts.md)
 - [Checks of usage, two histories and planned work](checks-of-usage-and-upkeep.md)
 - [Seven leads about receivers](leads-about-receivers.md)
+- [Two leads about measured orders that are no bugs](leads-about-ranks.md)
+- [Attempts to give modest applications more](attempts-at-shares.md)
+- [Checks that broke on crowded machines, and three false alarms](checks-on-crowded-machines.md)
 
 ## Designs that have been replaced
 

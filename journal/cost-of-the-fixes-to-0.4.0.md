@@ -92,8 +92,24 @@ The small networks ran for 8 s on the seed 30902, at 3e5b95a4. No run had a viol
 | `bright` | sensing orders, % | 98.9, 98.9, 98.8 | 99.0, 57.2, 97.6 |
 | `pulse` | orders, % | 99.6, 99.6, 99.4 | 99.7, 99.6, 99.6 |
 
+The large ones ran for 8 s on the seed 30901, at 2b2cf52e, with no violation. Both sets of runs still had [the pooling of stalls](bugs/stalls-fail-admitted-orders.md), which the fall on `tunable`'s weak links helped to rule out.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| all six | CPU time withheld, s | 12, 31, 36 | 16, 51, 31 |
+| `overload` | share of capacity | 0.948, 0.952, 0.949 | 0.950, 0.950, 0.949 |
+| `tidewater` | possible stored orders, % | 95.4, 95.3, 95.1 | 95.4, 94.9, 95.1 |
+| | kept, % | 99.4, 99.4, 99.5 | 99.5, 99.5, 99.5 |
+| | the service's cores | 2.97, 3.54, 3.58 | 3.75, 4.18, 4.23 |
+| | memory, GB | 3.63, 3.64, 3.65 | 5.17, 5.18, 5.16 |
+| `tidewater-serial` | possible stored orders, % | 99.3, 99.1, 99.2 | 99.3, 99.2, 99.3 |
+| | the service's cores | 3.78, 4.24, 4.05 | 4.56, 4.99, 5.10 |
+| `storm` | untouched links, against no faults | 1.001, 1.001, 0.999 | 1.007, 1.001, 1.003 |
+| `tidewater --load 10` | stored orders a second | 2,285, 2,345, 1,644 | 1,647, 1,575, 1,748 |
+| `exchange` | orders, % | 100, 99.4, 100 | 99.9, 81.7, 96.0 |
+
 ## What follows
 
-Goodput is unchanged wherever CPU time is not the limit. An order costs 10 to 20% more CPU, nearly all of it because
-[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine served about a fifth fewer orders after the first batch, and about half as many after the second.
+Goodput is unchanged wherever CPU time is not the limit. An order costs about a fifth more CPU, mostly because
+[each verdict is synced at once, by the log's one writer](one-writer.md). A full machine served about a fifth fewer orders after the first batch, and a quarter fewer after the third. The half that we saw after the second came with a much noisier host.
 [Groups](choosing-a-round.md) lose up to ten points of success where their sets are hard to gather.

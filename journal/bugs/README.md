@@ -795,6 +795,9 @@ Setting up, editing, reloading, draining and moving.
 - [A tiny standing order failed another application's late reads](tiny-standing-order-fails-a-late-reader.md)
 - [Two bookings shut out a third application's long orders](two-bookings-shut-out-a-third-application.md)
 - [Workers that asked at once all gave up a receiver's last place](workers-all-give-up-the-last-place.md)
+- [A move keeps a node paused that has saved everything](move-keeps-a-node-paused-that-has-saved-all.md)
+- [A move of two nodes costs a standing set its qubits (open)](move-of-two-nodes-loses-a-standing-set.md)
+- [An alert fired for a sound link whose receiver set a limit](receivers-limit-fires-serves-nobody.md)
 
 ## Processes and the machine
 

@@ -6,8 +6,7 @@
 
 **Cause.** Two empty disks look like a new link, and the time before a link's records counted as free of orders.
 
-**Fix.** That time is `presumed` if `--since` asks for it. Without `--since`, the question is about the time on record.
+**The attempt.** Commit e886b0ff called that time `presumed` if `--since` asked for it.
 
-**Test.** `test_hours_before_the_records_began_are_only_presumed_to_have_no_orders` in tests/monitor/test_usage_report.py.
-
-**Cost.** The month in which a link first serves exits with 3 too.
+**It was undone, so the bug is open.** An independent test showed that every bill up to a new link's first month then exited with 3, with no fault.
+A date for each link in network.json would tell the two cases apart. That has not been built, and no test shows the bug.

@@ -1,4 +1,4 @@
-# A usage row had a negative figure after many old disks (open)
+# A usage row had a negative figure after many old disks
 
 **Found by.** an independent test of old disks on real processes, in 1 run of 28
 
@@ -10,3 +10,5 @@ So the prevailing row probably lacked what a record said it held. One guess is t
 **What failed.** A script that aimed at that guess held. So did 400 virtual runs, each with 14 restarts from random old disks, but with no killed application, `restore` or removal.
 
 **Not chosen.** Showing 0 for a negative figure would hide the mistake, and leave the row's other figures as wrong.
+
+**Since then,** [one cause](returning-disk-bills-order-twice.md) has been found and fixed. Sixteen more runs on real processes had no negative figure.
