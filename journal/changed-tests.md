@@ -348,3 +348,4 @@ Readers who wrote none of these changes judged them, mostly by reading.
 | The planning test replays 48 s, and not 6. | Fresh pairs shortened its hand-overs, so 3 seeds of 20 failed. | Nobody else has read this. Its limits and seed are the same. |
 | CI's short runs of the independent check leave out 2.9, and two of them 5.7 and 5.19. Checks 6.2, 6.4 and 11.1, `share_denied` and `standstill` each have an allowance, and a starved part counts as paused. | [They broke on crowded machines](checks-on-crowded-machines.md). | Nobody else has read these. They are looser. |
 | The test of alerts expects none for `over_receiver_limit`. | It pinned [a false alarm](bugs/receivers-limit-fires-serves-nobody.md). | Nobody else has read this. |
+| The test of a stuck read places one more order before its first kill. | The kill could come within a checkpoint, whose file a start then drops. | Nobody else has read this. The assertions are the same. |

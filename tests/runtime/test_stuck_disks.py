@@ -50,6 +50,7 @@ def archive_an_order(cluster, fulfil):
     disk, name = cluster.layout.node_disk("a"), fulfil()
     while not (paths := [path for path in disk.glob("archive-*") if path.stat().st_size]):
         fulfil()
+    fulfil()  # Its sync follows the checkpoint's, without which a start would drop the file.
     return name, paths
 
 
