@@ -64,9 +64,12 @@ def test_a_deadlock_ends_though_a_role_joins_its_own_thread(tmp_path):
 
 @pytest.mark.xfail(reason="such a wait is not watched", raises=TimeoutExpired, strict=True)
 @pytest.mark.parametrize("wait", ["Queue().get()", "(lock := Lock()).acquire(), lock.acquire()"])
-def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue_or_lock(tmp_path, wait):
+@pytest.mark.parametrize(
+    "his", [f"{HIS}.recv()", f"line = {HIS}"], ids=["he waits", "he has ended"]
+)
+def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue_or_lock(tmp_path, wait, his):
     hers = f"from queue import Queue; from threading import Lock; line = {HERS}; {wait}"
-    folder = pair_of(tmp_path, hers, f"{HIS}.recv()")
+    folder = pair_of(tmp_path, hers, his)
     with Popen([sys.executable, "-m", "entlink", "netqasm", "run", folder], stderr=PIPE) as running:
         try:
             assert b"all others wait" in running.communicate(timeout=8)[1]
