@@ -309,6 +309,42 @@ def case_slow_pairs_are_tried_again(me):
         getattr(me.epr, f"{me.verb}_rsp")(**TRIES | {"max_tries": 1})
 
 
+def case_a_slow_try_frees_just_the_qubits_that_it_holds(me):
+    for hardware in None, NVHardwareConfig(5):
+        for is_measured in False, True:
+            with me.connect(hardware_config=hardware) as conn, me.first_pair_is_slow():
+                bystander, entry = one(conn), conn.new_array().get_future_index(0)
+                routine = (lambda _, q, pair, at=entry: q.measure(at)) if is_measured else None
+                made = getattr(me.epr, f"{me.verb}_keep")(1, routine, not is_measured, **TRIES)
+                found = values(conn, entry) if is_measured else bits(*made)
+                assert me.swap(found) == found and bits(bystander) == [1]
+
+
+def case_a_post_routine_on_nv_hardware_leaves_no_qubit_behind(me):
+    with me.connect(hardware_config=NVHardwareConfig(5)) as conn:
+        getattr(me.epr, f"{me.verb}_keep")(3, lambda _, qubit, pair: qubit.measure())
+        assert bits(one(conn), one(conn), one(conn)) == [1, 1, 1]
+
+
+def case_a_kept_pairs_result_has_its_qubits_address(me):
+    with me.connect() as conn:
+        Qubit(conn)
+        qubits, results = getattr(me.epr, f"{me.verb}_keep_with_info")(2)
+        addresses = values(conn, *(each.qubit_id for each in results))
+        assert addresses == [each.qubit_id for each in qubits] == [1, 2]
+
+
+def case_errors_name_their_causes(me):
+    with pytest.raises(ValueError, match="post_routine"), me.connect():
+        me.epr.create_keep(2, sequential=True, **TRIES)
+    with pytest.raises(ZeroDivisionError), me.connect():
+        me.epr.recv_keep(post_routine=lambda *_: 1 / 0, **TRIES)
+    with refused("`set_exit_condition`"), me.connect() as conn, conn.loop_until(2):
+        Qubit(conn).measure()
+    with refused("NV hardware"), me.connect(hardware_config=NVHardwareConfig(5)) as conn:
+        Qubit(conn), me.epr.create_keep(2)
+
+
 def case_a_half_that_is_lost_between_the_moves_is_made_again(me):
     def lose_once(end, *others, take=pairs._take):
         pairs._take, arrival = take, take(end, *others)

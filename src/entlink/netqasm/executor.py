@@ -10,6 +10,7 @@ from typing import Any
 from netqasm.backend import executor, network_stack
 from netqasm.lang.encoding import RegisterName
 from netqasm.lang.operand import Immediate
+from netqasm.qlink_compat import LinkLayerOKTypeK
 from netqasm.sdk.shared_memory import SharedMemoryManager
 
 import entlink
@@ -217,7 +218,10 @@ class Executor(executor.Executor):
                 "`min_fidelity_all_at_end` in all of its `max_tries`"
             )
         if not (creating or receiving):
-            raise ApplicationError("it waits for a pair that has no free qubit")
+            raise ApplicationError(
+                "it waits for a pair that has no free qubit: where pairs come to one address, "
+                "the `post_routine` or EPR context must measure or free each"
+            )
         requests = [
             each.request._replace(minimum_fidelity=self._retry_limit(each))
             for each in creating.values()
@@ -228,6 +232,14 @@ class Executor(executor.Executor):
         if arrival.qubit:
             self._qubits[arrival.response.logical_qubit_id] = arrival.qubit
         self._handle_epr_response(arrival.response)
+
+    def _store_ent_info(self, epr_cmd_data: Any, response: Any, pair_index: int) -> None:
+        """An application knows its qubits only by their virtual addresses."""
+        if isinstance(response, LinkLayerOKTypeK):
+            app_id = self._get_app_id(epr_cmd_data.subroutine_id)
+            address = self._get_virtual_address_from_epr_data(epr_cmd_data, pair_index, app_id)
+            response = response._replace(logical_qubit_id=address)
+        super()._store_ent_info(epr_cmd_data, response, pair_index)
 
     def _retry_limit(self, asked: Any) -> int | None:
         return self.retry_limits.get(asked.ent_results_array_address)

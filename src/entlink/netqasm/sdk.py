@@ -4,15 +4,19 @@ import dataclasses
 import functools
 import inspect
 import itertools
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 
 from netqasm.lang.encoding import REG_INDEX_BITS, RegisterName
 from netqasm.lang.ir import BranchLabel, GenericInstr, ICmd
 from netqasm.lang.operand import ArrayEntry, Label, Register
 from netqasm.lang.subroutine import Subroutine
+from netqasm.qlink_compat import EPRRole
 from netqasm.sdk import Qubit, builder, connection
+from netqasm.sdk.build_epr import deserialize_epr_keep_results
+from netqasm.sdk.build_types import NVHardwareConfig
+from netqasm.sdk.constraint import ValueAtMostConstraint
 from netqasm.sdk.epr_socket import EPRSocket
 from netqasm.sdk.futures import Future, RegFuture
 
@@ -80,6 +84,15 @@ class Builder(builder.Builder):
         """The SDK's block adds no instruction, so it need not set the earlier commands aside."""
         return nullcontext()
 
+    @contextmanager
+    def sdk_new_loop_until_context(self, max_iterations: int) -> Iterator[Any]:
+        """If the body raised before it set the condition, the SDK's assertion would hide why."""
+        with super().sdk_new_loop_until_context(max_iterations) as loop:
+            loop.set_exit_condition(unset := ValueAtMostConstraint(loop.loop_register, 0))
+            yield loop
+            if loop.exit_condition is unset:
+                raise ApplicationError("`loop_until` needs a call of `set_exit_condition`")
+
     def hook(self, run: Callable[[], None]) -> Any:
         """A command that only calls `run`."""
         (operand := Hook()).run = run
@@ -101,6 +114,8 @@ class Builder(builder.Builder):
         """For Ψ+ the SDK would turn qubit 0, whichever has the pair. All pairs come as Φ+."""
         turns, routine = params.expect_psi_plus, params.post_routine
         params = dataclasses.replace(params, expect_psi_plus=False)
+        if routine and isinstance(self._hardware_config, NVHardwareConfig):
+            params.sequential = True  # All come to one qubit. The SDK would allocate others too.
         are_freed = False
 
         def after_pair(own: Any, qubit: Any, pair: Any) -> None:
@@ -121,12 +136,30 @@ class Builder(builder.Builder):
         return qubits, results
 
     def sdk_create_epr_keep(self, params: Any) -> Any:
-        qubits, results = super().sdk_create_epr_keep(_with_tries(params))
-        self._end_tries(params, results)
-        return qubits, results
+        return self._keep(EPRRole.CREATE, _with_tries(params))
 
     def sdk_recv_epr_keep(self, params: Any) -> Any:
-        qubits, results = super().sdk_recv_epr_keep(_with_tries(params))
+        return self._keep(EPRRole.RECV, _with_tries(params))
+
+    def _keep(self, role: Any, params: Any) -> Any:
+        """Between tries the SDK would free qubits by `sequential` alone, held or not."""
+        if (limit := params.min_fidelity_all_at_end) is None:
+            qubits, array = self.sdk_epr_keep(role, params)
+            return qubits, deserialize_epr_keep_results(params, array)
+
+        def give_up_try(_: Any) -> None:
+            array.undefine()
+            for qubit in qubits:
+                if qubit.active and not (params.sequential and params.post_routine):
+                    qubit.free(deactivate=False)
+
+        self._build_cmds_free_up_qubit_location(0)  # On NV hardware, a qubit moves aside only once.
+        with self.sdk_new_loop_until_context(params.max_tries) as loop:
+            qubits, array = self.sdk_epr_keep(role, params, reset_results_array=True)
+            results = deserialize_epr_keep_results(params, array)
+            longest = builder.NVEprCompiler.get_max_time_for_fidelity(limit)
+            loop.set_exit_condition(ValueAtMostConstraint(results[-1].generation_duration, longest))
+            loop.set_cleanup_code(give_up_try)
         self._end_tries(params, results)
         return qubits, results
 
@@ -179,6 +212,17 @@ class Builder(builder.Builder):
         """Right after an allocation, the SDK would take the new qubit for the one to move."""
         self._build_cmds_set_register_value(self._get_qubit_register(), virtual_address)
         super()._build_cmds_free_up_qubit_location(virtual_address)
+
+    def _create_ent_qubits(self, ent_info_slices: list[Any], sequential: bool) -> Any:
+        """The SDK only asserts that these addresses are free."""
+        if isinstance(self._hardware_config, NVHardwareConfig) and not sequential:
+            self._build_cmds_free_up_qubit_location(0)
+            if any(map(self._mem_mgr.is_qubit_id_used, range(1, len(ent_info_slices)))):
+                raise ApplicationError(
+                    "on NV hardware, a request for several pairs needs the lowest addresses, but "
+                    "another qubit has one: make the pairs first, or request one at a time"
+                )
+        return super()._create_ent_qubits(ent_info_slices, sequential)
 
     def _build_cmds_loop(self, *, step: Any, **others: Any) -> None:
         if not step:
