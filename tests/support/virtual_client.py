@@ -3,7 +3,7 @@
 from entlink import EntlinkError
 from entlink.client.calls import base, programs, waiting
 from entlink.client.session import Session
-from entlink.model.time import MS
+from entlink.model.time import MS, NEVER
 
 
 def use_clock_of(cluster, monkeypatch):
@@ -63,6 +63,11 @@ class VirtualClient(base.BaseClient):
             self._dispatch(event)
         if self._stream and (data := self.session.data_to_send()):
             self._stream.write(self, data)
+        if self.cluster.loop.now < (due_at := self.session.outbox.due_at) < NEVER:
+            self.cluster.loop.call_at(due_at, self._send_what_is_due)
+
+    def _send_what_is_due(self):
+        self._act(lambda: self.session.advance(self.cluster.loop.now))
 
     def stream_data(self, _, data):
         self.session.data_received(data, self.cluster.loop.now)

@@ -193,6 +193,20 @@ def test_a_release_that_is_refused_is_repeated_and_its_qubits_count_as_gone_mean
     assert is_gone(VirtualClient(cluster, "a", "second"), qubit.name)
 
 
+def test_a_release_that_is_refused_at_once_is_repeated_only_after_a_pause(client):
+    cluster, qubit = client.cluster, client.run(lambda p: p.new()).filled
+    cluster.inject("pause_processor", "*", 1.5)
+    call, flood = Call(client, lambda p: p.x(qubit)), Programmer(cluster, "a")
+    for _ in range(MAX_WAITING_WITH_RELEASES + 1):
+        flood.submit(op("release", "q"))
+    cluster.run(0.19)
+    call.cancel()
+    cluster.run(1)
+    assert 50 < client.session.outbox.next_ref() < 110
+    cluster.run(1)
+    assert is_gone(VirtualClient(cluster, "a", "second"), qubit.name)
+
+
 @pytest.mark.parametrize("workers", [1, 3])
 @pytest.mark.parametrize("peer", "bc")
 def test_a_half_is_gone_though_the_node_never_heard_of_its_program(workers, peer, monkeypatch):

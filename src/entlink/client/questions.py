@@ -26,7 +26,13 @@ class Questions:
         self._out = out
 
     def ask(
-        self, kind: type[Question], fields: dict[str, Any], now: int, *, is_aside: bool = False
+        self,
+        kind: type[Question],
+        fields: dict[str, Any],
+        now: int,
+        *,
+        is_aside: bool = False,
+        send_by: int = 0,
     ) -> int:
         if len(self._waiting) - len(self._aside) >= MAX_QUESTIONS and not is_aside:
             raise InvalidRequest(f"{MAX_QUESTIONS} calls are already waiting for an answer")
@@ -37,7 +43,7 @@ class Questions:
             self._aside.add(question.ref)
         if type(question) is wire.Accept:
             self.accepting = question
-        self._out.send(question)
+        self._out.send(question, send_by)
         return question.ref
 
     def forget(self, ref: int) -> None:

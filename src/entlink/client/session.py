@@ -362,10 +362,10 @@ class Session:
         self.ensure_open()
         return self._questions.ask(kind, fields, now)
 
-    def ask_aside(self, kind: type[Question], now: int, **fields: Any) -> int:
+    def ask_aside(self, kind: type[Question], now: int, *, send_by: int = 0, **fields: Any) -> int:
         """As `ask`, for a call that has many questions. They count towards no limit on calls."""
         self.ensure_open()
-        return self._questions.ask(kind, fields, now, is_aside=True)
+        return self._questions.ask(kind, fields, now, is_aside=True, send_by=send_by)
 
     def forget(self, ref: int) -> None:
         """Stop waiting for an answer. An `accept` still stands."""

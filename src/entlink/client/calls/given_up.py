@@ -9,12 +9,15 @@ from entlink.client import events
 from entlink.client.errors import NodeBusy
 from entlink.client.session import Session
 from entlink.model.processor import MAX_OPERATIONS
+from entlink.model.time import MS
 from entlink.wire import client_messages as wire
 from entlink.wire.program_messages import ReleaseQubit
 
 MAX_RELEASES = 256
 """So many programs of releases can be unanswered."""
 MAX_UNSENT = 65_536
+_RETRY_NS = 10 * MS
+"""A refused release goes again with the client's next line, or else after so long."""
 
 
 class GivenUpQubits:
@@ -45,15 +48,16 @@ class GivenUpQubits:
 
     def answered(self, session: Session, ref: int, answer: events.Answer, now: int) -> None:
         names = self.releases.pop(ref)
-        if isinstance(answer, wire.Error) and answer.code == "busy":
+        if is_refused := isinstance(answer, wire.Error) and answer.code == "busy":
             self._unsent |= dict.fromkeys(sorted(names))
         if not self.releases:
-            self._send(session, now)
+            self._send(session, now, now + _RETRY_NS if is_refused else 0)
 
-    def _send(self, session: Session, now: int) -> None:
+    def _send(self, session: Session, now: int, by: int = 0) -> None:
         while self._unsent and len(self.releases) < MAX_RELEASES and not session.closed:
             names = [*islice(self._unsent, MAX_OPERATIONS)]
-            ref = session.ask_aside(wire.RunProgram, now, operations=[*map(ReleaseQubit, names)])
+            releases = [*map(ReleaseQubit, names)]
+            ref = session.ask_aside(wire.RunProgram, now, send_by=by, operations=releases)
             self.releases[ref] = {*names}
             for name in names:
                 del self._unsent[name]
