@@ -10,6 +10,10 @@
 
 A node that never refuses a release was the first idea. It would need a queue without a bound. A client that ends while it is cut off cannot tell its node anything, so its qubits stay until `hold_s`. No fix is possible there. In one run, a client makes a qubit, is cut off, gives up an `x` that is lost, and ends. In another it does the same without the `x`. The node sees the same bytes in both, and in the second it must let another client use the qubit.
 
+Calling the qubit gone in both runs would be true, but no rule can pick such qubits out. We did not build one that frees those of a client whose connection breaks. A cut need not break the node's end of the connection,
+and the lost program may be the first in which that client names the qubit. The node would have to hear from every client of the application before each program, even from those that it cannot reach.
+A program that was given up did happen once or not at all, and its own client was told that the qubits are gone. Only that client can pass this on.
+
 The same reading found three more mistakes. A credential that was withdrawn during a program raised `Denied`, which says that nothing was done, and now raises `NodeUnreachable`. The releases were dropped if 1,024 calls were waiting. One thread could use its answer before another had passed on which qubits were spoilt, and now waits for that.
 
 **Test.** tests/virtual/test_random_programs.py runs the library's programs on the virtual cluster, and compares each answer with a density matrix of its own. It fails without the fix.

@@ -158,6 +158,32 @@ def test_another_client_of_a_sensor_gets_the_bits_of_a_round_that_counts(clients
     assert None not in bits and bits == hub.measure(ordering.result().blocks[0], phi_plus=True)
 
 
+def test_another_client_gets_no_void_bit_by_a_bare_id(clients, cluster, monkeypatch):
+    hub, (sensor, _) = clients
+    monkeypatch.setattr(Leg, "release", lambda *_: None)  # The measurement comes first.
+    with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
+        for _ in range(5):  # A stall can cost the qubits before they are measured.
+            ordering = pool.submit(failed_group, hub)
+            ids = sensor.receive_group(timeout_s=PATIENCE_S).blocks[0].ids
+            bits = other.operate([entlink.Measurement(id, entlink.Z) for id in ids])
+            ordering.result()
+            assert bits == [None] * 4
+            with pytest.raises(entlink.GroupFailed):
+                sensor.receive_group(timeout_s=PATIENCE_S)
+
+
+def test_another_client_gets_the_bits_that_count_by_bare_ids(clients, cluster):
+    hub, (sensor, _) = clients
+    with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
+        ordering = pool.submit(once_admitted, lambda: hub.create_group(RECEIVERS[:1], **TERMS))
+        while not sensor.group_outcome(
+            group := sensor.receive_group(timeout_s=PATIENCE_S)
+        ).fulfilled:
+            pass
+        bits = other.operate([entlink.Measurement(id, entlink.Z) for id in group.blocks[0].ids])
+    assert None not in bits and len(bits) == len(ordering.result().blocks[0])
+
+
 def test_a_hub_is_refused_while_a_sensor_stays_away_after_a_void_set(clients):
     hub, (sensor, _) = clients
 

@@ -8,9 +8,7 @@ import pytest
 import entlink
 from entlink.client.calls import groups
 from entlink.client.groups import gathering
-from entlink.client.leg import Leg
 from entlink.model.orders import group_of
-from entlink.wire.client_messages import Measurement
 from tests.client.test_groups import (
     RECEIVERS,
     TERMS,
@@ -20,21 +18,6 @@ from tests.client.test_groups import (
 )
 from tests.support.cluster import FAST, PATIENCE_S
 from tests.support.defects import wrap
-
-
-@pytest.mark.xfail(reason="an ID does not name its round", raises=AssertionError, strict=True)
-def test_another_client_gets_no_void_bit_by_a_bare_id(clients, cluster, monkeypatch):  # noqa: F811
-    hub, (sensor, _) = clients
-    monkeypatch.setattr(Leg, "release", lambda *_: None)  # The measurement comes first.
-    with ThreadPoolExecutor() as pool, entlink.Client(cluster.credential("a", "bob")) as other:
-        for _ in range(5):  # A stall can cost the qubits before they are measured.
-            ordering = pool.submit(failed_group, hub)
-            ids = sensor.receive_group(timeout_s=PATIENCE_S).blocks[0].ids
-            bits = other.operate([Measurement(id, entlink.Z) for id in ids])
-            ordering.result()
-            assert bits == [None] * 4
-            with pytest.raises(entlink.GroupFailed):
-                sensor.receive_group(timeout_s=PATIENCE_S)
 
 
 @pytest.mark.xfail(reason="a void set uses up the call", raises=AssertionError, strict=True)

@@ -39,15 +39,21 @@ def operate(
 
 
 def _operate_on(
-    client: BaseClient, handles: Iterable[StoredPair], actions: Iterable[Action], after_ms: float
+    client: BaseClient, handles: Sequence[StoredPair], actions: Iterable[Action], after_ms: float
 ) -> Steps[list[int | None]]:
     listed, legs = list(actions), legs_of(client, handles)
-    if not legs:
-        return (yield from _operate(client, listed, after_ms))
+    told = dict[str, str]()
     try:
-        results, failure = (yield from _operate(client, listed, after_ms)), None
+        results, failure = (yield from _operate(client, listed, after_ms, told)), None
     except EntlinkError as error:
+        if not (legs or told):
+            raise
         results, failure = [*error.results], error
+    if not (legs or told):
+        return results
+    for handle in handles:  # It says itself whether its results wait.
+        told.pop(handle.id, None)
+    legs |= told
     measured = [a.pair if isinstance(a, wire.Measurement) else "" for a in listed[: len(results)]]
 
     def without(pairs: Container[str]) -> list[int | None]:
@@ -64,24 +70,36 @@ def _operate_on(
     return without(void)
 
 
-def _operate(client: BaseClient, listed: list[Action], after_ms: float) -> Steps[list[int | None]]:
+def _operate(
+    client: BaseClient, listed: list[Action], after_ms: float, legs: dict[str, str]
+) -> Steps[list[int | None]]:
+    """`legs` gets those that the node names, by pair."""
     results = list[int | None]()
     if after_ms and len(listed) > ACTIONS_PER_LINE and (parts := _independent_parts(listed)):
-        return (yield from _operate_at_once(client, listed, parts, after_ms))
+        return (yield from _operate_at_once(client, listed, parts, after_ms, legs))
 
-    def next_part() -> Steps[wire.Results]:
+    def next_part() -> Steps[list[int | None]]:
         some = listed[len(results) : len(results) + ACTIONS_PER_LINE]
         ref = client.session.ask(wire.Operate, now_ns(), actions=some, after_ms=after_ms)
-        return answer_to(client, ref, wire.Results, after_ms / 1000)
+        return _results_of(client, ref, after_ms, legs)
 
     try:
         for _ in range(0, len(listed), ACTIONS_PER_LINE):
             # `NodeBusy` invites the caller to repeat the whole call, so a later part waits.
-            results += (yield from patiently(client, next_part) if results else next_part()).results
+            results += yield from patiently(client, next_part) if results else next_part()
     except EntlinkError as error:
         error.results = results
         raise
     return results
+
+
+def _results_of(
+    client: BaseClient, ref: int, after_ms: float, legs: dict[str, str]
+) -> Steps[list[int | None]]:
+    answer = yield from answer_to(client, ref, wire.Results, after_ms / 1000)
+    for leg, pairs in answer.legs.items():
+        legs |= dict.fromkeys(pairs, leg)
+    return answer.results
 
 
 def _independent_parts(actions: list[Action]) -> list[list[int]] | None:
@@ -102,7 +120,11 @@ def _independent_parts(actions: list[Action]) -> list[list[int]] | None:
 
 
 def _operate_at_once(
-    client: BaseClient, actions: list[Action], parts: list[list[int]], after_ms: float
+    client: BaseClient,
+    actions: list[Action],
+    parts: list[list[int]],
+    after_ms: float,
+    legs: dict[str, str],
 ) -> Steps[list[int | None]]:
     """A timed part that waited for the results of the one before would miss its instant."""
     known, unread = dict[int, int | None](), dict[int, int]()
@@ -111,16 +133,16 @@ def _operate_at_once(
         some = [actions[index] for index in part]
         return client.session.ask_aside(wire.Operate, now_ns(), actions=some, after_ms=after_ms)
 
-    def results_of(part: list[int]) -> Steps[wire.Results]:
-        return answer_to(client, unread.pop(part[0], 0) or send(part), wire.Results, after_ms / 1e3)
+    def results_of(part: list[int]) -> Steps[list[int | None]]:
+        return _results_of(client, unread.pop(part[0], 0) or send(part), after_ms, legs)
 
     try:
         for part in parts:
             unread[part[0]] = ref = send(part)
             client._answers[ref] = None
         for part in parts:
-            answer = yield from patiently(client, partial(results_of, part))
-            known.update(zip(part, answer.results, strict=True))
+            results = yield from patiently(client, partial(results_of, part))
+            known.update(zip(part, results, strict=True))
     except EntlinkError as error:
         error.results = [known[index] for index in takewhile(known.__contains__, count())]
         raise

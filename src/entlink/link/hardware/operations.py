@@ -18,9 +18,10 @@ from entlink.link.hardware.commands import Commands
 from entlink.link.hardware.processor import Processor
 from entlink.link.hardware.qubits import Hold, Qubits
 from entlink.link.hardware.repeats import LONGEST_HELD_NS, RememberedRequest, Repeats, Send
-from entlink.model.time import MS
+from entlink.model.time import MS, NEVER
 from entlink.wire import client_messages as client
 from entlink.wire.clock import RemoteClock
+from entlink.wire.records import RECEIVER
 
 MAX_WAITING = 32
 """One application may have this many requests waiting for the device, and as many timed ones."""
@@ -120,7 +121,7 @@ class Operations:
             asked.finish(client.Error("busy", "this application has too many actions waiting", ref))
             return
         asked.notes = [hold.forgotten_refs for hold in holds]
-        answer = partial(self._answer, app, request, asked)
+        answer = partial(self._answer, app, request, asked, _legs_of_others(asker, request, holds))
         if not request.after_ms:
             self._start(_QubitRequest(app, request.actions, holds, answer), now)
             return
@@ -191,12 +192,18 @@ class Operations:
                 del self._accounts[app]
 
     def _answer(
-        self, app: str, request: client.Operate, asked: RememberedRequest, done: Done, now: int
+        self,
+        app: str,
+        request: client.Operate,
+        asked: RememberedRequest,
+        legs: dict[str, list[str]],
+        done: Done,
+        now: int,
     ) -> None:
         """A simulated half whose partner has been moved is measured where that one is."""
         results, account = done.results, self._accounts[app]
         if not done.parcels:
-            asked.finish(client.Results(request.ref, results))
+            asked.finish(client.Results(request.ref, results, legs))
             return
         takes: list[Step] = []
         reads: dict[int, Step] = {}
@@ -211,7 +218,7 @@ class Operations:
                 reads, executed.results[len(takes) :] if executed else (), strict=False
             ):
                 results[index] = bit if isinstance(bit, int) else None
-            asked.finish(client.Results(request.ref, results))
+            asked.finish(client.Results(request.ref, results, legs))
 
         account.started += 1
         self._processor.execute(app, [*takes, *reads.values()], measured, now)
@@ -258,3 +265,12 @@ class Operations:
             command.corrections[half] = hold.herald.bells[index] ^ granted
             hold.corrected |= {half}
         return half
+
+
+def _legs_of_others(asker: str, request: client.Operate, holds: set[Hold]) -> dict[str, list[str]]:
+    """Only the client that received a chosen set knows that it came before its round's verdict."""
+    return {
+        hold.order.name: [action.pair for action in request.actions if action.pair in hold.halves]
+        for hold in holds
+        if hold.sent_to != asker and hold.chosen_at < NEVER and hold.order.side == RECEIVER
+    }

@@ -278,6 +278,8 @@ class Results(BaseEvent):
 
     ref: int
     results: list[int | None]
+    legs: dict[str, list[str]] = {}
+    """By leg, the pairs of a chosen set that another client received. Their round may not count."""
 
 
 class ProgramResults(BaseEvent):
