@@ -119,6 +119,39 @@ def test_a_copy_of_a_future_is_a_future(tmp_path):
     assert result_of(tmp_path, body) == [1, 1, 1, 0]
 
 
+@pytest.mark.parametrize("new", ["conn.builder.new_register()", "bit(0)"])
+@pytest.mark.parametrize("steps", ["o = copy(m); conn.flush()", "conn.flush(); o = copy(m)"])
+def test_a_copy_that_was_read_keeps_its_outcome(tmp_path, new, steps):
+    body = f"""
+        from copy import copy
+        m, copies = {new}, []
+        for value in 1, 0, 1:
+            bit(value, m); {steps}
+            int(o), copies.append(o)
+        bit(0, other := copy(m)), conn.flush()
+        return *copies, m, other
+    """
+    assert result_of(tmp_path, body) == [1, 0, 1, 1, 0]
+
+
+def test_a_subroutine_uses_no_copy_whose_register_has_changed(tmp_path):
+    start = "(o := (m := conn.builder.new_register(1)).__copy__()), conn.flush(), int(o)"
+    uses = "conn.if_nz(o, Qubit)", "bit(0).add(o)", "o.add(1)", "bit(0, a.get_future_index(o))"
+    errors = errors_of(tmp_path, f"{start}, bit(0, m), (a := conn.new_array(2)); ", uses)
+    assert len(errors) == 4 and all("was read as 1" in each for each in errors)
+
+
+def test_a_numpy_array_of_objects_holds_futures(tmp_path):
+    body = """
+        import numpy
+        row, grid = numpy.array([bit(1), bit(0)], dtype=object), numpy.empty((1, 2), object)
+        grid[0] = [bit(0), bit(1)]
+        conn.flush()
+        return [*map(int, [*row, *grid[0]])]
+    """
+    assert result_of(tmp_path, body) == [1, 0, 0, 1]
+
+
 def test_a_gate_on_a_spent_qubit_strikes_no_other(tmp_path):
     uses = "spent.X()", "Qubit(conn).cnot(target=spent)", "get_qubit_state(spent)"
     for error in errors_of(tmp_path, "(spent := Qubit(conn)).measure(), Qubit(conn)\n", uses):

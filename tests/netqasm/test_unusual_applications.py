@@ -78,6 +78,12 @@ def test_a_deadlock_ends_though_a_role_waits_on_its_own_queue_or_lock(tmp_path, 
             running.communicate()
 
 
+def test_a_message_that_an_unlisted_thread_will_send_is_no_deadlock(tmp_path):
+    late = "_thread.start_new_thread(lambda: (time.sleep(1.6), line.send('late')), ())"
+    his = f"import _thread, time; line = {HIS}; {late}; line.recv()"
+    run(pair_of(tmp_path, f"line = {HERS}; line.send(line.recv())", his))
+
+
 @pytest.mark.parametrize("start", ["Thread(target=late).start()", "start_new_thread(late, ())"])
 def test_an_event_that_a_timer_will_set_is_no_deadlock(tmp_path, start):
     hers = f"""

@@ -1,5 +1,6 @@
 """Tells when none of an application's threads can go on."""
 
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
@@ -13,6 +14,7 @@ class Deadlocks:
 
     def __init__(self) -> None:
         self._runners_threads = {*threading.enumerate()}
+        self._runners_unlisted = _unlisted_threads()
         self._waits: dict[threading.Thread, Callable[[], object]] = {}
 
     def watch_joins(self) -> None:
@@ -38,9 +40,16 @@ class Deadlocks:
     def are_all_stuck(self, is_caller_stuck: Callable[[], object]) -> bool:
         """Whether all threads wait in vain, and none moved during this look."""
         waits = self._waits.copy()
+        if _unlisted_threads() - self._runners_unlisted:
+            return False
         others = self._threads() - {threading.current_thread()}
         are_stuck = all(thread in waits and waits[thread]() for thread in others)
         return are_stuck and bool(is_caller_stuck()) and waits == self._waits
 
     def _threads(self) -> set[threading.Thread]:
         return {*threading.enumerate()} - self._runners_threads
+
+
+def _unlisted_threads() -> set[int]:
+    """Those that run Python, though `threading` did not start them. One that waits is listed."""
+    return {*sys._current_frames()}.difference(thread.ident for thread in threading.enumerate())

@@ -31,8 +31,7 @@ class Hook(int):
 
 
 def mend_futures() -> None:
-    Future.value = property(_value_of_entry)  # The SDK would keep the first value that is read.
-    RegFuture.value = property(RegFuture._try_get_value)
+    Future.value = RegFuture.value = property(_kept_value)  # The SDK would keep the first for good.
     Future._get_access_commands = _with_hooks(Future._get_access_commands)
     Future.add, RegFuture.add = _adding_registers(Future.add), _adding_registers(RegFuture.add)
     Array.__init__ = _with_values(Array.__init__, fixed_for("`new_array`"))
@@ -73,36 +72,52 @@ def resolved(value: Any, read: Reading) -> Any:
     return read(value) if isinstance(value, BaseFuture) else value
 
 
-def _with_hooks(method: Method) -> Method:
-    """A future keeps the first value that is read from it after each of its own writes."""
+def renewal_of(future: Any) -> Any:
+    """The command after a write. A future then keeps the first value that is read from it."""
+    unwritten = future.unwritten = [future]  # Copies join it until the write has run.
 
+    def renew() -> None:
+        kept = [None]  # A read that began before now fills another list.
+        for each in future, *unwritten:
+            each.kept = kept
+        unwritten.clear()
+
+    return future.builder.hook(renew)
+
+
+def check_of(future: Any) -> Any:
+    """The command that fails a subroutine if the future stands for two values."""
+
+    def check() -> None:
+        (kept,) = getattr(future, "kept", [None])
+        if kept is not None and kept != _read(future):
+            raise ApplicationError(
+                f"it uses a future that was read as {kept}, but another future has overwritten "
+                "its entry: give each outcome its own entry, or use `int(future)`"
+            )
+
+    return future.builder.hook(check)
+
+
+def _with_hooks(method: Method) -> Method:
     @functools.wraps(method)
     def access(future: Any, instruction: Any, register: Any) -> list[Any]:
-        def renew() -> None:
-            future.kept = [None]  # A read that began before now fills another list.
-
-        def check() -> None:
-            (kept,) = getattr(future, "kept", [None])
-            if kept is not None and kept != _read_entry(future):
-                raise ApplicationError(
-                    f"it uses a future that was read as {kept}, but another future has overwritten "
-                    "its entry: give each outcome its own entry, or use `int(future)`"
-                )
-
-        commands = method(future, instruction, register)
-        return [
-            *commands,
-            future.builder.hook(check if instruction is GenericInstr.LOAD else renew),
-        ]
+        checks = [check_of(future._index)] if isinstance(future._index, RegFuture) else []
+        hook = check_of if instruction is GenericInstr.LOAD else renewal_of
+        return [*checks, *method(future, instruction, register), hook(future)]
 
     return access
 
 
-def _value_of_entry(future: Any) -> Any:
+def _kept_value(future: Any) -> Any:
     kept = getattr(future, "kept", [None])
     if kept[0] is None:
-        kept[0] = _read_entry(future)
+        kept[0] = _read(future)
     return kept[0]
+
+
+def _read(future: Any) -> Any:
+    return future._try_get_value() if isinstance(future, RegFuture) else _read_entry(future)
 
 
 def _read_entry(future: Any) -> Any:
@@ -146,6 +161,11 @@ def _adding_registers(method: Method) -> Method:
 
     @functools.wraps(method)
     def add(self: Any, other: Any, mod: int | None = None) -> None:
+        emit, is_register = self.builder.subrt_add_pending_command, isinstance(self, RegFuture)
+        if is_register:
+            emit(check_of(self))
         method(self, resolved(other, self.builder.register_with), mod)
+        if is_register:
+            emit(renewal_of(self))
 
     return add

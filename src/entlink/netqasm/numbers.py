@@ -50,10 +50,14 @@ class _Future:
         return int(BaseFuture.__int__(self))
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
+        if dtype == numpy.dtype(object) and self.value is None:
+            return numpy.fromiter([self], object).reshape(())
         return numpy.array(int(self), dtype)
 
     def __copy__(self) -> "_Future":
         vars(twin := object.__new__(_Future)).update(vars(self))
+        if unwritten := vars(self).get("unwritten"):
+            unwritten.append(twin)
         return twin
 
     def __reduce__(self) -> tuple[Any, ...]:

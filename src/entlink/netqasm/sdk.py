@@ -21,7 +21,15 @@ from netqasm.sdk.epr_socket import EPRSocket
 from netqasm.sdk.futures import Future, RegFuture
 
 from entlink.netqasm.application import ApplicationError
-from entlink.netqasm.futures import Hook, Method, fixed_for, mend_futures, resolved
+from entlink.netqasm.futures import (
+    Hook,
+    Method,
+    check_of,
+    fixed_for,
+    mend_futures,
+    renewal_of,
+    resolved,
+)
 
 _HALVINGS_OF_PI = {GenericInstr.S: 1, GenericInstr.T: 2}
 _USUAL_REGISTERS = 2**REG_INDEX_BITS
@@ -101,6 +109,7 @@ class Builder(builder.Builder):
     def register_with(self, future: Any) -> Any:
         """A register that has the future's value, until the next call."""
         if isinstance(future, RegFuture):
+            self.subrt_add_pending_command(check_of(future))
             return future.reg
         self.subrt_add_pending_commands(future.get_load_commands(self._addend))
         return self._addend
@@ -108,6 +117,7 @@ class Builder(builder.Builder):
     def new_register(self, init_value: int = 0, return_reg: bool = True) -> Any:
         future = RegFuture(self._connection, next(self._own_registers))
         self._add(GenericInstr.SET, future.reg, init_value)
+        self.subrt_add_pending_command(renewal_of(future))
         return future
 
     def sdk_epr_keep(self, role: Any, params: Any, reset_results_array: bool = False) -> Any:
@@ -200,6 +210,7 @@ class Builder(builder.Builder):
         if future.reg is None or future.reg.index < _USUAL_REGISTERS:
             future.reg = next(self._own_registers)
         self._add(GenericInstr.ADD, future.reg, outcome.reg, 0)
+        self.subrt_add_pending_command(renewal_of(future))
 
     def _build_cmds_single_qubit(self, instr: Any, qubit_id: int) -> None:
         """The compiler for NV centres would invert S and T."""
@@ -251,7 +262,8 @@ class Builder(builder.Builder):
         if isinstance(value, Future):
             register = self._mem_mgr.get_inactive_register(activate=True)
             return value.get_load_commands(register), register
-        return super()._get_condition_operand(value)
+        commands, operand = super()._get_condition_operand(value)
+        return [check_of(value)] if isinstance(value, RegFuture) else commands, operand
 
     def _loop_until_get_break_commands(self, context: Any, exit_label: str) -> Any:
         """The SDK tests "at most" as "less than"."""
