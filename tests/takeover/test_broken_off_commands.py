@@ -55,12 +55,14 @@ def test_a_node_stays_drained_while_etcd_may_still_write_its_move(site, capsys, 
 
 
 def test_a_move_that_is_overtaken_leaves_the_successor_undrained(site, capsys, monkeypatch):
-    def drain_the_successor(client, *args, **options):
+    def drain_the_successor(ends, *args, **options):
+        monkeypatch.setattr(steering, "drain", drain)
+        (client,) = ends
         before = client.inspect().links[0].incarnation
         assert command(site.first, "move", "c", "--now") == 0
         eventually(lambda: client.inspect().links[0].incarnation > before)
         await_link(site.first, "b", "c")
-        return drain(client, *args, **options)
+        return drain(ends, *args, **options)
 
     drain = steering.drain
     monkeypatch.setattr(steering, "drain", drain_the_successor)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from entlink.cli import copies, steering
 from entlink.cli.errors import CommandError
+from entlink.runtime import leaving
 from entlink.runtime.config import files
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import EtcdDown
@@ -78,20 +79,20 @@ def test_a_node_stays_drained_while_etcd_holds_its_move_up(site, monkeypatch, re
 
 @pytest.mark.parametrize("together", [False, True])
 def test_no_nodes_orders_stand_still_while_another_node_drains(site, monkeypatch, together):
-    def watched_drain(operator, *args, **options):
-        if operator.credential.node == "c" and not options["pause"]:
-            was_paused.append(eventually(lambda: site.report("a")).links[0].is_paused)
-        return drain(operator, *args, **options)
+    def while_unpaused(report):
+        if report.node == "c":
+            was_paused.add(eventually(lambda: site.report("a")).links[0].is_paused)
+        return recount(report)
 
-    drain, was_paused = steering.drain, []
-    monkeypatch.setattr(steering, "drain", watched_drain)
+    recount, was_paused = leaving.without_open_outcomes, set()
+    monkeypatch.setattr(leaving, "without_open_outcomes", while_unpaused)
     if not together:
         assert command(site.first, "move", "a") == 0
         eventually(lambda: (report := site.report("a")) and not report.draining)
         eventually(lambda: not locks.is_running(site.layout(A), "a"))
         await_link(site.first, "a", "b")
     assert command(site.first, "move", *("ac" if together else "c")) == 0
-    assert was_paused == [False]
+    assert was_paused == {False}
 
 
 @pytest.mark.parametrize("is_copied", [True, False])

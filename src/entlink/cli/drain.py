@@ -41,7 +41,8 @@ def run(args: argparse.Namespace) -> int:
         network = load_network(layout := steering.own_layout(args))
         upkeep.keep_hold(layout, args.node, "drained", upkeep.life_of(layout, network, args.node))
     with steering.operator(args) as client:
-        held = steering.drain(client, args.timeout, "it still refuses new orders, and still has")
+        complaint = "it still refuses new orders, and still has"
+        held = steering.drain({client: None}, args.timeout, complaint)
     if args.keep:
         holds.await_record(layout, network, args.node, "drained", is_held=True)
     standing = f", but for {held} qubits of standing orders, which carry on" if held else ""

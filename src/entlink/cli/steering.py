@@ -6,9 +6,10 @@ import math
 import os
 import signal
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
+from itertools import starmap
 from typing import Literal
 
 from msgspec.structs import replace
@@ -34,8 +35,9 @@ POLL_S = 0.05
 LEAST_WAIT_S = 2
 NEIGHBOURS_ANSWER_S = 0.5
 SAVED_WITHIN_S = 1
+"""A node that has saved all stays paused this long for those that have not."""
 PAUSED_FOR_GAP_S = 1
-"""Paused orders wait at most this long for standing orders to let go of their qubits."""
+"""With all its nodes paused, a move waits this long for standing orders to let go of qubits."""
 HEARD_WITHIN_S = 5
 """A neighbour that a node has not heard this long after its start counts as down."""
 UNHEARD = ("away", "interrupted")
@@ -128,49 +130,117 @@ def operator(args: argparse.Namespace, node: str | None = None) -> Iterator[Clie
 
 
 def drain(
-    client: Client,
-    timeout_s: float,
-    complaint: str,
-    *,
-    is_move: bool = False,
-    pause: bool = False,
-    force_at_s: float = math.inf,
-    gap_by_s: float | None = None,
-    until: Until = None,
+    ends: Ends, timeout_s: float, complaint: str, *, is_move: bool = False, is_forced: bool = False
 ) -> int:
     """Returns the qubits that running standing orders still hold.
 
-    Their sets go on coming, so it waits for a moment with none until `gap_by_s`, or for a period.
-    From `force_at_s` on, a move gives up the outcomes of orders that have ended.
+    A move pauses long orders last, so that none stands still behind other work. Only a pause shows
+    which nodes are slow to save. The others then run on, and the quickest are paused again last.
     """
-    give_up_s, standing = time.monotonic() + timeout_s, 0
-
-    def drained_report() -> Report:
-        while not leaving.is_drained(found := client.inspect(), is_move=pause):
-            if time.monotonic() > give_up_s + LEAST_WAIT_S:
-                raise CommandError(f"after {timeout_s:g} s {found.node} does not stay drained")
-            _ask_to_drain({client: until}, pause=pause)  # after a restart
-            time.sleep(POLL_S)
-        return found if pause else leaving.without_open_outcomes(found)
-
-    client.drain(pause=pause, until=until)  # Even a drained node then asks its neighbours anew.
-
-    def obstacles() -> list[str]:
-        nonlocal gap_by_s, standing
-        found = drained_report()
-        in_use = leaving.obstacles(found, is_move=is_move)
-        if leaving.obstacles(leaving.without_ended_outcomes(found), is_move=is_move):
-            return in_use
-        if in_use and time.monotonic() < force_at_s:
-            return [*in_use, "all of orders that have ended. To give them up, add --force"]
-        standing = sum(_standing_qubits(link) for link in found.links)
-        if standing and gap_by_s is None:
-            period_s = _longest_period_s(client, found) or timeout_s  # the order has just ended
-            gap_by_s = min(time.monotonic() + period_s, give_up_s)
-        return ["standing orders"] if standing and time.monotonic() < (gap_by_s or 0) else []
-
-    wait_for(obstacles, timeout_s + NEIGHBOURS_ANSWER_S, complaint)
+    nodes = _Drain(ends, timeout_s, complaint, is_move=is_move, is_forced=is_forced)
+    standing = nodes.await_rest(paused=())
+    if is_move:
+        ever_slower = [[*ends]]
+        while len(ever_slower[-1]) > 1 and (slow := nodes.slow_to_save(ever_slower[-1])):
+            ever_slower.append(slow)
+        for paused in reversed(ever_slower):
+            standing = nodes.await_rest(paused)
     return standing
+
+
+class _Drain:
+    """The nodes leave at one moment, so each wait watches them all."""
+
+    def __init__(
+        self, ends: Ends, timeout_s: float, complaint: str, *, is_move: bool, is_forced: bool
+    ) -> None:
+        self._ends, self._timeout_s, self._complaint = ends, timeout_s, complaint
+        self._is_move, self._is_forced = is_move, is_forced
+        self._paused: Collection[Client] = ()
+        self._give_up_s = math.inf
+        self._given_up: dict[Client, int] = {}
+        """How many outcomes of ended orders have outlasted a whole wait."""
+
+    def await_rest(self, paused: Collection[Client]) -> int:
+        """Standing orders' sets go on coming, so it waits only a while for a moment with none."""
+        standing, gap_by_s = 0, math.inf
+        is_all_paused = len(paused) == len(self._ends)
+
+        def obstacles() -> list[str]:
+            nonlocal standing, gap_by_s
+            reports = {client: self._report(client) for client in self._ends}
+            if in_use := [*filter(None, starmap(self._obstacles, reports.items()))]:
+                return in_use[0]
+            standing = sum(_standing_qubits(end) for at in reports.values() for end in at.links)
+            if standing and gap_by_s == math.inf:
+                periods = starmap(_longest_period_s, reports.items())  # 0 if an order has ended
+                wait_s = PAUSED_FOR_GAP_S if is_all_paused else max(periods) or self._timeout_s
+                gap_by_s = min(time.monotonic() + wait_s, self._give_up_s)
+            return ["standing orders hold qubits"] * (standing > 0 and time.monotonic() < gap_by_s)
+
+        self._begin_wait(paused)
+        wait_for(obstacles, self._timeout_s + NEIGHBOURS_ANSWER_S, "")
+        return standing
+
+    def slow_to_save(self, paused: list[Client]) -> list[Client]:
+        """Those that still have unsaved outcomes a while after the first has none."""
+        slow = paused
+
+        def unsaved(client: Client) -> list[str]:
+            found = self._report(client)
+            return leaving.unsaved_outcomes(found) and self._obstacles(client, found)
+
+        def obstacles(most_left: int) -> list[str]:
+            nonlocal slow
+            left = {client: unsaved(client) for client in slow}
+            slow = [client for client in slow if left[client]]
+            return left[slow[0]] if len(slow) > most_left else []
+
+        self._begin_wait(paused)
+        wait_for(partial(obstacles, len(paused) - 1), self._timeout_s + NEIGHBOURS_ANSWER_S, "")
+        until_s = time.monotonic() + SAVED_WITHIN_S
+        while obstacles(0) and time.monotonic() < until_s:
+            time.sleep(POLL_S)
+        return slow
+
+    def _begin_wait(self, paused: Collection[Client]) -> None:
+        newly_paused = [client for client in paused if client not in self._paused]
+        self._paused = paused
+        for client in self._ends:
+            self._ask(client)  # Even a drained node then asks its neighbours anew.
+        _await_last_batches(newly_paused)
+        self._give_up_s = time.monotonic() + self._timeout_s
+
+    def _ask(self, client: Client) -> None:
+        client.drain(pause=client in self._paused, until=self._ends[client])
+
+    def _report(self, client: Client) -> Report:
+        is_paused = client in self._paused
+        while not leaving.is_drained(found := client.inspect(), is_move=is_paused):
+            if time.monotonic() > self._give_up_s + LEAST_WAIT_S:
+                why = f"after {self._timeout_s:g} s {found.node} does not stay drained"
+                raise CommandError(why)
+            self._ask(client)  # after a restart
+            _await_last_batches([client] * is_paused)
+            time.sleep(POLL_S)
+        return found if is_paused else leaving.without_open_outcomes(found)
+
+    def _obstacles(self, client: Client, found: Report) -> list[str]:
+        if not (in_use := leaving.obstacles(found, is_move=self._is_move)):
+            return []
+        if not leaving.obstacles(leaving.without_ended_outcomes(found), is_move=self._is_move):
+            ended = sum(end.ended_outcomes for end in found.links + found.removed_links)
+            if self._is_forced and time.monotonic() >= self._give_up_s:
+                self._given_up[client] = ended
+            if ended <= self._given_up.get(client, 0):
+                return []
+            in_use.append("all of orders that have ended. To give them up, add --force")
+        return [f"{self._complaint.format(node=found.node)} {in_use[0]}", *in_use[1:]]
+
+
+def _await_last_batches(paused: Iterable[Client]) -> None:
+    if any(link.open_orders for client in paused for link in client.inspect().links):
+        time.sleep(leaving.PAUSE_TAKES_S)
 
 
 @contextmanager
@@ -190,40 +260,9 @@ def draining(
     """Drain running nodes on any machine, for as long as this command is connected to them."""
     with ExitStack() as stack:
         ends = dict(stack.enter_context(_for_a_drain(layout, args, node)) for node in nodes)
-        force_at_s = time.monotonic() + args.timeout if is_move and args.force else math.inf
-        wait = partial(drain, is_move=is_move, force_at_s=force_at_s)
-        for awaited, pause in _steps(ends, is_move=is_move):
-            gap_by_s = time.monotonic() + PAUSED_FOR_GAP_S if pause else None
-            for client, until in awaited.items():
-                why = f"{client.credential.node} runs on, as it still has"
-                wait(client, args.timeout, why, pause=pause, gap_by_s=gap_by_s, until=until)
+        complaint = "{node} runs on, as it still has"
+        drain(ends, args.timeout, complaint, is_move=is_move, is_forced=is_move and args.force)
         yield {client.credential.node: client for client in ends}
-
-
-def _steps(ends: Ends, *, is_move: bool) -> Iterator[tuple[Ends, bool]]:
-    """Begin each step, and yield the nodes to wait for and whether they are paused.
-
-    A move pauses long orders last, so that none stands still behind other work.
-    """
-    _ask_to_drain(ends, pause=False)
-    yield ends, False
-    if is_move:
-        _ask_to_drain(ends, pause=True)
-        if len(ends) > 1 and (slow := _slow_to_save(ends)):
-            _ask_to_drain({c: until for c, until in ends.items() if c not in slow}, pause=False)
-            yield slow, True
-            _ask_to_drain(ends, pause=True)
-        yield ends, True
-
-
-def _slow_to_save(paused: Ends) -> Ends:
-    """Only a pause shows whether the application of an open order is away."""
-    give_up_s = time.monotonic() + SAVED_WITHIN_S
-    while paused := {c: paused[c] for c in paused if leaving.unsaved_outcomes(c.inspect())}:
-        if time.monotonic() > give_up_s:
-            break
-        time.sleep(POLL_S)
-    return paused
 
 
 @contextmanager
@@ -243,13 +282,6 @@ def _for_a_drain(
                 with suppress(EntlinkError):
                     client.drain(is_wanted and not until, until=until)
             raise
-
-
-def _ask_to_drain(ends: Ends, *, pause: bool) -> None:
-    for client, until in ends.items():
-        client.drain(pause=pause, until=until)
-    if pause and any(link.open_orders for client in ends for link in client.inspect().links):
-        time.sleep(leaving.PAUSE_TAKES_S)
 
 
 def end(layout: Layout, node: str, timeout_s: float) -> None:
@@ -312,7 +344,8 @@ def wait_for(
     deadline_s = time.monotonic() + timeout_s
     while remaining := obstacles():
         if time.monotonic() > deadline_s:
-            raise CommandError(f"after {timeout_s:g} s {complaint} {', '.join(remaining[:10])}")
+            why = f"{complaint} {', '.join(remaining[:10])}".lstrip()
+            raise CommandError(f"after {timeout_s:g} s {why}")
         time.sleep(poll_s)
 
 
