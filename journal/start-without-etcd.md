@@ -40,4 +40,4 @@ container, or if it has not yet run this release. 0.4.0 started then, provided t
 unbooted after another has served under its name, is like a second running host of that name.
 
 A review found two ways for the note to go stale. An ordinary user could not remove root's note. Each user now has their own, and none counts while another's exists.
-Release 0.4.0 leaves the note as it is, and leaves no trace outside the folder, so the steps for going back now delete it. If that is skipped, only the standbys' word protects the start, as in 0.4.0.
+Release 0.4.0 leaves the note as it is, and leaves no trace outside the folder, so the steps for going back now delete it. If that is skipped, the note [still does not count](bugs/note-outlasts-going-back.md) for a folder from before the upgrade, or for its backups.

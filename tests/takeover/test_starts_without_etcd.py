@@ -11,6 +11,7 @@ from entlink.runtime.setup import create_network
 from entlink.runtime.takeover import recall, rules
 from tests.support.cluster import FAST, eventually
 from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.sites import SPARE, A, B, C
 from tests.takeover.test_lost_hosts import finished_order, state_of
 
@@ -74,17 +75,34 @@ def test_a_restored_host_does_not_start_on_the_word_of_hosts_that_were_away(
         site.running[B].wait_ready(3)
 
 
+@fails_if("has_run_this_release", "that folder and the note look just as after a restart")
+def test_a_note_does_not_count_after_going_back(site, capfd, has_run_this_release):
+    """0.4.0 may have taken on later versions in another folder, and left the note as it was."""
+    site.etcd.kill()
+    site.kill(B)
+    if not has_run_this_release:
+        shutil.rmtree(site.layout(B).directory)
+        site.export(B)
+    site.start(B)
+    logs = []
+    eventually(lambda: logs.append(capfd.readouterr().err) or "without etcd," in "".join(logs))
+    assert "has no note of its version" in "".join(logs)
+    with pytest.raises(NotReady, match=r"have confirmed.*trust-files"):
+        site.running[B].wait_ready(3)
+
+
 def test_a_note_does_not_count_once_another_user_has_run_the_host(tmp_path, monkeypatch):
-    network = load_network(create_network(tmp_path / "network", {("a", "b"): FAST}))
+    network = load_network(layout := create_network(tmp_path / "network", {("a", "b"): FAST}))
+    layout.run.mkdir(exist_ok=True)
     monkeypatch.setattr(recall, "FOLDER", tmp_path)
-    recall.remember(network, A)
+    recall.remember(layout, network, A)
     with monkeypatch.context() as other_user:
         other_user.setattr(recall.os, "geteuid", lambda: 54321)
         other_user.setattr(recall, "forget", lambda *_: None)  # It may not remove the first note.
-        recall.remember(network, A)
-    assert recall.last_revision(network, A) is None
-    recall.remember(network, A)
-    assert recall.last_revision(network, A) == network.revision
+        recall.remember(layout, network, A)
+    assert recall.last_revision(layout, network, A) is None
+    recall.remember(layout, network, A)
+    assert recall.last_revision(layout, network, A) == network.revision
 
 
 def test_a_new_standby_takes_both_ends_over_although_the_former_one_is_lost(make_site):

@@ -52,7 +52,7 @@ class Custody:
         assert version.revision.descends_from(self.version.revision)
         self._carry_holds(version)
         self._save(version)
-        recall.remember(version.network, self._host)
+        recall.remember(self._layout, version.network, self._host)
         self._memory.write(version.data)
         self.version = version
         self._signal_supervisor(control.NEW_VERSION)

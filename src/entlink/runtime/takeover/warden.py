@@ -104,7 +104,7 @@ class Warden:
             trouble = str(error)
             if isinstance(error, EtcdDown) and not self._custody.is_confirmed:
                 network, host = self._network, self._host
-                remembered = recall.last_revision(network, host)
+                remembered = recall.last_revision(self._layout, network, host)
                 if why := rules.obstacle_to_start(network, host, remembered, self._probes.heard):
                     trouble += f". This host does not start without etcd, as {why}. {_TRUST_FILES}"
                 else:
