@@ -109,6 +109,10 @@ class Warden:
                     trouble += f". This host does not start without etcd, as {why}. {_TRUST_FILES}"
                 else:
                     self.start_without_etcd("as the other hosts have no later version")
+            elif isinstance(error, EtcdDown) and self._probes.later_file:
+                later, own = Version.unpack(self._probes.later_file), self._network.revision
+                if later.revision.number > own.number and later.revision.descends_from(own):
+                    self._adopt(later)
         if trouble != self._trouble:
             log.log(
                 logging.ERROR if trouble else logging.INFO, "%s", trouble or "follows etcd again"
@@ -225,6 +229,7 @@ class Warden:
         network, hosts = self._network, set(self._network.hosts)
         if self._custody.is_confirmed:
             hosts = {part.host for part in network.parts.values() if part.standby}
+        self._probes.file = self._custody.version.packed()
         self._probes.revision = network.revision
         self._probes.targets = {
             host: Endpoint(host, network.hosts[host].port) for host in hosts - {self._host}
