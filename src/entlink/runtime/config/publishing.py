@@ -90,7 +90,8 @@ def publish(
     """
     try:
         while (version := _try_to_publish(layout, unmoved or {}, moves or {})) is None:
-            pass
+            if moves:
+                raise NetworkError("nothing was moved, as a host has added a version")
         return version
     except EtcdDown as error:
         known = None if moves else versions.kept(layout, load_network(layout).revision)
