@@ -17,7 +17,7 @@ Writing the drain into etcd does nothing for a network without it.
 **What is left.**
 
 - A command that dies between the last drain and its write leaves the node drained. The node cannot tell that from a write that etcd has yet to make.
-  A fence was designed, and not built: the write would depend on a leased key of the command, and a warden would end the drain once that key is gone. A repeated move can begin between
+  [One fence was tried](bugs/killed-move-leaves-node-drained.md). Another was only designed: the write would depend on a leased key of the command, and a warden would end the drain once that key is gone. A repeated move can begin between
   the warden's reading and its request, and so lose its own drain. Each drain would therefore need a name, also in its note. Without etcd there is nothing to fence.
 - A suspended command keeps its connection, and so its drain. `drain --undo` fails and says so.
 - The note for a restart was at first not synced, and left out with take-over. That was [a bug](bugs/restart-undoes-the-drain-of-a-move.md).

@@ -39,6 +39,7 @@ At first only a process that had caught up could vouch for a link. So a host tha
 | A survivor that has restarted vouches from its disk. | The model's `NO_COLD_SURVIVOR` loses a safe fact if that disk is old, although the other host may only be paused. |
 | A file in the node's folder records a clean stop. | A backup of a stopped node has that file too, and copying old logs over the folder leaves it in place. |
 | The supervisor keeps a random mark for each process in memory, and a clean stop appends it to the log. | Chosen. It costs one write at a stop, and no sync. In an upgrade the marks pass through a file, which counts only with the old supervisor's own mark, and that passes through the environment. |
+| A stopped supervisor leaves its marks in `/dev/shm`. | It was [built and removed](bugs/restarted-neighbour-blocks-take-over.md), as an old disk could vouch. |
 | The warden names new founders for a link whose survivor has no record of it. | An emptied disk has no record either. |
 | A process vouches for a link that is newer than the version with which it started. | Chosen. It trusts that version just as far as the start itself does. |
 

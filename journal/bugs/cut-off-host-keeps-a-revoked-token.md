@@ -8,7 +8,17 @@
 off from them, and the operator removes an application. The host sees the same in both, and must serve on in the first.
 
 **What does hold.** The removal is never confirmed for that host. If it has a lease or answers probes, the command fails and names it.
-Otherwise the command names it as not answering. A host that still answers probes could be passed the version by another. That was not built,
-as it would be a second way for versions to spread, also those that a restored etcd has given up.
+Otherwise the command names it as not answering.
+
+**What was tried.** In the commit "Try passing versions on in the answers to probes", a host sends its version to an asker that has an earlier one. Each case ran once, on real processes.
+
+| The host has lost | The packed file has | 3 s after `app remove`, the token |
+|---|---|---|
+| etcd | 712 bytes | is denied |
+| etcd | 91,545 bytes, padded with removed links | works, as the file does not fit a datagram |
+| etcd and the other hosts | 717 bytes | works |
+
+So it mends one case. It was removed because an answer that is too large is not sent at all, and its sender then seems silent.
+A whole fix needs a transfer in parts, and a rule for versions that a restored etcd has given up. That is possible, and was not built.
 
 **Test.** `test_a_removal_fails_while_a_running_host_has_not_heard_of_it` in tests/takeover/test_etcd_faults.py. For a host that has lost only etcd the bug is open, and an expected failure beside that test shows it.

@@ -13,5 +13,6 @@ over 2 s. Without etcd, `move` then refuses unless it is forced. With etcd the n
 for `until="restarted"`, which leaves no note.
 
 **What remains.** With etcd, the old loss needs three faults together: a disk that fails to take the note, a held-up write, and a restart.
+Refusing such a move, as without etcd, would end the loss. We have not done so, since a failing disk is a common reason to move, and `--force` also skips the checks of the destination and the wait for the copy.
 
 **Test.** tests/takeover/test_planned_moves.py.

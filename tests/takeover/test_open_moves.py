@@ -7,9 +7,10 @@ from entlink.runtime.config import upkeep
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.etcd import EtcdDown
 from tests.support.cluster import eventually
-from tests.support.commands import command
+from tests.support.commands import await_link, command
 from tests.support.open_bugs import fails_if
-from tests.support.sites import C
+from tests.support.sites import A, B, C
+from tests.takeover.test_lost_hosts import TRIANGLE, finished_order, state_of
 
 KILLED_AT = """
 import os, sys
@@ -45,3 +46,17 @@ def test_a_node_that_restarts_while_etcd_holds_its_move_up_is_drained(
         note.rmdir()
     site.running[C].start("c")
     assert eventually(lambda: site.report("c")).draining
+
+
+@fails_if("are_both", "only the lost hosts' disks have that link's records")
+def test_a_removed_links_orders_outlast_the_take_over_of_its_nodes(make_site, are_both):
+    site = make_site(TRIANGLE)
+    await_link(site.first, "a", "b")
+    earlier = finished_order(site, "a", "b")
+    assert command(site.first, "link", "remove", "a:b") == 0
+    for node in "ab":
+        await_link(site.first, node, "c")
+    site.lose(*((A, B) if are_both else (A,)))
+    await_link(site.first, "a", "c")
+    eventually(lambda: are_both or state_of(site, "a", earlier) == "fulfilled")
+    assert state_of(site, "a", earlier) == "fulfilled"

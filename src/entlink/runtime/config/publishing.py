@@ -90,8 +90,7 @@ def publish(
     """
     try:
         while (version := _try_to_publish(layout, unmoved or {}, moves or {})) is None:
-            if moves:
-                raise NetworkError("nothing was moved, as a host has added a version")
+            pass
         return version
     except EtcdDown as error:
         known = None if moves else versions.kept(layout, load_network(layout).revision)

@@ -4,7 +4,6 @@ Each process gets a random mark, and writes it to its log when it stops cleanly.
 process is told that mark. So no copy of the disk from any other time has it.
 """
 
-import hashlib
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -29,12 +28,6 @@ class Batons:
         self._path, self._supervisor = path, supervisors.own
         self._marks: dict[str, str] = {}  # of each part's last process
         self._first_version: int | None = None
-        name = hashlib.sha256(bytes(path.absolute())).hexdigest()[:16]
-        self._note = Path(f"/dev/shm/entlink-{name}-marks")
-        with suppress(OSError, msgspec.DecodeError):
-            marks = msgspec.json.decode(self._note.read_bytes(), type=dict[str, str])
-            self._note.unlink()
-            self._marks = marks
         with suppress(NetworkError):
             left = files.read(path, _LastMarks)
             if supervisors.last and left.supervisor == supervisors.last:
@@ -51,8 +44,6 @@ class Batons:
 
     def leave(self) -> None:
         """Call once every part has ended. If this fails, the nodes restart as after a kill."""
-        with suppress(OSError):
-            files.write(self._note, msgspec.json.encode(self._marks), files.PRIVATE)
         if self._supervisor and self._marks:
             data = msgspec.json.encode(_LastMarks(self._supervisor, self._marks))
             with suppress(OSError):

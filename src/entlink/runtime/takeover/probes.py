@@ -29,7 +29,7 @@ SILENT_ROUNDS = 6
 """They pass just before the shortest lease can lapse."""
 _FAREWELLS = 3
 _PURPOSE = "probe"
-_MAX_BYTES = 65_507
+_MAX_BYTES = 1024
 
 
 class _Probe(Struct):
@@ -40,9 +40,6 @@ class _Probe(Struct):
     round: int
     answer: Revision | None = None
     is_farewell: bool = False
-    has: int = 0
-    """The number of the asker's version."""
-    file: bytes = b""
 
 
 class Probes:
@@ -59,8 +56,6 @@ class Probes:
         self.heard: dict[str, Revision] = {}
         """The version of each host that has answered."""
         self.keys = keys
-        self.file = self.later_file = b""
-        """This host's packed version, and a later one that another host has sent."""
         self._host, self._run = own.host, os.urandom(8)
         self._last_answers: dict[str, tuple[_Probe, tuple[str, int]]] = {}  # by asker
         self._left_in: dict[str, int] = {}
@@ -96,10 +91,7 @@ class Probes:
                 self._answered = {host: self._answered.get(host, self._round) for host in targets}
             self._round += 1
             for host, endpoint in targets.items():
-                self._send(
-                    _Probe(self._host, host, self._run, self._round, has=self.revision.number),
-                    names(endpoint),
-                )
+                self._send(_Probe(self._host, host, self._run, self._round), names(endpoint))
             until = now_ns() + int(PROBE_EVERY_S * SECOND)
             while now_ns() < until:
                 loop.wait(until)
@@ -111,11 +103,9 @@ class Probes:
             if probe.answer is None and probe.answerer == self._host:
                 probe.answer = self.revision.without_ancestors()
                 probe.is_farewell = self._is_leaving
-                probe.file = self.file if probe.has < self.revision.number else b""
                 self._last_answers[probe.asker] = probe, source
                 self._send(probe, source)
             elif probe.answer is not None and probe.run == self._run:
-                self.later_file = probe.file or self.later_file
                 self.heard = self.heard | {probe.answerer: probe.answer}
                 if probe.round > self._answered.get(probe.answerer, probe.round):
                     self._answered[probe.answerer] = probe.round

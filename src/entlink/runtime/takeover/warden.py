@@ -21,7 +21,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.runtime.logs import start_logging
 from entlink.runtime.parts import control
 from entlink.runtime.parts.control import WardenOptions
-from entlink.runtime.takeover import local_nodes, recall, rules
+from entlink.runtime.takeover import recall, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.cuts import InjectedCuts
 from entlink.runtime.takeover.probes import Probes
@@ -41,7 +41,6 @@ GATHER_FOR_S = 0.7
 ASK_AHEAD_S = 0.5
 """The witnesses are asked this long before a silent host's lease is due to lapse."""
 RENEWALS_A_LEASE = 5
-MOVE_WITHIN_S = 3
 _TRUST_FILES = "If its folder has not been restored, run `entlink takeover trust-files` there"
 
 log = logging.getLogger(__name__)
@@ -74,7 +73,6 @@ class Warden:
         self._room = Room(layout, host, self._custody.version)
         self._timers = Timers()
         self._lease = 0
-        self._moving_since_s: dict[str, float] = {}
         self._lapsed: set[str] = set()
         self._renewed_at_s = self._lapsed_at_s = self._hurry_until_s = 0.0
         self._fetched: Revision | None = None
@@ -111,10 +109,6 @@ class Warden:
                     trouble += f". This host does not start without etcd, as {why}. {_TRUST_FILES}"
                 else:
                     self.start_without_etcd("as the other hosts have no later version")
-            elif isinstance(error, EtcdDown) and self._probes.later_file:
-                later, own = Version.unpack(self._probes.later_file), self._network.revision
-                if later.revision.number > own.number and later.revision.descends_from(own):
-                    self._adopt(later)
         if trouble != self._trouble:
             log.log(
                 logging.ERROR if trouble else logging.INFO, "%s", trouble or "follows etcd again"
@@ -155,8 +149,6 @@ class Warden:
             self._take_over(notices)
         if notices.head == self._network.revision:
             self._send_back(notices)
-        if notices.head == self._network.revision:
-            self._call_off_moves(notices)
         self._timers.end_overdue(self._board, notices.timers, time.monotonic())
 
     # Versions
@@ -233,7 +225,6 @@ class Warden:
         network, hosts = self._network, set(self._network.hosts)
         if self._custody.is_confirmed:
             hosts = {part.host for part in network.parts.values() if part.standby}
-        self._probes.file = self._custody.version.packed()
         self._probes.revision = network.revision
         self._probes.targets = {
             host: Endpoint(host, network.hosts[host].port) for host in hosts - {self._host}
@@ -293,16 +284,3 @@ class Warden:
             if self._board.append(version, notices.head):
                 log.warning("sends back %s, whose links wait", " ".join(unserved))
                 self._adopt(version)
-
-    def _call_off_moves(self, notices: Notices) -> None:
-        """A new version shuts out the write of an overdue move, and so its drain can end."""
-        network, layout, now_s = self._network, self._layout, time.monotonic()
-        moving = filter(layout.move_notes, network.parts_on(self._host))
-        since = self._moving_since_s = {n: self._moving_since_s.get(n, now_s) for n in moving}
-        if overdue := [node for node in since if now_s > since[node] + MOVE_WITHIN_S]:
-            fence = Version.of(rules.after_return(network, {}, {}))
-            if self._board.append(fence, notices.head):
-                self._adopt(fence)
-                local_nodes.inspect(
-                    layout, network, overdue, id, lambda client: client.drain(False, until="moved")
-                )
