@@ -13,4 +13,4 @@ They are paused again in the reverse order, so the quickest never waits paused f
 
 **Cost.** A slow node that was let go must save a second time. If its application goes away just then, the nodes that are paused with it stay so until the move gives up.
 
-**Test.** tests/takeover/test_pauses.py. On real processes with `--timeout 10`, the second node was paused for 11.9 s before the fix, and for 3.0 s after it.
+**Test.** tests/takeover/test_pauses.py, where that last case is an expected failure. On real processes with `--timeout 10`, the second node was paused for 11.9 s before the fix, and for 3.0 s after it.

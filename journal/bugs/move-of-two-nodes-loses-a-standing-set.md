@@ -16,3 +16,4 @@ Pausing standing orders would close the gap for good. Without etcd they would th
 **What remains** is as for one node. A set loses its qubits if the standing orders have no common gap, or if it [begins during the last pause](move-pauses-for-a-standing-orders-period.md) and is held for over a second more.
 
 **Test.** `test_a_set_that_begins_during_the_wait_for_another_node_keeps_its_qubits` in tests/takeover/test_pauses.py. On real processes with etcd, the set gave `None` before the fix, and its bit after it.
+What remains is an expected failure in that file.

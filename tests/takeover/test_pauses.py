@@ -89,3 +89,20 @@ def test_force_gives_up_old_outcomes_but_waits_for_an_order_that_ends_in_the_pau
 def test_force_gives_up_those_of_that_order_too_after_their_own_wait():
     node = Node("a", ended=lambda now_s: 20 + 5 * (now_s > TIMEOUT_S + 0.3))
     assert left_behind(node, force=True) == (0, 25)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused orders wait only a second")
+def test_a_set_that_begins_during_the_last_pause_keeps_its_qubits():
+    assert left_behind(Node("a", saves_in_s=GAP_S + 1, has_sets=True)) == (0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the nodes are ranked only once")
+def test_no_node_stays_paused_if_an_application_goes_away_between_two_pauses():
+    class Deserted(Node):
+        def inspect(self, _peer=None):
+            self._saves_in_s = math.inf if steering.time.now > 3 else 0
+            return super().inspect()
+
+    with pytest.raises(CommandError):
+        left_behind(Deserted("a"), slow := Node("c", saves_in_s=4))
+    assert slow.longest_pause_s < TIMEOUT_S
