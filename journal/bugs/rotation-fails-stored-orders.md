@@ -29,8 +29,17 @@ earlier clients or earlier nodes, whereas both ignore a field of a `ping`.
 The library shows the token only if the rewritten file still trusts every certificate that the connection was made with. Otherwise whoever had once stolen a node's key could keep one connection open, and collect each later token on it.
 
 **An old TLS connection.** One that is older than the end of the previous rotation can show no token, so `retire` closed it at an arbitrary moment.
-The library now redials at the first such ping that finds no stored order open, if its file has the rotation's two certificates. Orders can be refused during that break, as they were at `retire`.
-`test_an_old_tls_connection_is_renewed_before_the_second_rotation_retires_it` shows it. A client that has a stored order open at every ping is still closed at `retire`.
+In babe7614, the library redialled at the first such ping that found no stored order open. An independent test of the clients showed that this failed more orders than it saved, so it was undone.
+A client cannot see an order that is still on its way to it. Its new connection also had the rotation's two certificates, so it broke again in every later rotation, and not in every second.
+
+These runs had three receivers 4 ms from their node, and eight rotations, on real processes.
+
+| The library | Reconnections in a run | Acknowledged orders that failed, in each run |
+|---|---|---|
+| It redials after `switch` | 20 | 8, 6 and 9 |
+| It waits for `retire` | 12 | 1, 0 and 0 |
+
+So `retire` closes such a connection again, and `test_a_tls_connection_outlasts_two_rotations` is the expected failure.
 
 **An attempt to outlast the break.** In 227df450, a node keeps the pairs that are on their way when a connection closes, and sends them again when the same client resumes.
 We broke the receiver's connection during each of 150 orders for 60 stored pairs. The failures fell from 147 to 26, and from 145 to 24 for the requester's connection. The withdrawal of a link's secret failed 25 both before and after.

@@ -39,30 +39,6 @@ def test_a_client_with_the_rewritten_credential_stays_connected(tmp_path, worker
             assert was_dropped.wait(PATIENCE_S)
 
 
-def test_an_old_tls_connection_is_renewed_before_the_second_rotation_retires_it(tmp_path):
-    def note(event):
-        if (kind := type(event).__name__) in ("Connected", "Disconnected"):
-            changes_of_line.put(kind)
-
-    def rotate(*phases):
-        for phase in phases:
-            assert command(layout, "rotate", phase) == command(layout, "reload") == 0
-            assert bob.links() and bob.links()
-
-    layout, changes_of_line = (
-        create_network(tmp_path, CHAIN, {"b": ["bob"]}, tls=True),
-        queue.Queue(),
-    )
-    with Supervisor(layout) as supervisor:
-        supervisor.wait_ready()
-        with Client(layout.credential("b", "bob"), timeout_s=PATIENCE_S, on_event=note) as bob:
-            rotate("prepare", "switch", "retire", "prepare", "switch")
-            seen = [changes_of_line.get(timeout=PATIENCE_S) for _ in range(3)]
-            assert seen == ["Connected", "Disconnected", "Connected"]
-            rotate("retire")
-            assert changes_of_line.empty()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its certificate has been retired")
 def test_a_tls_connection_outlasts_two_rotations(tmp_path):
     layout, events = create_network(tmp_path, CHAIN, {"b": ["bob"]}, tls=True), queue.Queue()

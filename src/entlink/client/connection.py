@@ -282,16 +282,9 @@ class Connection:
             self._lookout.use(new)
 
     def _rotated_token(self) -> str | None:
-        """It is only for a node whose certificate the rewritten credential still trusts.
-
-        If the file has a rotation's two certificates but not this connection's, `retire` will
-        close the connection. So the client redials now, unless that could fail a stored order.
-        """
+        """It is only for a node whose certificate the rewritten credential still trusts."""
         old, new = self.session.credential, self._latest_credential()
         is_trusted = all(part in (new.ca or "") for part in (old.ca or "").split("-----BEGIN"))
-        is_rotating = (new.ca or "").count("-----BEGIN") > 1
-        if is_rotating and not is_trusted and self._line and self.session.can_bear_a_break:
-            self._line.abort()
         is_same_node = (new.host, new.port, not new.ca) == (old.host, old.port, not old.ca)
         return new.token if is_trusted and (old.ca or is_same_node) else None
 

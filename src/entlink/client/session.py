@@ -197,11 +197,6 @@ class Session:
         return bool(self.accepting and self.accepting.senders)
 
     @property
-    def can_bear_a_break(self) -> bool:
-        """Whether every open order would carry on over a new connection."""
-        return all(order.is_resumable for order in self._orders.open.values())
-
-    @property
     def settled(self) -> bool:
         """Whether the nodes have recorded every verdict so far, and closing has no more to do."""
         is_closing = self.closed and (self._is_lingering or self._out.unsent_releases)
