@@ -222,7 +222,7 @@ class Requests:
         request: client.Order,
         now: int,
     ) -> bool:
-        is_fresh = False  # Another client may have chosen an ID that this one calls new.
+        is_fresh = request.new_id and connection.is_first_with(name, request.submitted)
         return self._links.inquiries.hold_back(name, link, now, is_fresh=is_fresh)
 
     def _ack(

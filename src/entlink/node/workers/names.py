@@ -102,7 +102,7 @@ class ClaimingOrdering(Ordering):
 
     def _whom_to_ask(self, name: str, connection: ClientConnection, request: Order) -> list[int]:
         self._marks.mark(name)
-        is_fresh = False  # Another client may have chosen an ID that this one calls new.
+        is_fresh = request.new_id and connection.is_first_with(name, request.submitted)
         others = self._marks.others_with(name, may_be_old=not is_fresh)
         return others if others and not self._has(name) else []
 
