@@ -9,5 +9,5 @@
 | A left-over order uses up its place | That is intended: the command prints that order's unsaved pairs, and would never exit if it did not count it. |
 | A `receive` that is stopped after its last acknowledgement prints no outcome | A node offers a new client only the orders that have pairs left for it. A look-up gives the outcome, so no promise is broken. |
 | A replaced receiver has no outcome after two old disks | Not seen in 200 random cases, which varied the disks' ages, the kind of order, pauses and the holder's death. |
-| A sole receiver is told `in_doubt` | Not tried beyond `test_a_void_is_sure_if_the_receiver_only_ever_had_one_client`, which passes. The function that was suspected is gone. |
+| A sole receiver is told `in_doubt` | [One cause of that](bugs/late-first-reader-causes-doubt.md) has been mended, and `test_a_void_is_sure_if_the_receiver_only_ever_had_one_client` passes. No other was looked for. The function that was suspected is gone. |
 | A dead application's unsaved pairs are not voided after both nodes restart | No longer true. They are voided, in doubt. |
