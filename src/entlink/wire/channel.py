@@ -156,8 +156,6 @@ class Channel(SealedStream, metaclass=Slotted):
         self._greet_at = self.wake_at = 0
         if not (is_only_added_to if self._openers is None else self._openers.accept(secrets)):
             self.reset()
-        elif self.session and not is_only_added_to:
-            self.probe()  # This shows the other end which secret is left.
 
     def readdress(
         self, address: Address, secrets: tuple[bytes, ...], parties: Parties = UNMOVED

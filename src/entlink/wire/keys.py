@@ -56,12 +56,10 @@ class Openers(dict[int, Cipher]):
         self.accept(handshake.secrets)
 
     def accept(self, secrets: tuple[bytes, ...]) -> bool:
-        """Returns whether a secret is left, under which the session can go on."""
+        """Returns whether both ends have left all other secrets, so that the session can go on."""
         self._secrets = secrets
         self._keep(self._derive(self._generation))
-        if secrets and self._sealers.secret not in secrets:
-            self._sealers.seal_under(secrets[0])
-        return bool(secrets)
+        return self._sealers.secret in secrets and self._heard_under in secrets
 
     def __missing__(self, generation: int) -> Cipher:
         return partial(self._open, generation)
@@ -91,9 +89,8 @@ class Openers(dict[int, Cipher]):
                 self._generation = generation
                 self._keep(openers)
             if nonce > self._newest_nonce:  # The nonce ends in the datagram's number.
-                follows = not self._dials or secret != self._heard_under
                 self._newest_nonce, self._heard_under = nonce, secret
-                if follows and secret != self._sealers.secret:
+                if not self._dials and secret != self._sealers.secret:
                     self._sealers.seal_under(secret)
             return frame
         raise InvalidTag
