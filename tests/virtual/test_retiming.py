@@ -125,3 +125,20 @@ def test_groups_are_admitted_again_once_slow_hand_overs_have_passed(slow, monkey
         cluster.run(0.02)
     first, *later = run_groups(cluster, peers, terms, 2.5, pause_s=0.25)
     assert isinstance(first, Refused) and successes(later) == len(later) > 3
+
+
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_another_application_s_refusals_keep_nobody_from_being_timed_again(node, peer, monkeypatch):
+    cluster, timed = Cluster([link(decay_ms=20)], ["app", "rival"]), []
+    terms = Terms("keep", 1, 0.9, 200)
+    cluster.inject("delay", "a:b", for_s=10, value=2)
+    cluster.run(1)
+    monkeypatch.setattr(Lags, "retime", lambda _, app, now: timed.append(app))
+    for step in range(400):
+        cluster.at(1 + step / 200, cluster.app(node, "rival").order, peer, terms)
+    for _ in range(5):
+        cluster.run(0.25)
+        timed.clear()
+        order = cluster.app(node).order(peer, terms)
+        cluster.run(0.1)
+        assert order.declined.cause == "delay" and timed.count("app") == 2

@@ -32,6 +32,7 @@ class Timings:
         self._follower = FollowerTiming()
         self._heard_at = self._survey_ends = -NEVER
         self._lags: dict[str, Lag] = {}  # of the follower's applications
+        self._refused: set[tuple[str, str]] = set()  # the applications for the next probe
         self._grace_ns = self._retime_at = 0
         self._to_peer, self._to_station = RoundTrips(), RoundTrips()
         end.ration.on_calm = lambda now: self._retime_channels(None, now)
@@ -119,9 +120,11 @@ class Timings:
 
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
+        self._refused.add(self._apps(ticket))
         if now >= self._retime_at:
             self._retime_at = now + RETIME_EVERY_NS // 4
-            self._end.alarms[self._probe, self._apps(ticket)] = now + _AFTER_A_REFUSAL_NS
+            self._end.alarms[self._probe, tuple(sorted(self._refused))] = now + _AFTER_A_REFUSAL_NS
+            self._refused.clear()
 
     def _without_a_cut(self, herald: Delay, now: int) -> Delay:
         """A quiet link's late heralds are put down to a cut, if no round trip has been slow."""
@@ -132,13 +135,13 @@ class Timings:
         trip_ns = max(trips, default=NEVER)
         return Delay(coarse(ONE_WAY * trip_ns), coarse(trip_ns)) if trip_ns < _SPELL_NS else herald
 
-    def _probe(self, apps: tuple[str, str], now: int) -> None:
-        here, there = apps
+    def _probe(self, apps: tuple[tuple[str, str], ...], now: int) -> None:
         self._end.hardware.station.probe()
         self._end.hardware.device.probe()
-        self._end.host.lags.retime(here, now)
         self._end.herald_delays.doubt(now)
-        self._end.peer.send(Retime(there), Pace.TWICE)
+        for here, there in apps:
+            self._end.host.lags.retime(here, now)
+            self._end.peer.send(Retime(there), Pace.TWICE)
 
     def _keeping(self, ticket: Ticket, is_recent: bool, now: int) -> Delay:
         """An end that finds its device slower than the shortfall does not wait for it."""
