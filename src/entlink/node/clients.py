@@ -14,7 +14,7 @@ from entlink.model.limits import HELLO_WITHIN_NS, MAX_WILDCARDS
 from entlink.model.names import flow_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.slotted import Slotted
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import SECOND
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
@@ -54,9 +54,7 @@ def places_of(connection: ClientConnection, *, reserves: bool = False) -> int:
 
 def _may_compete(connection: ClientConnection, order: str, now: int) -> bool:
     """Once a sender is kept out, the last place is for senders with none, while they ask."""
-    if not connection.incoming:
-        connection.contested_until = -NEVER
-    elif (free := places_of(connection)) <= 1:
+    if connection.incoming and (free := places_of(connection)) <= 1:
         if flow_of(order) in map(flow_of, connection.incoming):
             return now >= connection.contested_until
         if not free or now < connection.contested_until:
