@@ -49,3 +49,22 @@ A search of 1,200 seeds found no harm, but both expected failures still failed, 
 `test_a_withdrawn_token_fails_no_stored_order` and `test_the_withdrawal_of_a_secret_in_use_fails_no_stored_order` are the expected failures.
 
 What a holder of the old secret put into a session before `retire` is not taken out again, even if it still waits behind a gap in the stream.
+
+## An attempt to keep the session
+
+In the commit "Try keeping a session when the secret that it uses is withdrawn", an end goes on with its session under the secret that is left, and the other end follows if it has that one.
+Datagrams under the old secret are still rejected, and their messages are sent again. These are the failures among 150 orders for 200 stored pairs, in virtual time. The two nodes and the station reload one after another.
+
+| What the parts miss | Time between the reloads | As it is | With the attempt |
+|---|---|---|---|
+| `switch` | 4, 50 and 500 ms | 19, 24 and 84 | 0, 0 and 0 |
+| `prepare` and `switch` | 4, 50 and 500 ms | 88, 100 and 150 | 0, 100 and 150 |
+
+It was not kept, for three reasons.
+
+- An end cannot tell a peer that has yet to use the new secret from one that lacks it. So it also keeps its session with the latter, whom `retire` must shut out at once. That broke `test_an_end_that_lags_is_served_until_its_secret_is_withdrawn`.
+- While two ends share no secret, their link is cut. Orders that cannot wait for the second reload fail as often as before.
+- A node that misses a phase also closes its clients' connections, as it never asked for their new tokens. On real processes, both nodes did so in each of 16 runs. One of those 16 orders failed, and none of 16 with the attempt, which is too few to show a gain.
+
+Keeping the session only for a moment, until the peer has answered under the new secret, might mend the first row. That was not built.
+`test_a_new_key_that_every_part_has_fails_no_stored_order` in tests/virtual/test_rotation.py is the expected failure for that row.

@@ -5,14 +5,19 @@ from statistics import fmean
 from msgspec.structs import replace
 
 from benchmarks.policy import mixes
+from benchmarks.policy.goodput import figures, tally
+from entlink.lab.scenario.builtin import build
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Timing
+from entlink.model.time import US
 from tests.support.groups import group_terms, make_busy, run_groups, star
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import SENSING, link
 from tests.virtual.test_full_machine import share_fulfilled
+from tests.virtual.test_goodput import HAND_OVER_MS
 from tests.virtual.test_groups import beside_floods
 from tests.virtual.test_modest_named_starts import named, paced
+from tests.virtual.test_workloads import motley
 
 
 def modest_share(scenario, timing, modest):
@@ -61,3 +66,23 @@ def test_a_modest_application_is_served_beside_tight_named_starts(are_a_flood):
     paced(cluster, "rival", named(1, 50), 0.1 if are_a_flood else 2, 0, 30)
     cluster.run(31)
     assert share_fulfilled(sets) > 0.9
+
+
+@fails_if("is_full", "it loses about half of its orders")
+def test_a_modest_application_is_served_among_a_crowd_on_any_machine(is_full):
+    crowd = motley(15)
+    cluster = Cluster([link()], sorted({"modest", *(request.app for request in crowd)}))
+    cluster.confine(1, (2500 if is_full else 20) * US)
+    for at_s, app, terms in crowd:
+        cluster.at(at_s, cluster.app("a", app).order, "b", terms)
+    sets = paced(cluster, "modest", SENSING, 0.43, 1, 15)
+    cluster.run(16)
+    assert share_fulfilled(sets) > 0.85
+
+
+@fails_if("are_overloaded", "about 1.7% fail")
+def test_six_uneven_links_fail_under_one_in_a_hundred_admitted_orders(are_overloaded):
+    for seed in range(1, 9 if are_overloaded else 2):
+        scenario = build("uneven", seed, 4, 1 if are_overloaded else 0.2)
+        tallies = [tally(scenario, HAND_OVER_MS, each) for each in scenario.links[:6]]
+        assert figures(tallies)["kept"] > 0.99

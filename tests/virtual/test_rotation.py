@@ -1,12 +1,13 @@
 """The links' secrets are replaced in three phases, while orders run."""
 
 from hashlib import sha256
-from itertools import permutations
+from itertools import permutations, product
 
 import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.cluster import Cluster
+from tests.support.open_bugs import fails_if
 from tests.support.raw_client import RawClient
 from tests.support.virtual import audited, link, run_to_end
 from tests.virtual.test_lines import keep
@@ -57,6 +58,19 @@ def test_a_secret_that_was_never_used_is_withdrawn_unnoticed():
         cluster.run(0.02)
         reload(cluster, "b", prepare)
         reload(cluster, "b", retire)
+        assert run_to_end(cluster, order) == ["fulfilled"]
+        cluster.run(0.5)
+
+
+@fails_if("misses_switch", "the session ends with its secret, and so do the heralds on their way")
+def test_a_new_key_that_every_part_has_fails_no_stored_order(misses_switch):
+    cluster = Cluster([link(success_prob=2e-3)])
+    rest = [lambda secrets: retire(switch(secrets))] if misses_switch else [switch, retire]
+    for parts in [*permutations(["a", "b", "a:b"])] * (20 if misses_switch else 1):
+        order = cluster.app("a").order("b", keep(200, 900, hold_ms=0))
+        for phase, part in product([prepare, *rest], parts):
+            cluster.run(0.004)
+            reload(cluster, part, phase)
         assert run_to_end(cluster, order) == ["fulfilled"]
         cluster.run(0.5)
 
