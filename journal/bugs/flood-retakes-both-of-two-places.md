@@ -6,7 +6,7 @@
 
 **Cause.** [The last place](sender-fills-receiver.md) stopped being kept whenever the receiver had no order. A flood that is held to one place leaves it with none after each order.
 
-**Fix.** Only [the 5 s](one-refusal-takes-a-receivers-place-for-hours.md) end it, as the manual says. Both senders now get all 80, over eight seeds.
+**Fix.** Only [the 5 s](one-refusal-takes-a-receivers-place-for-hours.md) end it, as the manual says. Both senders now get all 80, over eight seeds. On real processes, a modest sender got 16 of 17 orders, where it got none of 20.
 
 **Cost.** For those 5 s, a sender cannot fill the last place even after the receiver has been idle.
 
