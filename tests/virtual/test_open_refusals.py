@@ -1,8 +1,10 @@
 """Modest orders that other clients still get refused, or make fail. Each is a known issue."""
 
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import Timing
 from entlink.model.orders import Terms
+from entlink.model.time import MS
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import ONE_PAIR, key, link, run_to_end
 from tests.virtual.test_full_machine import share_fulfilled
@@ -73,3 +75,16 @@ def test_a_tiny_standing_order_fails_no_set_that_is_read_late(is_large):
 def test_two_applications_get_a_warm_memory_without_retrying(are_at_odds):
     first = (2, 0.96, 12) if are_at_odds else (6, 0.8, 25)
     assert min(served_in_turn(LASTING, first, (6, 0.8, 25))) >= 8
+
+
+@fails_if("is_slow", "a node keeps one set of lags for each application")
+def test_a_prompt_client_is_admitted_whatever_its_application_s_other_client_does(is_slow):
+    cluster, orders = Cluster([link(decay_ms=260)]), []
+    prompt = cluster.app("a")
+    other = prompt.second_client(lambda _: None)
+    cluster.run(0.5)
+    other.habits = Habits(dawdle=float(is_slow), dawdle_ns=40 * MS)
+    for client in [prompt, other] * 100:
+        orders.append(client.order("b", Terms("keep", 1, 0.9, 60, hold_ms=5), id=str(len(orders))))
+        cluster.run(0.1)
+    assert share_fulfilled(orders[::2]) > 0.95
