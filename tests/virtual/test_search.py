@@ -1,6 +1,7 @@
 """The seed search passes on the product, and fails on defects that are patched into it."""
 
 import itertools
+import signal
 
 import pytest
 from msgspec.structs import replace
@@ -86,6 +87,24 @@ def test_it_finds_a_computation_that_does_not_end(monkeypatch):
     monkeypatch.setattr(trial, "MAX_CPU_S", 0.2)
     monkeypatch.setattr(Receiving, "adopt_orphans", lambda *_: all(True for _ in itertools.count()))
     assert [failure.kind for failure in run_seed(0).failures] == ["stuck"]
+
+
+def test_it_finds_calls_that_do_not_end(monkeypatch):
+    def call_again(cluster, *_):
+        cluster.loop.call_in(1, call_again, cluster)
+
+    monkeypatch.setattr(trial, "MAX_CPU_S", 0.2)
+    monkeypatch.setattr(trial, "jump_wall_clocks", call_again)
+    assert [failure.kind for failure in run_seed(0).failures] == ["stuck"]
+
+
+def test_a_case_that_only_takes_long_is_not_stuck(monkeypatch):
+    def use_up_the_time(cluster, *_):
+        cluster.at(cluster.now_s + 0.1, use_up_the_time, cluster)
+        signal.raise_signal(signal.SIGVTALRM)
+
+    monkeypatch.setattr(trial, "jump_wall_clocks", use_up_the_time)
+    assert run_seed(0).failures == []
 
 
 def test_the_command_reports_a_failure_and_replays_it(monkeypatch, capsys):

@@ -2,7 +2,6 @@
 
 import copy
 import heapq
-import itertools
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -19,11 +18,12 @@ class VirtualLoop:
         self.trace: Callable[[str, str], None] | None = None
         """If set, it is told who did what."""
         self._calls: list[tuple[int, int, Callable[..., object], tuple[Any, ...]]] = []
-        self._tie_breaker = itertools.count()
+        self.calls_asked = 0
 
     def call_at(self, time: int, function: Callable[..., object], *args: object) -> None:
         time = time if time > self.now else self.now
-        heapq.heappush(self._calls, (time, next(self._tie_breaker), function, args))
+        self.calls_asked += 1
+        heapq.heappush(self._calls, (time, self.calls_asked, function, args))
 
     def call_in(self, delay_ns: int, function: Callable[..., object], *args: object) -> None:
         self.call_at(self.now + delay_ns, function, *args)

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Self
 
 from msgspec import Struct
 
@@ -16,6 +17,7 @@ from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.virtual.application import ApplicationProcess
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.hosts import strike_hosts
+from entlink.lab.virtual.loop import VirtualLoop
 from entlink.lab.virtual.search import checks
 from entlink.lab.virtual.search.attrition import bounds_of
 from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, Meddler, Meddling
@@ -26,7 +28,9 @@ from entlink.lab.virtual.search.usage import first_skew_ns, jump_wall_clocks, us
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
-"""A hundred times what a case needs."""
+"""No single call of the loop may take so long."""
+MAX_CALLS = 2_000_000
+"""A usual case needs about 2,000, and the longest known one 340,000."""
 _PEER_COMPLAINTS = ("entlink.client", "entlink.wire")
 
 Trace = Callable[[int, str, str], None]
@@ -46,9 +50,10 @@ class TrialResult(Struct, frozen=True):
 def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
     failures: list[Failure] = []
     tally: Counter[str] = Counter()
-    with _alarms(failures), bounds_of(case):
+    with _alarms(failures), _Watchdog() as watchdog, bounds_of(case):
         try:
             cluster = _build(case, trace)
+            watchdog.loop = cluster.loop
             repeats = SecondClients(cluster)
             _play(cluster, case, repeats)
             failures += checks.recovers_from_noise(cluster, case)
@@ -190,8 +195,28 @@ class _Alarms(logging.Handler):
             self._failures.append(Failure("protocol_error", record.getMessage()))
 
 
-def _give_up(*_: object) -> None:
-    raise Stuck(f"the case has taken {MAX_CPU_S} s of CPU time")
+class _Watchdog:
+    """Stops a case that would never end. A slow machine only makes a long case take longer."""
+
+    def __init__(self) -> None:
+        self.loop = VirtualLoop()
+        self._calls = 0
+
+    def __enter__(self) -> Self:
+        self._on_timer = signal.signal(signal.SIGVTALRM, self._check)
+        signal.setitimer(signal.ITIMER_VIRTUAL, MAX_CPU_S, MAX_CPU_S)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, self._on_timer)
+
+    def _check(self, *_: object) -> None:
+        earlier, self._calls = self._calls, self.loop.calls_asked
+        if self._calls == earlier:
+            raise Stuck(f"one call has taken {MAX_CPU_S} s of CPU time")
+        if self._calls > MAX_CALLS:
+            raise Stuck(f"the case has made over {MAX_CALLS:,} calls")
 
 
 @contextmanager
@@ -199,12 +224,8 @@ def _alarms(failures: list[Failure]) -> Iterator[None]:
     logger, handler = logging.getLogger("entlink"), _Alarms(failures)
     propagate, logger.propagate = logger.propagate, False
     logger.addHandler(handler)
-    on_timer = signal.signal(signal.SIGVTALRM, _give_up)
-    signal.setitimer(signal.ITIMER_VIRTUAL, MAX_CPU_S)
     try:
         yield
     finally:
-        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
-        signal.signal(signal.SIGVTALRM, on_timer)
         logger.removeHandler(handler)
         logger.propagate = propagate
