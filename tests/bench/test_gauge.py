@@ -50,8 +50,16 @@ def test_a_node_that_other_work_starves_is_on_record(
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
     times = {1: Times("a", 0, waited_ms * MS, 0, state), 2: Times("b", peer_ran_ms * MS, 0, 9)}
     watch = Gauge(None, {}, [], print, has_all_nodes=True)
-    seen = watch.between(Sample(0, 0, {}), Sample(SECOND, 0, times), MS, 0)
+    seen = watch.between(Sample(0, 0, {}), Sample(SECOND, 0, times, {2: peer_ran_ms / 1000}), MS, 0)
     assert {each.target for each in seen if isinstance(each, Fault)} == paused
+
+
+@pytest.mark.parametrize("hog", [1, 2], ids=["its own threads", "an application"])
+def test_but_not_one_that_the_replay_itself_starves(monkeypatch, hog):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
+    after = Sample(SECOND, 0, {1: Times("a", 0, 950 * MS, 0)}, {hog: 0.95})
+    seen = Gauge(None, {}, [], print, has_all_nodes=True).between(Sample(0, 0, {}), after, MS, 0)
+    assert not any(isinstance(each, Fault) for each in seen)
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryFile
 from typing import NamedTuple
@@ -46,6 +47,8 @@ class Sample(NamedTuple):
     idle_ns: int
     """Of the CPUs that the replay may use."""
     processes: dict[int, Times]
+    own_cpu_s: Mapping[int, float] = {}
+    """Of every process of the replay, with all its threads. The applications are among them."""
 
 
 class Gauge:
@@ -91,7 +94,7 @@ class Gauge:
         """A busy station counts for all nodes, as it may hold up any of their links."""
         spell, span_ns = (before.at, after.at), after.at - before.at
         loads: dict[str, float] = {}
-        all_ran_ns = all_waits_ns = all_turns = 0
+        all_waits_ns = all_turns = 0
         starved = set()
         for pid, now in after.processes.items():
             then = before.processes.get(pid, Times(now.part, 0, 0, 0))
@@ -101,7 +104,6 @@ class Gauge:
             load = min(max(wanted_ns / span_ns, crowding), MOST_OWN_LOAD)
             loads[now.part] = max(loads.get(now.part, 0), load)
             all_waits_ns, all_turns = all_waits_ns + waited_ns, all_turns + turns
-            all_ran_ns += now.ran_ns - then.ran_ns
             if now.state in ("T", "t"):
                 yield from self._pauses_of(now.part, *spell)
             elif now.state == "R" or waited_ns >= STARVED * span_ns:
@@ -110,7 +112,8 @@ class Gauge:
         if not (nodes or (self._has_all_nodes and loads)):
             return
         cores = len(self._cpus) - (after.idle_ns - before.idle_ns) / span_ns
-        if all_ran_ns / span_ns < cores / 2:  # Otherwise the service may have starved itself.
+        own_s = sum(s - before.own_cpu_s.get(pid, 0) for pid, s in after.own_cpu_s.items())
+        if own_s * SECOND / span_ns < cores / 2:  # Otherwise the service may have starved itself.
             for part in starved:
                 yield from self._pauses_of(part, *spell)
         of_stations = (load for part, load in loads.items() if is_hardware(part))
@@ -130,7 +133,7 @@ class Gauge:
 
     def _sample(self, earlier: Mapping[int, Times]) -> Sample:
         idle_ns = linux.idle_ns_by_cpu()
-        sample = Sample(now_ns(), sum(idle_ns.get(cpu, 0) for cpu in self._cpus), {})
+        sample = Sample(now_ns(), sum(idle_ns.get(cpu, 0) for cpu in self._cpus), {}, _own_cpu_s())
         try:
             parts = self._supervisor.pids()
         except NetworkError:  # A host is being killed.
@@ -146,6 +149,14 @@ class Gauge:
                 ran_ns, waited_ns, turns = map(int, counts[:3])
                 sample.processes[pid] = Times(part, ran_ns, waited_ns, turns, state)
         return sample
+
+
+def _own_cpu_s() -> dict[int, float]:
+    used = {}
+    for pid in linux.family_of(os.getpid()):
+        with suppress(OSError):  # The process has ended.
+            used[pid] = linux.cpu_s(pid)
+    return used
 
 
 def _state_of(pid: int) -> str:
