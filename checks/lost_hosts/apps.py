@@ -12,13 +12,14 @@ from random import Random
 
 import entlink
 from checks.independent.recorder.record import Record, now
+from checks.independent.recorder.waits import skip_full_collections, watch_own_loop
 from entlink import GroupFailed, NodeBusy, NodeUnreachable, QubitGone, Refused, Unanswered
 from entlink.client import events
 
 from .site import NODES, peers
 
 NOT_PLACED, NOT_DONE = (Refused, Unanswered), (NodeBusy, NodeUnreachable)
-STALL_NS, LINGER_S = 2_000_000, 5
+LINGER_S = 5
 
 
 class Application:
@@ -38,7 +39,8 @@ class Application:
                 await client.accept(f"*/{self.app}", bases=[entlink.Z])
                 if self.app != "gates":
                     self.spawn(self.receive(node))
-            self.spawn(self.note_stalls())
+            self.spawn(watch_own_loop(self.record))
+            skip_full_collections()
             await asyncio.gather(*map(self.repeat, self.jobs()))
             await asyncio.sleep(LINGER_S)
             for task in self.tasks:
@@ -63,13 +65,6 @@ class Application:
     def spawn(self, steps: Coroutine) -> None:
         self.tasks.add(task := asyncio.create_task(steps))
         task.add_done_callback(self.tasks.discard)
-
-    async def note_stalls(self) -> None:
-        while True:
-            before = now()
-            await asyncio.sleep(0.002)
-            if now() - before > 3_000_000 + STALL_NS:
-                self.record.write("stall", since=before)
 
     def note(self, node: str, event: events.Event) -> None:
         self.heard[node] = event.at_ns

@@ -5,7 +5,9 @@ from collections import Counter, defaultdict
 
 from checks.independent.checker.files import Records
 from checks.independent.checker.findings import Findings
+from checks.independent.checker.history import margin_of
 from checks.independent.checker.truth import Truth
+from checks.independent.checker.waits import Waits
 
 from .site import DECAY_MS, MEMBERS, PERFECT, link_of, peers
 
@@ -23,6 +25,9 @@ class Judge:
                 self.all[entry["kind"]].append(entry)
                 if "order" in entry:
                     self.orders[entry["order"]][entry["node"], entry["kind"]].append(entry)
+        self.cpu_waits = defaultdict(Waits)
+        for entry in self.all["waited"]:
+            self.cpu_waits[entry["app"]].add(entry)
         self.owners: dict[str, str] = {}
         self.states: dict[str, str] = {}
 
@@ -98,13 +103,18 @@ class Judge:
             holds &= all(by_application or t > at for t, by_application in endings)
         return self.expect(check, holds, (pair, fidelity))
 
-    def on_time(self, check: str, entry: dict, due: int) -> None:
-        late = entry["t"] - due
-        stalls = (stall for stall in self.all["stall"] if stall["app"] == entry["app"])
-        stood_still = late > 0 and any(
-            s["since"] < due and entry["t"] < s["t"] + MS for s in stalls
+    def on_time(self, check: str, entry: dict, asked: int, deadline_ms: int) -> None:
+        """Only time without a CPU excuses a late answer, and the library's own work never does."""
+        due, told = asked + deadline_ms * MS, entry["t"]
+        late = told - due
+        excused = self.cpu_waits[entry["app"]].explain(asked, due, margin_of(deadline_ms), told)
+        # The kernel counts no wait while a virtual machine's host withholds the CPU.
+        excused |= late > 0 and any(
+            s["since"] < due and told < s["t"] + MS and s["t"] - s["since"] - s["ran"] >= late
+            for s in self.all["stall"]
+            if s["app"] == entry["app"]
         )
-        self.expect(check, late <= 0, (f"{late / MS:.1f} ms late", entry), stood_still)
+        self.expect(check, late <= 0, (f"{late / MS:.1f} ms late", entry), excused)
 
     def outcome(self, name: str, story: dict, ends: tuple, kept: int) -> None:
         here, there = ends
@@ -114,9 +124,7 @@ class Judge:
         for submit in story[here, "submit"]:
             answers = outcomes + story[here, "refused"]
             for answer in answers:
-                self.on_time(
-                    "O7 an answer by the deadline", answer, submit["t"] + submit["ms"] * MS
-                )
+                self.on_time("O7 an answer by the deadline", answer, submit["t"], submit["ms"])
         if not acknowledged:
             holds = all(block["lost"] for block in story[here, "pairs"])
             holds &= not {"fulfilled", "running"} & {*looked_up, *heard}
@@ -176,7 +184,7 @@ class Judge:
                 self.expect("G6 a set that did not count is void", is_told, view)
         for call in self.all["call"]:
             name, hub = call["name"], call["node"]
-            self.on_time("G1 a group ends in time", call, call["asked"] + call["deadline_ms"] * MS)
+            self.on_time("G1 a group ends in time", call, call["asked"], call["deadline_ms"])
             only_chosen = self.are_chosen(views[name], hub, call["pairs"])
             if call["result"] != "Group":
                 holds = only_chosen and not fulfilled[name]

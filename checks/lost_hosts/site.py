@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -135,9 +136,13 @@ class Site:
         send(family(self._process(machine).pid), number)
 
     def kill(self, machine: str) -> None:
+        """Returns once all its processes have ended, as each holds its lock until then."""
         self.signal(machine, signal.SIGSTOP)
-        self.signal(machine, signal.SIGKILL)
+        send(pids := family(self._process(machine).pid), signal.SIGKILL)
         self._process(machine).wait()
+        for pid in pids:
+            with suppress(ProcessLookupError), open(os.pidfd_open(pid)) as has_ended:
+                select.select([has_ended], [], [])
         self._ups.pop(machine, None)
 
     def _process(self, machine: str) -> subprocess.Popen:

@@ -156,7 +156,7 @@ def _reclaimed_on_time(order: Order, history: History, truth: Truth, findings: F
 
 def _forgotten_qubits_come_back(history: History, truth: Truth, findings: Findings) -> None:
     """In a calm order, one that is never released is back soon after twice its hold."""
-    slow, total = [], 0
+    slow, unexplained, total = [], 0, 0
     for order in history.orders:
         if order.terms["mode"] != "keep" or truth.clocks.get(order.link) != order.client.clock:
             continue
@@ -170,13 +170,17 @@ def _forgotten_qubits_come_back(history: History, truth: Truth, findings: Findin
                 waits += [(t - had, t) for t, by_app in endings if not by_app]
         if waits and history.is_calm(order, order.submit["t"], max(t for _, t in waits)):
             total += 1
-            if max(waits)[0] > 2 * order.terms["hold_ms"] * MS + PROMPTLY:
+            longest, ended = max(waits)
+            if (late := longest - 2 * order.terms["hold_ms"] * MS - PROMPTLY) > 0:
                 slow.append(order.id)
+                unexplained += history.link_waited(order, ended - longest, ended) < late
     if total:
         check, summary = "2.9 reclaimed promptly", f"{len(slow)} of {total} calm orders were slow"
         findings.figures[check] = summary
-        holds = odds.at_least(len(slow), [SLOW_SHARE] * total) >= odds.SIGNIFICANCE
-        findings.expect(check, holds, (summary, slow[:5]))
+        holds, excused = (
+            odds.is_few_enough(n, SLOW_SHARE, total) for n in (len(slow), unexplained)
+        )
+        findings.expect(check, holds, (summary, slow[:5]), excused)
 
 
 def _draws_are_fair(history: History, findings: Findings) -> None:

@@ -76,7 +76,7 @@ class Forger:
 
     def forget_faults(self) -> None:
         for part in self.records.parts:
-            part[:] = [entry for entry in part if entry["kind"] not in ("fault", "stall")]
+            part[:] = [e for e in part if e["kind"] not in ("fault", "stall", "waited")]
 
     def birth(self, order: Order) -> dict:
         pair_id = next(iter(order.requester.got))

@@ -5,6 +5,8 @@ from copy import copy
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from .waits import Waits
+
 MS = 1_000_000
 SECOND = 1000 * MS
 RECOVERY = 2 * SECOND  # after a fault, before its link counts as calm again
@@ -13,6 +15,11 @@ FOREVER = 1 << 62
 HEIR = "heir"
 REMEMBERED = 70 * SECOND  # for so long after its last news, an order may be on neither disk
 RESTARTS = ("kill", "wipe", "rollback", "corrupt")
+
+
+def margin_of(deadline_ms: float) -> int:
+    """How long before the deadline a client gives up."""
+    return round(min(max(deadline_ms * 0.02, min(3, deadline_ms / 2)), 50) * MS)
 
 
 @dataclass(eq=False)
@@ -27,6 +34,7 @@ class Client:
     last_seen: int
     finished: bool = False  # it lived until the end of the run
     stalls: list[tuple[int, int]] = field(default_factory=list)
+    waits: Waits = field(default_factory=Waits)
     session: str = ""  # its ID at its node
     closed_at: int = FOREVER
     has_closed: bool = False  # `close` returned, and its list is on record
@@ -153,9 +161,7 @@ class Order:
 
     @property
     def margin(self) -> int:
-        """How long before the deadline a client gives up."""
-        deadline_ms = self.terms["deadline_ms"]
-        return round(min(max(deadline_ms * 0.02, min(3, deadline_ms / 2)), 50) * MS)
+        return margin_of(self.terms["deadline_ms"])
 
     @property
     def unanswered_margin(self) -> int:
@@ -196,6 +202,7 @@ class History:
         self._sessions: dict[str, Client] = {}
         self._lines: dict[str, list[dict]] = defaultdict(list)
         self._forgettings: list[dict] = []
+        self._waits = defaultdict(lambda: defaultdict(Waits))  # by link and clock, then by part
         self.hung_up: dict[int, int] = {}  # when each recorded connection ended
         for header, *entries in sorted(
             parts, key=lambda p: (p[0]["role"] != "application", p[0]["t"])
@@ -251,15 +258,23 @@ class History:
             and not any(client.stalled_for(start, end, FROZEN) for client in same_clock)
         )
 
+    def link_waited(self, order: Order, start: int, end: int) -> int:
+        """The longest time for which one of its nodes, or its station, waited for a CPU."""
+        parts = self._waits[order.link, order.client.clock].values()
+        return max((waits.within(start, end) for waits in parts), default=0)
+
     def _add_client(self, header: dict, entries: list[dict]) -> None:
         who = (header[key] for key in ("name", "clock", "node", "app", "t"))
-        client = Client(*who, last_seen=(entries or [header])[-1]["t"])
+        last = next((entry for entry in reversed(entries) if entry["kind"] != "waited"), header)
+        client = Client(*who, last_seen=last["t"])
         self.clients.append(client)
         for entry in entries:
             if entry["kind"] == "finished":
                 client.finished = True
             elif entry["kind"] == "stall":
                 client.stalls.append((entry["since"], entry["t"]))
+            elif entry["kind"] == "waited":
+                client.waits.add(entry)
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
             elif entry["kind"] == "session":
@@ -286,6 +301,9 @@ class History:
                 self.observations.append(entry)
             elif entry["kind"] == "usage":
                 self.usage.append(entry)
+            elif entry["kind"] == "waited":
+                for link in entry["links"]:
+                    self._waits[link, header["clock"]][entry["part"]].add(entry)
             elif entry["kind"] == "forgetting":
                 self._forgettings.append(entry)
             elif client := self._sessions.get(entry.get("session")):

@@ -21,3 +21,7 @@ def is_plausible(count: int, expected: float, trials: int) -> bool:
     seen, mean = count / trials, min(max(expected / trials, 1e-12), 1 - 1e-12)
     divergence = sum(q * math.log(q / p) for q, p in [(seen, mean), (1 - seen, 1 - mean)] if q)
     return 2 * math.exp(-trials * divergence) >= SIGNIFICANCE
+
+
+def is_few_enough(count: int, chance: float, trials: int) -> bool:
+    return at_least(count, [chance] * trials) >= SIGNIFICANCE

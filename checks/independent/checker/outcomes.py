@@ -64,6 +64,9 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
         if entry["client"].clock == order.client.clock and (entry in own or not order.is_passed_on):
             late = entry["t"] - order.deadline
             frozen = entry["client"].stalled_for(order.deadline - order.margin, entry["t"]) >= late
+            frozen |= entry["client"].waits.explain(
+                order.submit["t"], order.deadline, order.margin, entry["t"]
+            )
             frozen |= entry["client"].started > order.deadline - SECOND and entry not in own
             # Nor can a successor that its dead node has kept from asking until then.
             asked = (e["t"] for e in order.requester["resumed"] if e["client"] is entry["client"])

@@ -62,23 +62,24 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     if modest:
         risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
         _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
-        _answered_promptly(modest, findings)
+        _answered_promptly(modest, history, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
         refusals = Counter(answer.get("cause") or answer["reason"] for answer in answers)
         findings.figures["5.5 refusals, by their cause"] = dict(refusals.most_common())
 
 
-def _answered_promptly(modest: list[Order], findings: Findings) -> None:
+def _answered_promptly(modest: list[Order], history: History, findings: Findings) -> None:
     """An order that waits for the one in front does so for at most 150 ms, or 70% of its time."""
-    slow = [
-        order.id
-        for order in modest
-        for answer in order.requester["answer"]
-        if answer["t"] - answer["submitted"] - TRIP
-        > min(LONGEST_WAIT, MOST_OF_DEADLINE_WAITED * order.terms["deadline_ms"] * MS)
-    ]
-    holds = odds.at_least(len(slow), [0.05] * len(modest)) >= odds.SIGNIFICANCE
-    findings.expect("5.19 a wait is short", holds, (f"{len(slow)} of {len(modest)}", slow[:5]))
+    slow, unexplained = [], 0
+    for order in modest:
+        most = min(LONGEST_WAIT, MOST_OF_DEADLINE_WAITED * order.terms["deadline_ms"] * MS)
+        for answer in order.requester["answer"]:
+            if (late := answer["t"] - answer["submitted"] - TRIP - most) > 0:
+                slow.append(order.id)
+                unexplained += history.link_waited(order, answer["submitted"], answer["t"]) < late
+    holds, excused = (odds.is_few_enough(n, 0.05, len(modest)) for n in (len(slow), unexplained))
+    evidence = f"{len(slow)} of {len(modest)}", slow[:5]
+    findings.expect("5.19 a wait is short", holds, evidence, excused)
 
 
 def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
@@ -143,7 +144,9 @@ def _links_come_back(history: History, findings: Findings) -> None:
             out_since.pop(key, None)
         since = out_since.setdefault(key, at) if out else at
         if history.is_calm(order, since, answers[0]["t"]):
-            findings.expect("5.7 links come back", at - since < SECOND, (order.id, order.link))
+            holds = at - since < SECOND
+            excused = not holds and at - since - history.link_waited(order, since, at) < SECOND
+            findings.expect("5.7 links come back", holds, (order.id, order.link), excused)
         else:
             out_since.pop(key, None)
 

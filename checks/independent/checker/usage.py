@@ -78,7 +78,7 @@ def _columns(order: Order, history: History) -> set[str]:
         columns.add("failed_or_refused")
     is_only_call = not order.since and not order.requester["took_over"]
     has_said_so = order.answer == "unanswered" and order.client.finished
-    has_said_so &= order.client.app != "raw"  # Its verdicts lack `submitted`, which says so.
+    has_said_so &= all(answer.get("tells_node", True) for answer in order.requester["answer"])
     if is_only_call and (order.answer == "refused" or has_said_so):
         columns.discard("failed")
     return columns

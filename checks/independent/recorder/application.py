@@ -1,7 +1,6 @@
 """One life of an application: its schedule, whichever client it speaks through."""
 
 import asyncio
-import gc
 import traceback
 from abc import ABC, abstractmethod
 from pathlib import Path
@@ -10,12 +9,11 @@ from random import Random
 from . import load
 from .network import Layout
 from .record import Record, now, read_earlier
+from .waits import skip_full_collections, watch_own_loop
 
 SECOND = 1_000_000_000
-TICK_NS = 2_000_000
 SETTLE_S = 5  # after the load: stored orders end, and reports cross the link
 PATIENCE_S = 20  # for the last outcomes and look-ups
-NEVER = 1 << 30
 
 
 class Application(ABC):
@@ -69,9 +67,9 @@ class Application(ABC):
     def cancel_streams(self) -> None: ...
 
     async def live(self) -> None:
-        self.spawn(self.watch_for_stalls())
+        self.spawn(watch_own_loop(self.record))
         await self.start()
-        gc.set_threshold(*gc.get_threshold()[:2], NEVER)  # a full collection outlasts a margin
+        skip_full_collections()
         await self._place_orders()
         await asyncio.sleep(1)
         self.cancel_streams()
@@ -148,12 +146,3 @@ class Application(ABC):
                 self.record.write("lookup", order=name, final=True, **status)
                 return status["state"] != "unanswered"
             await asyncio.sleep(0.1)
-
-    async def watch_for_stalls(self) -> None:
-        """Notes when this process did not run, which no library could make up for."""
-        last = now()  # One reading ends each span and begins the next, so that no pause is missed.
-        while True:
-            await asyncio.sleep(TICK_NS / SECOND)
-            since, last = last, now()
-            if last > since + 2 * TICK_NS:
-                self.record.write("stall", since=since)

@@ -18,6 +18,7 @@ import entlink
 from . import load
 from .library_app import LibraryApplication, as_bases, persist
 from .record import now
+from .waits import watch_own_loop
 
 TRY_AGAIN = ("link_down", "catching_up", "NodeUnreachable", "NodeBusy", "HeldElsewhere")
 RECENT = 80
@@ -37,7 +38,7 @@ class HeirApplication(LibraryApplication):
         if not self.role:
             self._twin = HeirApplication(*self.arguments, role="twin")
             await self._twin.start()
-            self._twin.spawn(self._twin.watch_for_stalls())
+            self._twin.spawn(watch_own_loop(self._twin.record))
             await self._carry_on_all()
         for number, detach in ((signal.SIGTERM, False), (signal.SIGHUP, True)):
             asyncio.get_running_loop().add_signal_handler(number, self._on_signal, detach)

@@ -7,11 +7,13 @@ import time
 
 from .network import Layout
 from .record import Record, now
+from .waits import ServiceWaits, longest_wait
 
 APPS = ["probe", "stranger"]
 TIMEOUT_S = 20
 RETRIES_S = 10
 QUOTE_TRIES = 3
+OFFERS_SLACK_NS = 1_000_000  # that a counter-offer leaves for the next request's trip
 LAWFUL_FLOOD_S = 9  # a node that takes so long over 100,000 requests sees them within its limit
 ONE_PAIR = {"mode": "keep", "pairs": 1, "min_fidelity": 0.5, "deadline_ms": 10_000}
 STREAM = {"mode": "measure", "pairs": 2000, "min_fidelity": 0.9, "deadline_ms": 600_000}
@@ -73,14 +75,6 @@ class Line:
                 return answer
             time.sleep(min(quote["retry_after_ms"] / 1000, RETRIES_S))
 
-    def quote(self, peer: str, terms: dict) -> dict:
-        """A request that is held up on its way has less time left, so it gets a few tries."""
-        for _ in range(QUOTE_TRIES):
-            answer = self.ask("get_quote", peer=peer, terms=terms)
-            if answer.get("quote", {}).get("reason") != "overloaded":
-                break
-        return answer
-
     def order_once(self, peer: str, terms: dict, **changes) -> dict:
         request = {"id": f"{now()}", "peer": peer, "receiver": "probe", "terms": terms}
         self.last_order = request | {"submitted": now()} | changes
@@ -110,6 +104,16 @@ class Probes:
     def close(self) -> None:
         for line in self._lines:
             line.close()
+
+    def quote(self, line: Line, terms: dict, waits: ServiceWaits) -> dict:
+        """A request that has waited for a CPU has less time left, so it gets a few tries."""
+        for _ in range(QUOTE_TRIES):
+            before = waits.counts(self.a)
+            answer = line.ask("get_quote", peer=self.b, terms=terms)
+            was_held_up = longest_wait(before, waits.counts(self.a)) > OFFERS_SLACK_NS
+            if not (was_held_up and answer.get("quote", {}).get("reason") == "overloaded"):
+                break
+        return answer
 
     def expect(self, check: str, what: str, answer: dict, *allowed: str) -> None:
         gist = answer.get("code") or answer.get("quote", {}).get("reason") or answer.get("state")
@@ -143,7 +147,7 @@ class Probes:
             mode = (self._layout.folder / folder).stat().st_mode
             self._record.observe(check, not mode & 0o077, f"{folder} has mode {mode:o}")
 
-    def refusals(self) -> None:
+    def refusals(self, waits: ServiceWaits) -> None:
         check, b = "6.2 refusals", self.b
         alice, bob = self.connect(self.a), self.connect(b)
         self.expect(check, "no receiver", alice.order(b, ONE_PAIR), "not_accepting")
@@ -163,7 +167,7 @@ class Probes:
             offers = answer.get("quote", {}).get("counter_offers")
             self._record.observe(check, offers, f"no counter-offer in {answer}")
             for offer in offers or ():
-                self.expect(check, offer, alice.quote(b, offer["terms"]), "quoted")
+                self.expect(check, offer, self.quote(alice, offer["terms"], waits), "quoted")
         bob.ask("accept", senders=[])
 
     def patterns(self) -> None:
@@ -340,13 +344,13 @@ class Probes:
         self.expect("6.4 input limits", "no hello in 5 s", event, "closed")
 
 
-def run(layout: Layout, record: Record, slow: bool) -> None:
+def run(layout: Layout, record: Record, waits: ServiceWaits, slow: bool) -> None:
     """The one `slow` probe takes 5 s."""
     probes = Probes(layout, record)
     try:
         probes.wait_until_serving()
         probes.credentials()
-        probes.refusals()
+        probes.refusals(waits)
         probes.patterns()  # before `privacy`, which leaves a receiver accepting
         probes.repeats()
         probes.cancels()

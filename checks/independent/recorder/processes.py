@@ -40,7 +40,7 @@ class Process:
     @contextlib.contextmanager
     def disk_full(self) -> Iterator[None]:
         """Its writes fail, but for those so near the start of a file that it can still log."""
-        pids = [self._child.pid, *self.workers()]
+        pids = self.pids()
         for pid in pids:
             _limit_files(pid, self._log.stat().st_size + ROOM_TO_LOG)
         try:
@@ -48,6 +48,9 @@ class Process:
         finally:
             for pid in pids:
                 _limit_files(pid, resource.RLIM_INFINITY)
+
+    def pids(self) -> list[int]:
+        return [child.pid, *self.workers()] if (child := self._child) else []
 
     def workers(self) -> list[int]:
         """The processes that a node of several workers has started."""

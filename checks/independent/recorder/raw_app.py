@@ -277,18 +277,23 @@ class RawApplication(Application):
         reason = "deadline" if now() > order.deadline else reason
         state = "failed" if reason else "fulfilled"
         order.fulfilled = not reason
+        says_unanswered = self._manual >= 4 and not order.acknowledged
         if not order.acknowledged:
-            self._answer(order, "unanswered", reason=reason)
+            self._answer(order, "unanswered", reason=reason, tells_node=says_unanswered)
         self.record.write("outcome", order=order.name, state=state, reason=reason)
-        self._give_verdict(order, state, reason)
+        self._give_verdict(order, state, reason, says_unanswered)
 
-    def _give_verdict(self, order: RawOrder, state: str, reason: str | None) -> None:
+    def _give_verdict(
+        self, order: RawOrder, state: str, reason: str | None, says_unanswered: bool = False
+    ) -> None:
         order.verdict = {
             "order": order.name,
             "peer": order.peer,
             "outcome": state,
             "reason": reason,
         }
+        if says_unanswered:
+            order.verdict["submitted"] = order.request["submitted"]
         self._send("verdict", **order.verdict)
 
     async def _on_measured_pairs(self, order: RawOrder, event: dict) -> None:

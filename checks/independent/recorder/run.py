@@ -18,6 +18,7 @@ from .processes import Process
 from .record import Record, clock_name, now, read_earlier
 from .tap import Tap
 from .upheavals import UPHEAVALS, Upheavals
+from .waits import ServiceWaits
 
 BACKGROUND_LOSS = 0.01
 LONG_RUN_S = 30
@@ -48,11 +49,12 @@ def whole_network(
     layout = Layout(out / "network")
     record = Record(out / "records", "conductor", role="conductor", seed=seed)
     service, apps = network.service_processes(layout, seed, out / "logs", heirs), {}
+    waits = ServiceWaits(service, layout, record)
     try:
         for process in service.values():
             process.start()
         network.wait_until_listening(layout)
-        probes.run(layout, record, slow=seconds >= LONG_RUN_S)
+        probes.run(layout, record, waits, slow=seconds >= LONG_RUN_S)
         spanning.run(layout, record)
         faults_until = now() + round(seconds * SECOND)
         until = faults_until + round(calm_s * SECOND)
@@ -80,6 +82,7 @@ def whole_network(
         for name, process in service.items():
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
     finally:
+        waits.stop()
         for name, process in (apps | service).items():
             record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")
     for log in sorted((out / "logs").iterdir()):
