@@ -25,6 +25,22 @@ def worse_calibration(stage: Stage) -> None:
         stage.record.observe(CHECK, outcome.reason == "fidelity_unreachable", outcome)
 
 
+def held_pairs(stage: Stage) -> None:
+    """Perfect pairs stay so, whatever calibration follows. Along Z, the labels 2 and 3 differ."""
+    stage.recalibrate(fidelity=1, decay_ms=1e12)
+    terms = entlink.Terms("keep", 12, 0.9, 10_000, together=True, hold_ms=20_000)
+    with stage.clients() as (client, receiver):
+        order = client.create(stage.a, "probe", terms)
+        theirs, ours = next(receiver.receive()), next(order)
+        with stage.layout.editing() as described:
+            described["links"][f"{stage.a}:{stage.b}"]["calibration"]["decay_ms"] = 100
+        stage.change()
+        bits = zip(client.measure(ours), receiver.measure(theirs), ours.bells, strict=True)
+        for here, there, bell in bits:
+            holds = None not in (here, there) and here ^ there == bell // 2
+            stage.record.observe(CHECK, holds, f"a held pair of label {bell} gave {here, there}")
+
+
 def rotation(stage: Stage) -> None:
     """A stream carries on, and the old token is then worthless."""
     old = json.loads(stage.layout.credential(stage.a, "probe").read_text())["token"]
@@ -73,4 +89,9 @@ def _stream(stage: Stage, app: str, terms: dict) -> Iterator[None]:
         stage.record.observe(CHECK, holds, f"{len(here)} pairs, {order.outcome()}")
 
 
-DRILLS = {"calibration": worse_calibration, "rotation": rotation, "removals": removals}
+DRILLS = {
+    "calibration": worse_calibration,
+    "held-pairs": held_pairs,
+    "rotation": rotation,
+    "removals": removals,
+}
