@@ -11,6 +11,7 @@ from checks.independent.checker.verdict import judge
 from checks.independent.recorder import run
 from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
+from checks.lost_hosts.judge import Judge
 
 # These depend on how promptly the machine runs the processes, so only the long runs judge them.
 NEED_A_QUIET_MACHINE = ("2.9 ", "3.2 ", "3.29 ", "6.2 ", "11.3 ")
@@ -83,3 +84,25 @@ def test_the_json_client_keeps_the_documented_margins(deadline_ms, unanswered_ms
     assert order.deadline - order.gives_up_at == unanswered_ms * MS
     order.acknowledged = True
     assert order.deadline - order.gives_up_at == acknowledged_ms * MS
+
+
+@pytest.mark.parametrize(
+    ("spans_ms", "is_broken"),
+    [
+        pytest.param([(290, 305, 10), (305, 320, 12)], False, id="two stalls without a CPU"),
+        pytest.param([(296 + 3 * n, 299 + 3 * n, 2.6) for n in range(8)], False, id="short waits"),
+        pytest.param([(-1, 25, 22)], False, id="a wait as it asks"),
+        pytest.param([(290, 305, 9), (305, 320, 9)], True, id="waits that are too short"),
+        pytest.param([(290, 320, 0)], True, id="its own work"),
+        pytest.param([(100, 200, 99)], True, id="an earlier wait"),
+    ],
+)
+def test_only_waits_for_a_cpu_excuse_an_answer_that_is_20_ms_late(spans_ms, is_broken):
+    part = [{"name": "app"}]
+    for since, until, waited in spans_ms:
+        span = {"since": since * MS, "t": until * MS}
+        part.append(span | {"kind": "waited", "ns": waited * MS})
+        part.append(span | {"kind": "stall", "ran": (until - since - waited) * MS})
+    checker = Judge(files.Records([part], []))
+    checker.on_time("in time", {"app": "app", "t": 320 * MS}, asked=0, deadline_ms=300)
+    assert bool(checker.findings.broken) == is_broken
