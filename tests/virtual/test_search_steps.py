@@ -1,11 +1,13 @@
 """The draws of histories, absences and planned work pass, and find each bug that is put back."""
 
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
 from entlink.lab.virtual.search.sweep import case_of, sweep
 from entlink.lab.virtual.search.trial import run_case
-from entlink.link import drain
+from entlink.link import drain, old_disks
 from entlink.link.history import catch_up
 from entlink.link.history.replica import Replica
 from entlink.link.lead import lead
@@ -23,7 +25,9 @@ def kinds_found(draw, seeds=SEEDS):
     return (f.kind for result in sweep(range(seeds), 1, draw) for f in result.failures)
 
 
-@pytest.mark.parametrize("draw", ["absences", "histories", "returns", "upkeep"])
+@pytest.mark.parametrize(
+    "draw", ["absences", "histories", "returns", "revivals", "rounds", "upkeep"]
+)
 def test_no_seed_breaks_a_promise(draw):
     assert [result for result in sweep(range(SEEDS), 1, draw) if result.failures] == []
 
@@ -57,6 +61,26 @@ def test_it_finds_usage_that_ignores_the_other_history(monkeypatch):
 def test_it_finds_a_returning_disk_that_keeps_its_archive_to_itself(monkeypatch):
     monkeypatch.setattr(catch_up, "_may_have_filed_more", catch_up._may_have_more)
     assert "archives_differ" in kinds_found("returns")
+
+
+def test_it_finds_usage_that_a_lone_end_never_settles(monkeypatch):
+    monkeypatch.setattr(UsageExchange, "_settle", lambda *_: None)
+    assert "usage_differs" in kinds_found("revivals")
+
+
+def test_it_finds_an_order_that_two_archives_bill_twice(monkeypatch):
+    monkeypatch.setattr(UsageExchange, "pins_for", lambda *_: [])
+    assert "wrong_usage" in kinds_found("revivals", 300)
+
+
+def test_it_finds_a_guessed_timetable_that_fails_a_fulfilled_order(monkeypatch):
+    def trust_the_guess(order, now):
+        sure = SimpleNamespace(record=order.record, expires=order.expires, uncertainty_ns=0)
+        return has_periods_left(sure, now)
+
+    has_periods_left = old_disks.has_periods_left
+    monkeypatch.setattr(old_disks, "has_periods_left", trust_the_guess)
+    assert "contradiction" in kinds_found("revivals", 200)
 
 
 def test_it_finds_a_receiver_that_never_hears_of_an_offer_that_it_missed(monkeypatch):

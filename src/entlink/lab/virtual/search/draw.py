@@ -21,7 +21,7 @@ from entlink.lab.virtual.search.attrition import with_attrition
 from entlink.lab.virtual.search.case import Case, CaseOrder, Meddler, Meddling, Verb
 from entlink.lab.virtual.search.closing import with_unheard_close
 from entlink.lab.virtual.search.drains import with_drains
-from entlink.lab.virtual.search.histories import with_histories, with_returning_disk
+from entlink.lab.virtual.search.histories import with_histories, with_returning_disk, with_revival
 from entlink.lab.virtual.search.hosts import with_host_outages
 from entlink.lab.virtual.search.lifecycle import with_lifecycle, with_removal
 from entlink.lab.virtual.search.moves import with_moves
@@ -29,7 +29,7 @@ from entlink.lab.virtual.search.noise import with_noise
 from entlink.lab.virtual.search.overdue import with_overdue_order
 from entlink.lab.virtual.search.programs import with_programs
 from entlink.lab.virtual.search.standing import with_standing
-from entlink.lab.virtual.search.starts import with_groups, with_starts
+from entlink.lab.virtual.search.starts import with_groups, with_starts, with_waiting_set
 from entlink.lab.virtual.search.strikes import (
     LOSES_DISK,
     both_disks_lost,
@@ -213,6 +213,14 @@ def draw_returns_case(seed: int) -> Case:
     return with_returning_disk(Random(f"returns/{seed}"), _draw_plain_case(seed))
 
 
+def draw_revivals_case(seed: int) -> Case:
+    return with_revival(Random(f"revivals/{seed}"), _draw_plain_case(seed))
+
+
+def draw_rounds_case(seed: int) -> Case:
+    return with_waiting_set(Random(f"rounds/{seed}"), _draw_plain_case(seed))
+
+
 def draw_absences_case(seed: int) -> Case:
     return with_absence(Random(f"absences/{seed}"), _draw_plain_case(seed))
 
@@ -250,6 +258,7 @@ DRAWS: dict[str, Callable[[int], Case]] = {
         | {"drains": draw_drains_case, "starts": draw_starts_case, "groups": draw_groups_case}
         | {"histories": draw_histories_case, "upkeep": draw_upkeep_case}
         | {"returns": draw_returns_case, "absences": draw_absences_case}
+        | {"revivals": draw_revivals_case, "rounds": draw_rounds_case}
     ).items()
 }
 

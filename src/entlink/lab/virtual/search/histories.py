@@ -1,4 +1,4 @@
-"""Draws a link that both ends take back to an earlier time, so that its orders end twice."""
+"""Draws a link whose ends go back to an earlier time, so that its orders end twice."""
 
 import math
 from random import Random
@@ -46,6 +46,60 @@ def with_returning_disk(rng: Random, case: Case) -> Case:
     if rng.random() < 0.7:
         faults.append(Fault(meet_s, rng.choice(("kill", "power_cut")), peer, _length_s(rng)))
     return _remembered(_with_only(case, requests, faults))
+
+
+def with_revival(rng: Random, case: Case) -> Case:
+    draw = rng.choice((_lone_old_disk, _clock_set_back, _archived_twice))
+    return draw(rng, _remembered(case), rng.choice(case.links))
+
+
+def _lone_old_disk(rng: Random, case: Case, link: Link) -> Case:
+    """One end gets an old disk while its peer is removed, and its orders expire meanwhile."""
+    app, at_s = case.requests[0].app, case.requests[0].at_s
+    requests = [_order(rng, link, app, at_s + n, n) for n in range(rng.randint(2, 4))]
+    # No holder is asked about an order that the old disk lacks, and it forgets its verdict in time.
+    copied_s = requests[-1].at_s + _NEWS_S
+    removed_s = copied_s + log_uniform(rng, 0.01, _ARCHIVED_S)
+    (node, peer), away_s = rng.sample((link.a, link.b), 2), rng.uniform(100, 150)
+    faults = [
+        Fault(removed_s, "kill", peer, away_s),
+        Fault(removed_s, "unlink", f"{node}>{peer}", away_s, 1),
+        Fault(removed_s + 1, "rollback", node, _length_s(rng), removed_s + 1 - copied_s),
+    ]
+    return replace(_with_only(case, requests, faults), retention_s=_ARCHIVED_S)
+
+
+def _clock_set_back(rng: Random, case: Case, link: Link) -> Case:
+    """A finished standing order returns as its station moves, and its receiver is back first."""
+    order = _order(rng, link, case.requests[0].app, 10, 0)
+    period_ms = max(100, round(10_000 / (link.emitters * link.calibration.emitter_rate)))
+    order = replace(order, terms=Terms.standing(1, 0.8, period_ms, periods := rng.randint(4, 10)))
+    runs_s = periods * period_ms / 1000
+    back_s, age_s = order.at_s + runs_s + 1, runs_s * rng.uniform(0.3, 0.7) + 1
+    faults = [
+        Fault(0, "power_cut_station", link.name, 0.05, 60_000),
+        Fault(back_s, rng.choice(("pause_app", "kill_app")), f"{order.node}/{order.app}", 1),
+        Fault(back_s, "pause_app", f"{order.peer}/{order.app}", _NEWS_S),
+        Fault(back_s, "move_station", link.name, 0.05),
+        *(Fault(back_s, "rollback", node, 0.01, age_s) for node in (link.a, link.b)),
+    ]
+    return _with_only(case, [order], faults)
+
+
+def _archived_twice(rng: Random, case: Case, link: Link) -> Case:
+    """Both histories finish the same orders before they meet. Restarts decide which prevails."""
+    app, at_s, ends = case.requests[0].app, case.requests[0].at_s, (link.a, link.b)
+    requests = [_order(rng, link, app, at_s, number) for number in range(rng.randint(1, 2))]
+    requests.append(_order(rng, link, app, at_s + 2 * _ARCHIVED_S, len(requests)))
+    back_s, meet_s = at_s + 4 * _ARCHIVED_S, at_s + 150
+    age_s = back_s - at_s - log_uniform(rng, 0.03, 0.2)
+    faults = [Fault(back_s, "rollback", node, 0.01, age_s) for node in ends]
+    faults += [Fault(back_s, "kill_app", f"{node}/{app}", 0.01) for node in ends]
+    for since_s in at_s + _ARCHIVED_S, back_s + 1:
+        restarts = range(rng.choice((0, 1, 6)))
+        faults += [Fault(since_s + n * _NEWS_S, "kill", link.b, 0.1) for n in restarts]
+    faults.append(Fault(meet_s, "rollback", rng.choice(ends), 0.01, meet_s - back_s + 0.001))
+    return _with_only(case, requests, faults)
 
 
 def _remembered(case: Case) -> Case:

@@ -8,11 +8,14 @@ from random import Random
 from msgspec.structs import replace
 
 from entlink.lab.scenario import Link
-from entlink.lab.virtual.search.case import Case, CaseGroup
+from entlink.lab.virtual.injector import ON_TIME
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.search.case import Case, CaseGroup, Strike
 from entlink.lab.virtual.search.strikes import log_uniform
 from entlink.model.orders import MAX_START_MS, Terms
 from entlink.model.physics import werner_fidelity
 from entlink.model.time import MS
+from entlink.runtime.faults import Fault
 
 
 def with_starts(rng: Random, case: Case) -> Case:
@@ -61,6 +64,26 @@ def _with_long_rounds(rng: Random, case: Case) -> Case:
         peers = *group.peers, slow.b
         groups.append(replace(group, peers=peers, terms=terms, cancel_after_s=cancel_after_s))
     return replace(case, links=(*case.links, slow), groups=(*case.groups, *groups))
+
+
+def with_waiting_set(rng: Random, case: Case) -> Case:
+    """A group's set has waited past its first T when it is reset, or its leg is cancelled."""
+    fast, app = replace(case.links[0], qubits=8, emitters=8, decay_ms=60_000), case.requests[0].app
+    hub, peer = rng.sample((fast.a, fast.b), 2)
+    slow = Link(hub, "y", 8, 1, 10, 100_000, 3e-5, 0.98, 60_000)
+    group = CaseGroup(1, app, hub, (peer, "y"), Terms("keep", 4, 0.8, 8000, True, 50, 0))
+    blows = [
+        *[("kill", hub), ("kill", peer), ("kill_app", f"{peer}/{app}")],
+        *[("power_cut_station", fast.name), ("move_station", fast.name)],
+    ]
+    after_s, strikes = rng.uniform(0.3, 0.8), list[Strike]()
+    if rng.random() < 0.3:
+        group = replace(group, cancel_after_s=after_s)
+    else:
+        strikes.append(Strike(Fault(group.at_s + after_s, *rng.choice(blows), 0.1), ON_TIME))
+    habits = {f"{node}/{app}": Habits(reads_legs=rng.choice((0, 1))) for node in (hub, peer, "y")}
+    case = replace(case, links=(fast, slow), habits=habits, groups=(group,))
+    return replace(case, requests=(), strikes=tuple(strikes))
 
 
 def _timed(rng: Random, terms: Terms) -> Terms:
