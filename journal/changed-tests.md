@@ -345,7 +345,31 @@ Readers who wrote none of these changes judged them, mostly by reading.
 | The tests of bookings and holds let small flows keep a quarter of the reserve. | Small long orders were shut out. | They follow the rule, but guard less than the contract's quarter. |
 | The test of a deadlock on a role's own queue is an expected failure again. | Its fix failed sound applications. | It is weaker, as it has lost the case of an ended far role. |
 | `test_filters_choose_rows` expected `presumed` for a new link. | Two lost disks look the same. | It pinned a regression. The change and the test were undone. |
-| The planning test replays 48 s, and not 6. | Fresh pairs shortened its hand-overs, so 3 seeds of 20 failed. | Nobody else has read this. Its limits and seed are the same. |
-| CI's short runs of the independent check leave out 2.9, and two of them 5.7 and 5.19. Checks 6.2, 6.4 and 11.1, `share_denied` and `standstill` each have an allowance, and a starved part counts as paused. | [They broke on crowded machines](checks-on-crowded-machines.md). | Nobody else has read these. They are looser. |
-| The test of alerts expects none for `over_receiver_limit`. | It pinned [a false alarm](bugs/receivers-limit-fires-serves-nobody.md). | Nobody else has read this. |
-| The test of a stuck read places one more order before its first kill. | The kill could come within a checkpoint, whose file a start then drops. | Nobody else has read this. The assertions are the same. |
+| The planning test replays 48 s, and not 6. | Fresh pairs shortened its hand-overs, so 3 seeds of 20 failed. | It is as strict. Hops that were made 15% too short fail it. |
+| CI's short runs of the independent check leave out 2.9, and two of them 5.7 and 5.19. Checks 6.2, 6.4 and 11.1, `share_denied` and `standstill` each have an allowance, and a starved part counts as paused. | [They broke on crowded machines](checks-on-crowded-machines.md). | Three were too loose, and are [narrowed](#the-allowances-for-crowded-machines). |
+| The test of alerts expects none for `over_receiver_limit`. | It pinned [a false alarm](bugs/receivers-limit-fires-serves-nobody.md). | It is sound, and fails with the old rule put back. That a receiver which never reads fires no alert is a known issue. |
+| The test of a stuck read places one more order before its first kill. | The kill could come within a checkpoint, whose file a start then drops. | It is as strict. A node that does not name the file fails it. |
+
+### The allowances for crowded machines
+
+Their reader wrote none of them. Nobody else has read the narrowed forms, or the [excuse for measured waits](bugs/checks-miss-waits-for-a-cpu.md).
+
+| Change | How it was checked | Verdict |
+|---|---|---|
+| Short runs leave out 2.9, 5.7 and 5.19. | Each one's forgery is caught in a real run of 20 s. | Accepted, as they time the machine. Long runs judge them. |
+| 6.2 asks three times. | Read only. An offer that is refused half of the time would pass seven times in eight. | **Narrowed.** It asks again only if the kernel counted a wait of over 1 ms at the node. |
+| 6.4 lets a slow node serve a flood. | A real node without the limit breaks it. | Sound. A node that takes so long sees the requests within its limit. |
+| 11.1 lets the JSON client's unanswered order count as `failed`. | Read. That client did not follow the protocol's manual, which asks for `submitted`. | **Narrowed.** It now sends that, and only lives that keep an earlier manual are excused. |
+| `share_denied` counts the largest burst once. | Read. Its tests plant two bursts, a burst with six more orders, and a flood. | Accepted. Orders within 2 ms are not independent trials. One needless refusal of a whole burst passes. |
+| `standstill` ends at an `unconfirmed` order's last pair. | Read. Its tests plant a missing pair, a late one, and an order left running. | Sound. |
+| A starved part counts as paused. | Only the parts' main threads counted as the service, so its own threads or its applications could excuse a node. | **Narrowed.** Every thread of the replay counts, and test_gauge.py plants both cases. |
+
+### The last batch
+
+These were only read, by someone who had not written them.
+
+| Change | The second reading |
+|---|---|
+| The test of an overtaken move follows the new arguments of `drain`. | It is as strict. |
+| The test of nodes that drain together looks at every unpaused report. | It is as strict, and fails if it never looks. |
+| The expected failure for a node that is paused behind another became tests/takeover/test_pauses.py. | It is stricter, as it bounds the pause. Where all nodes save in the end, it bounds only the quickest one's. |

@@ -1,4 +1,4 @@
-# A stall makes a running holder seem late (open)
+# A stall makes a running holder seem late
 
 **Found by** the independent check. With seed 55102, check 3.2 once saw a failure told 0.91 ms after a deadline of 200 ms, with no stall to explain it. We did not have that run's records.
 
@@ -16,3 +16,5 @@ Wider margins do not mend that: 57 missed one of 6 ms, and 12 one of 8 ms, thoug
 It also scans every stall for every order. It did not finish with that run's records in 60 s, so its effect on them is unverified.
 
 **What is left.** Neither way shows a fault in the library. We cannot tell which of them, if either, caused the first case.
+
+**The fix.** Check 3.2 now [goes by the kernel's count of waits](checks-miss-waits-for-a-cpu.md) too, which covers both ways.
