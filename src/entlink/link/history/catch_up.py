@@ -341,7 +341,9 @@ class CatchUp:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))
         self._note(Lacks(gap_after, uncopied=self._uncopied))
-        theirs = self._theirs.marks
+        theirs, mine = self._theirs.marks, self._mine.marks
+        if _descends(theirs, mine) and theirs.origins == mine.origins:
+            self._usage.settle_expired(theirs.forgotten_through)
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
         is_copying = self._uncopied and not self._uncopied.is_lost
         paired = replace(self._paired, peer=-1) if is_copying else self._paired

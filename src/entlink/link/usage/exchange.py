@@ -24,6 +24,7 @@ from entlink.wire.usage import (
     Amount,
     Counted,
     Gap,
+    Row,
     RowKey,
     SetAside,
     Sheet,
@@ -59,6 +60,8 @@ class UsageExchange:
         self._uncopied_through = span.through if span and book.epoch else 0
         """This end was given every order up to this stamp, either open or within its usage."""
         self._were_open = set(book.open)  # A catch-up may drop an order for the peer's copy.
+        self._unmentioned = {order.record.opened for order in book.open.values()}
+        """This end's open orders of which the peer has sent no copy so far."""
         self.unsent_days: deque[int] = deque()
         self._disputed: dict[str, tuple[Record, Amount]] = {}
         """By name, an order's later copy, and how much of it any row that is later still holds."""
@@ -69,6 +72,7 @@ class UsageExchange:
 
     def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
         self._theirs, mine = theirs, self.summary.digests
+        self._leave_settled_orders(self._book.marks.forgotten_through)
         if theirs.set_aside:
             self._settle(theirs.set_aside)
             mine = self._meter.digests()
@@ -119,6 +123,7 @@ class UsageExchange:
     def compare(self, theirs: Record, *, is_open: bool) -> None:
         """Call before this end's copy of an order is merged with the peer's, or gives way to it."""
         name, book = theirs.ticket.name, self._book
+        self._unmentioned.discard(theirs.opened)
         if not (self._meter.is_mixed and (is_open or name in book.open)):
             return
         if (order := book.find(name)) is None or order.record.opened != theirs.opened:
@@ -163,6 +168,20 @@ class UsageExchange:
             return UsageRows([(use.key, (1, minus(use.amount, use.held)))])
         return None
 
+    def settle_expired(self, opened_through: int) -> None:
+        """Give an empty row to each open order that the peer has counted and since dropped.
+
+        The peer's rows are here. Its word that these orders are over may never follow.
+        """
+        meter, rows = self._meter, list[Row]()
+        for record in self._open_through(opened_through):
+            is_dropped = record.opened in self._unmentioned and _count_of(record).amount == NOTHING
+            is_counted = is_dropped and meter.has_counted_since(record, self.summary.stamp)
+            if is_counted and (use := meter.set_aside(record)):
+                rows.append((use.key, (1, NOTHING)))
+        if rows:
+            self._save(UsageRows(rows))
+
     def finish(self, *, have_both_restarted: bool, are_disks_old: bool) -> None:
         """Call once the peer's sheets and open orders are here."""
         if index := self._new_gaps(have_both_restarted, are_disks_old):
@@ -193,9 +212,12 @@ class UsageExchange:
             return NOTHING if is_mine_later else minus(theirs.amount, theirs.held)
         return minus(furthest(mine.amount, theirs.amount), (mine if is_mine_later else theirs).held)
 
-    def _leave_settled_orders(self) -> None:
+    def _open_through(self, opened: int) -> list[Record]:
+        return [each.record for each in self._book.open.values() if each.record.opened <= opened]
+
+    def _leave_settled_orders(self, opened_through: int = NEVER) -> None:
         """An open order that has a row of its own is not counted again."""
-        for record in [order.record for order in self._book.open.values()]:
+        for record in self._open_through(opened_through):
             if (own := self._meter.set_aside(record)) and self._meter.version(own.key):
                 self._save(OrderOpened(replace(record, hour=None)))
 
