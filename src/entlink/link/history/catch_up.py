@@ -121,6 +121,7 @@ class CatchUp:
                     self._save(sheet)
                 if known:
                     self._take_open(known)
+                self._usage.settle_expired()
                 self._keep(self._usage.corrections())
                 if known is not None and not more:
                     self._finish(gap_after)
@@ -156,7 +157,13 @@ class CatchUp:
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
         self._plan_copy(theirs)
-        self._usage.begin(theirs.usage, is_one_history=_is_one_history(self._mine.marks, marks))
+        mine = self._mine.marks
+        do_stamps_compare = _descends(marks, mine) and marks.origins == mine.origins
+        self._usage.begin(
+            theirs.usage,
+            is_one_history=_is_one_history(mine, marks),
+            expired_through=marks.forgotten_through if do_stamps_compare else 0,
+        )
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
@@ -341,9 +348,7 @@ class CatchUp:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))
         self._note(Lacks(gap_after, uncopied=self._uncopied))
-        theirs, mine = self._theirs.marks, self._mine.marks
-        if _descends(theirs, mine) and theirs.origins == mine.origins:
-            self._usage.settle_expired(theirs.forgotten_through)
+        theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)
         is_copying = self._uncopied and not self._uncopied.is_lost
         paired = replace(self._paired, peer=-1) if is_copying else self._paired

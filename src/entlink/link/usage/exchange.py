@@ -6,6 +6,7 @@ So it does not matter which disk is old, by how much, or whether the orders have
 
 from collections import deque
 from collections.abc import Callable
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -19,12 +20,12 @@ from entlink.wire.records import OrderOpened, Record
 from entlink.wire.usage import (
     EVER,
     HOUR_S,
+    HOURS_A_DAY,
     NOTHING,
     UNCOUNTED,
     Amount,
     Counted,
     Gap,
-    Row,
     RowKey,
     SetAside,
     Sheet,
@@ -54,14 +55,15 @@ class UsageExchange:
             set_aside=[_as_it_stands(each, book) for each in meter.aside.values()],
             is_backup=book.lacks.is_restored,
             is_current=is_current,
+            long_orders={each.opened for each in self._open_through(book.marks.forgotten_through)},
         )
         self._theirs = UsageSummary()
         span = book.lacks.uncopied
         self._uncopied_through = span.through if span and book.epoch else 0
         """This end was given every order up to this stamp, either open or within its usage."""
         self._were_open = set(book.open)  # A catch-up may drop an order for the peer's copy.
-        self._unmentioned = {order.record.opened for order in book.open.values()}
-        """This end's open orders of which the peer has sent no copy so far."""
+        self._expired: dict[RowKey, list[Record]] = {}
+        """By row, this end's open orders that the peer has counted, and may have dropped since."""
         self.unsent_days: deque[int] = deque()
         self._disputed: dict[str, tuple[Record, Amount]] = {}
         """By name, an order's later copy, and how much of it any row that is later still holds."""
@@ -70,14 +72,19 @@ class UsageExchange:
         self._own_rows: dict[RowKey, Counted | None] = {}
         """This history's last rows, as they were before the peer's archive brought others."""
 
-    def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
+    def begin(self, theirs: UsageSummary, *, is_one_history: bool, expired_through: int) -> None:
+        """The peer may have dropped the orders that were opened up to `expired_through`."""
         self._theirs, mine = theirs, self.summary.digests
-        self._leave_settled_orders(self._book.marks.forgotten_through)
+        self._leave_settled_orders()
         if theirs.set_aside:
             self._settle(theirs.set_aside)
             mine = self._meter.digests()
         if not (is_one_history or self._meter.is_mixed):
             self._pin_open_orders()
+        for each in self._open_through(expired_through):
+            is_uncounted = _count_of(each).amount == NOTHING
+            if is_uncounted and each.hour is not None and each.opened not in theirs.long_orders:
+                self._expired.setdefault(key_of(each, each.hour, each.part), []).append(each)
         self.unsent_days += sorted(day for day in mine if mine[day] != theirs.digests.get(day))
 
     def next_sheets(self) -> list[Sheet]:
@@ -123,7 +130,6 @@ class UsageExchange:
     def compare(self, theirs: Record, *, is_open: bool) -> None:
         """Call before this end's copy of an order is merged with the peer's, or gives way to it."""
         name, book = theirs.ticket.name, self._book
-        self._unmentioned.discard(theirs.opened)
         if not (self._meter.is_mixed and (is_open or name in book.open)):
             return
         if (order := book.find(name)) is None or order.record.opened != theirs.opened:
@@ -168,19 +174,16 @@ class UsageExchange:
             return UsageRows([(use.key, (1, minus(use.amount, use.held)))])
         return None
 
-    def settle_expired(self, opened_through: int) -> None:
-        """Give an empty row to each open order that the peer has counted and since dropped.
+    def settle_expired(self) -> None:
+        """Call after each message that may have brought rows.
 
-        The peer's rows are here. Its word that these orders are over may never follow.
+        The peer's word that an order is over comes last, if ever. So an empty row of the order's
+        own says at once that the shared row holds it.
         """
-        meter, rows = self._meter, list[Row]()
-        for record in self._open_through(opened_through):
-            is_dropped = record.opened in self._unmentioned and _count_of(record).amount == NOTHING
-            is_counted = is_dropped and meter.has_counted_since(record, self.summary.stamp)
-            if is_counted and (use := meter.set_aside(record)):
-                rows.append((use.key, (1, NOTHING)))
-        if rows:
-            self._save(UsageRows(rows))
+        for key in [key for key in self._expired if self._meter.version(key) > self.summary.stamp]:
+            still_open = (e for e in self._expired.pop(key) if e.ticket.name in self._book.open)
+            if rows := [(key_of(e, key[0], -e.opened), (1, NOTHING)) for e in still_open]:
+                self._save(UsageRows(rows))
 
     def finish(self, *, have_both_restarted: bool, are_disks_old: bool) -> None:
         """Call once the peer's sheets and open orders are here."""
@@ -215,10 +218,12 @@ class UsageExchange:
     def _open_through(self, opened: int) -> list[Record]:
         return [each.record for each in self._book.open.values() if each.record.opened <= opened]
 
-    def _leave_settled_orders(self, opened_through: int = NEVER) -> None:
+    def _leave_settled_orders(self) -> None:
         """An open order that has a row of its own is not counted again."""
-        for record in self._open_through(opened_through):
-            if (own := self._meter.set_aside(record)) and self._meter.version(own.key):
+        keys_of = cache(self._meter.keys_of)
+        for record in self._open_through(NEVER):
+            own = record.hour is not None and key_of(record, record.hour, -record.opened)
+            if own and own in keys_of(own[0] // HOURS_A_DAY):
                 self._save(OrderOpened(replace(record, hour=None)))
 
     def _new_gaps(self, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:

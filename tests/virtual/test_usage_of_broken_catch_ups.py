@@ -1,0 +1,136 @@
+"""No order is billed twice, wherever an old disk's catch-up breaks off."""
+
+from random import Random
+
+import pytest
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.link.end import End
+from entlink.link.history import catch_up
+from tests.support.disks import acknowledged
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import ONE_PAIR, key, link, run_to_end
+from tests.virtual.test_archive_copy import end_of, filed
+from tests.virtual.test_usage import checkpointed, fulfil, restart, total
+
+
+@pytest.fixture
+def breaks(monkeypatch):
+    """By node, how many of its peer's messages it hears in each session that begins from now on."""
+    limits, left, receive = {}, {}, End.receive
+
+    def receive_some(end, channel, messages, now):
+        if channel is end.peer and (session := end.replica.catch_up):
+            limit = left.setdefault(session, limits.get("a" if end.leads else "b"))
+            if limit is not None:
+                messages = messages[:limit]
+                left[session] -= len(messages)
+        receive(end, channel, messages, now)
+
+    monkeypatch.setattr(catch_up, "_PAIRS_A_MESSAGE", 1)
+    monkeypatch.setattr(End, "receive", receive_some)
+    return limits
+
+
+def orders_billed(cluster):
+    ends = (accounts_of(usage_at(cluster, node, "a:b")) for node in "ab")
+    return [sum(sum(row[:5]) for row in rows.values()) for rows in ends]
+
+
+def disks_with_an_order_that_then_expires(cluster):
+    order = acknowledged(cluster, "a", "b", key(200))
+    disks = {node: checkpointed(cluster, node) for node in "ab"}
+    run_to_end(cluster, order)
+    books = [end_of(cluster, node).book for node in "ab"]
+    cluster.run_until(lambda: not any(book.has(order.name) for book in books), within_s=300)
+    return disks
+
+
+@pytest.mark.parametrize("heard", range(1, 9))
+@pytest.mark.parametrize("are_both_old", [False, True])
+@pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
+def test_an_expired_order_of_an_old_disk_counts_once(breaks, node, peer, are_both_old, heard):
+    cluster = Cluster([link()], retention_s=5)
+    old = disks_with_an_order_that_then_expires(cluster)
+    fulfil(cluster, 3)
+    filed(cluster)
+    breaks[node] = heard
+    restart(cluster, **{node: old[node]})
+    breaks.clear()
+    restart(cluster, **{peer: old[peer] if are_both_old else cluster.nodes[peer].disk.snapshot()})
+    filed(cluster)
+    for figures in (total(cluster, each) for each in "ab"):
+        stored = figures.booked_us // round(2000 * ONE_PAIR.hold_ms)
+        assert sum(figures[:5]) == stored + 1 and (stored == 3 or are_both_old)
+
+
+@pytest.mark.parametrize("heard", range(1, 7))
+def test_an_order_that_is_older_than_an_expired_one_and_still_runs_is_counted(breaks, heard):
+    cluster = Cluster([link()], retention_s=1)
+    long = acknowledged(cluster, "a", "b", key(2000, 100_000))
+    old = checkpointed(cluster, "b")
+    for _ in range(2):
+        fulfil(cluster)
+        for _ in range(2):
+            cluster.run(1.2)
+            checkpointed(cluster, "a")
+    assert end_of(cluster, "a").book.marks.forgotten_through and not long.is_over
+    breaks["b"] = heard
+    restart(cluster, b=old)
+    breaks.clear()
+    restart(cluster, a=checkpointed(cluster, "a"))
+    run_to_end(cluster, long)
+    filed(cluster)
+    assert orders_billed(cluster) == [3, 3]
+
+
+@pytest.mark.parametrize("seed", [*range(30), 99, 272, 325, 654, 720, 992, 1016, 1088, 1479])
+def test_no_history_of_old_disks_bills_more_orders_than_were_placed(breaks, seed):
+    rng, cluster = Random(seed), Cluster([link()], seed=seed, retention_s=1)
+    disks, orders = {"a": [], "b": []}, []
+
+    def serve():
+        for _ in range(rng.randrange(1, 4)):
+            terms = rng.choice((ONE_PAIR, key(20, 3000), key(200, 9000)))
+            orders.append(cluster.app("a").order("b", terms, id=str(len(orders))))
+            cluster.run(rng.choice((0.002, 0.01, 0.05, 0.3, 1.5)))
+            for node, copies in disks.items():
+                if rng.random() < 0.7:  # Orders expire only at a checkpoint.
+                    checkpointed(cluster, node)
+                copies.append(cluster.nodes[node].disk.snapshot())
+
+    serve()
+    serve()
+    for _ in range(rng.randrange(2, 6)):
+        node, away_s = rng.choice("ab"), rng.choice((0.01, 0.3, 2))
+        breaks.clear()
+        cluster.inject("kill", node, for_s=away_s)
+        if rng.random() < 0.6:
+            cluster.nodes[node].disk.restore(rng.choice(disks[node]))
+        if rng.random() < 0.6:
+            breaks[rng.choice("ab")] = rng.randrange(1, 8)
+            cluster.run(away_s + rng.choice((0.1, 0.5, 3)))
+        else:
+            cluster.run(away_s + 0.1)
+            serve()
+    breaks.clear()
+    cluster.inject("kill", rng.choice("ab"), for_s=0.01)
+    cluster.run(12)
+    filed(cluster)
+    assert max(orders_billed(cluster)) <= len(orders)
+
+
+@fails_if("has_expired", "nothing shows that the returning disk's row holds the order")
+def test_an_order_that_two_old_disks_have_open_counts_once_when_a_newer_disk_is_back(has_expired):
+    cluster = Cluster([link()], retention_s=5 if has_expired else 3600)
+    order = acknowledged(cluster, "a", "b", key(200, 60_000))
+    old = {node: checkpointed(cluster, node) for node in "ab"}
+    restart(cluster, b=old["b"])
+    run_to_end(cluster, order)
+    cluster.run(200)
+    newer = checkpointed(cluster, "b")
+    restart(cluster, **old)
+    restart(cluster, b=newer)
+    cluster.run(100)
+    assert orders_billed(cluster) == [1, 1]
