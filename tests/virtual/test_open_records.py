@@ -1,38 +1,15 @@
-"""Orders, outcomes and usage that a link still forgets. Each is a known issue."""
+"""Orders and outcomes that a link still forgets. Each is a known issue."""
 
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.usage import accounts_of, usage_at
 from entlink.link.history import untold
 from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged
 from tests.support.open_bugs import fails_if
-from tests.support.virtual import key, link, recorded, run_to_end
-from tests.virtual.test_archive_copy import end_of, filed, finish_orders
+from tests.support.virtual import key, link, recorded
+from tests.virtual.test_archive_copy import finish_orders
 from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
 from tests.virtual.test_leaving import remove
-from tests.virtual.test_usage import checkpointed, restart
-
-
-@fails_if("has_expired", "the history that counted the order no longer has it")
-def test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back(has_expired):
-    cluster = Cluster([link()], retention_s=5)
-    order = acknowledged(cluster, "a", "b", key(4000))
-    cluster.run(0.5)
-    old = {node: checkpointed(cluster, node) for node in "ab"}
-    for _ in range(4):
-        restart(cluster, b=checkpointed(cluster, "b"))
-    newer = checkpointed(cluster, "a")
-    restart(cluster, **old)
-    run_to_end(cluster, order)
-    filed(cluster)
-    if has_expired:
-        cluster.run_until(lambda: not end_of(cluster, "b").book.has(order.name), within_s=300)
-    restart(cluster, a=newer)
-    filed(cluster)
-    for node in "ab":
-        rows = accounts_of(usage_at(cluster, node, "a:b")).values()
-        assert sum(sum(row[:5]) for row in rows) == 1
 
 
 @fails_if("misses_too_many", "what a link keeps for an absent client is bounded")

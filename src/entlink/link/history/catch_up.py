@@ -286,10 +286,11 @@ class CatchUp:
 
     def _forget(self, forgotten: Forgotten) -> None:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
-        order = self._book.open.get(forgotten.name)
-        if order and order.record.ended and order.record.verdict:
-            self._save(Untold(order.record))
-            if row := self._usage.row_for_forgotten(order.record):
+        if order := self._book.open.get(forgotten.name):
+            record = order.record
+            if is_decided := record.ended and record.verdict:
+                self._save(Untold(record))
+            if (is_decided or record.committed) and (row := self._usage.row_for_forgotten(record)):
                 self._save(row)
                 self._channel.send(row)
         self._save(forgotten)

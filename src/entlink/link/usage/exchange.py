@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from entlink.link.history.book import Book
 from entlink.link.history.entries import Entry
-from entlink.link.usage.amounts import furthest, minus
+from entlink.link.usage.amounts import as_over, furthest, minus
 from entlink.link.usage.gaps import fused, joined
 from entlink.link.usage.meter import key_of
 from entlink.model.time import NEVER
@@ -104,6 +104,9 @@ class UsageExchange:
         may_be_lost &= record.opened <= max(book.marks.filed_through, book.removed.through)
         may_be_filed = may_be_lost or is_damaged or book.is_damaged(record.ticket.name)
         is_counted = may_be_filed and self._meter.has_counted_since(record, self._theirs.stamp)
+        if self._meter.is_mixed and record.opened <= book.marks.forgotten_through:
+            # The record has its own history's last row, so a later row is this history's.
+            is_counted |= self._meter.has_counted_since(record, _count_of(record).version)
         is_uncopied = record.opened <= self._uncopied_through
         if is_counted or (is_uncopied and record.ticket.name not in self._were_open):
             return replace(record, hour=None)
@@ -171,7 +174,7 @@ class UsageExchange:
         meter = self._meter
         is_own_row = meter.is_mixed and record.counted and meter.held(record) == record.counted
         if is_own_row and (use := meter.set_aside(record)):
-            return UsageRows([(use.key, (1, minus(use.amount, use.held)))])
+            return UsageRows([(use.key, (1, minus(as_over(use.amount), use.held)))])
         return None
 
     def settle_expired(self) -> None:

@@ -1,4 +1,4 @@
-"""No order is billed twice, wherever an old disk's catch-up breaks off."""
+"""An expired order that an old disk has open is billed once, wherever a catch-up breaks off."""
 
 from random import Random
 
@@ -38,6 +38,13 @@ def orders_billed(cluster):
     return [sum(sum(row[:5]) for row in rows.values()) for rows in ends]
 
 
+def measured_and_stored(cluster, node):
+    """How many orders of each kind are billed, if each stored one is `ONE_PAIR`."""
+    figures = total(cluster, node)
+    stored = figures.booked_us // round(2000 * ONE_PAIR.hold_ms)
+    return sum(figures[:5]) - stored, stored
+
+
 def disks_with_an_order_that_then_expires(cluster):
     order = acknowledged(cluster, "a", "b", key(200))
     disks = {node: checkpointed(cluster, node) for node in "ab"}
@@ -60,9 +67,8 @@ def test_an_expired_order_of_an_old_disk_counts_once(breaks, node, peer, are_bot
     breaks.clear()
     restart(cluster, **{peer: old[peer] if are_both_old else cluster.nodes[peer].disk.snapshot()})
     filed(cluster)
-    for figures in (total(cluster, each) for each in "ab"):
-        stored = figures.booked_us // round(2000 * ONE_PAIR.hold_ms)
-        assert sum(figures[:5]) == stored + 1 and (stored == 3 or are_both_old)
+    for measured, stored in (measured_and_stored(cluster, each) for each in "ab"):
+        assert measured == 1 and (stored == 3 or are_both_old)
 
 
 @pytest.mark.parametrize("heard", range(1, 7))
@@ -121,7 +127,7 @@ def test_no_history_of_old_disks_bills_more_orders_than_were_placed(breaks, seed
     assert max(orders_billed(cluster)) <= len(orders)
 
 
-@fails_if("has_expired", "nothing shows that the returning disk's row holds the order")
+@pytest.mark.parametrize("has_expired", [False, True])
 def test_an_order_that_two_old_disks_have_open_counts_once_when_a_newer_disk_is_back(has_expired):
     cluster = Cluster([link()], retention_s=5 if has_expired else 3600)
     order = acknowledged(cluster, "a", "b", key(200, 60_000))
@@ -134,3 +140,38 @@ def test_an_order_that_two_old_disks_have_open_counts_once_when_a_newer_disk_is_
     restart(cluster, b=newer)
     cluster.run(100)
     assert orders_billed(cluster) == [1, 1]
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back(has_expired):
+    cluster = Cluster([link()], retention_s=5)
+    order = acknowledged(cluster, "a", "b", key(4000))
+    cluster.run(0.5)
+    old = {node: checkpointed(cluster, node) for node in "ab"}
+    for _ in range(4):
+        restart(cluster, b=checkpointed(cluster, "b"))
+    newer = checkpointed(cluster, "a")
+    restart(cluster, **old)
+    run_to_end(cluster, order)
+    filed(cluster)
+    if has_expired:
+        cluster.run_until(lambda: not end_of(cluster, "b").book.has(order.name), within_s=300)
+    restart(cluster, a=newer)
+    filed(cluster)
+    assert orders_billed(cluster) == [1, 1]
+    assert total(cluster, "a").unconfirmed == has_expired
+
+
+@fails_if("breaks_off", "the first disk cannot mark an order that it never had")
+def test_an_expired_order_that_only_the_second_old_disk_has_counts_once(breaks, breaks_off):
+    cluster = Cluster([link()], retention_s=5)
+    oldest = checkpointed(cluster, "b")
+    old = disks_with_an_order_that_then_expires(cluster)
+    fulfil(cluster, 3)
+    filed(cluster)
+    breaks["b"] = 2 if breaks_off else None
+    restart(cluster, b=oldest)
+    breaks.clear()
+    restart(cluster, a=old["a"])
+    filed(cluster)
+    assert measured_and_stored(cluster, "a")[0] == 1
