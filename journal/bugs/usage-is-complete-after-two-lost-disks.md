@@ -8,5 +8,13 @@
 
 **The attempt.** Commit e886b0ff called that time `presumed` if `--since` asked for it.
 
-**It was undone, so the bug is open.** An independent test showed that every bill up to a new link's first month then exited with 3, with no fault.
-A date for each link in network.json would tell the two cases apart. That has not been built, and no test shows the bug.
+**It was undone.** An independent test showed that every bill up to a new link's first month then exited with 3, with no fault.
+
+**Fix.** The command notes when each link's records began, in a file of its own. A later beginning proves a loss, so the time between is `incomplete` if `--since` asks for it. No new link can look so.
+
+**Not chosen.** A date for each link in network.json was considered, and not built. It says when a link was added, not that it served, so a link that first starts days later would again exit with 3.
+Links of 0.4.0 and those added by hand would have no date, and running parts of 0.4.0 refuse a file with an unknown field.
+
+**What stays.** A loss before the command's first run in that folder goes unnoticed, and so does one if the command cannot write there.
+
+**Test.** `test_the_time_before_both_disks_were_lost_is_incomplete` in tests/runtime/test_usage.py, with an expected failure for what stays.

@@ -4,6 +4,7 @@ import asyncio
 import csv
 import io
 import json
+import time
 
 import pytest
 
@@ -14,6 +15,7 @@ from entlink.runtime.supervisor import Supervisor
 from tests.runtime.test_revocation import move
 from tests.support.cluster import APPS, CHAIN, FAST, eventually
 from tests.support.commands import await_link, command
+from tests.support.open_bugs import fails_if
 from tests.support.traffic import assert_serves
 
 
@@ -85,6 +87,26 @@ def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, cap
         for words in (), ("--node", "c"):
             assert [row["link"] for row in usage(layout, capsys, *words)["rows"]] == ["a:c"]
         assert command(layout, "reload") == 0
+
+
+@fails_if("is_first_question", "the nodes look like those of a new link")
+def test_the_time_before_both_disks_were_lost_is_incomplete(
+    make_cluster, capsys, is_first_question
+):
+    cluster = make_cluster(CHAIN)
+    layout, since = cluster.layout, ("--since", "2020-01")
+    assert_serves(layout)
+    assert is_first_question or usage(layout, capsys, *since)["complete"]
+    time.sleep(1)  # Records are dated to the second.
+    for node in "ab":
+        cluster.supervisor.rollback(node, {})
+    for node in "ab":
+        cluster.supervisor.start(node)
+    eventually(lambda: usage(layout, capsys)["complete"])
+    for _ in range(2):
+        links = usage(layout, capsys, *since)["links"]
+        assert [link["state"] for link in links] == ["incomplete", "complete"]
+    assert usage(layout, capsys, *since, "--until", "2021-01")["complete"]
 
 
 def test_a_node_that_has_moved_has_its_usage(tmp_path, capsys):

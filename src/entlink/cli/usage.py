@@ -26,6 +26,7 @@ from entlink.monitor.hosts import survey_hosts
 from entlink.monitor.probe import watched_nodes
 from entlink.monitor.sweep import sweep
 from entlink.monitor.usage import ALL_HOURS, Question
+from entlink.monitor.usage_memory import compare_with_earlier_answers
 from entlink.monitor.usage_report import Per, UsageReport, some
 from entlink.monitor.usage_survey import UsageSurvey
 from entlink.runtime.config.layout import Layout
@@ -86,6 +87,7 @@ def run(args: argparse.Namespace) -> int:
     question = Question(range(args.since, args.until), is_hourly=args.per == "hour")
     survey = UsageSurvey(layout, network, question, args.timeout)
     links = asyncio.run(survey.of(_links(layout, network, args), args.at))
+    compare_with_earlier_answers(layout, links)
     report = UsageReport(links, args.per, is_wanted)
     write = report.write_json if args.json else report.write_csv if args.csv else report.write_table
     write(sys.stdout)

@@ -52,6 +52,8 @@ class LinkUsage(Struct):
     """Why neither end could give verified figures."""
     clock_error_s: int = 0
     """How far that end's wall clock is ahead of this machine's."""
+    first_began_s: int | None = None
+    """The earliest `began_s` that the link is known to have had."""
 
     @property
     def is_verified(self) -> bool:
@@ -64,11 +66,16 @@ class LinkUsage(Struct):
         return "incomplete" if self.gaps else "presumed" if self.restarts else "complete"
 
     @property
+    def began_s(self) -> int | None:
+        """When the link's ends began their present records, of which days may have been dropped."""
+        return self.pages[-1].gaps[0][1] if self.pages and self.pages[-1].gaps else None
+
+    @property
     def since_s(self) -> int | None:
         """When the link's records begin. It was new then, or nothing is known of earlier use."""
-        if not self.pages or not (page := self.pages[-1]).gaps:
+        if (since_s := self.began_s) is None:
             return None
-        since_s = page.gaps[0][1]
+        page = self.pages[-1]
         for start_s, end_s in page.dropped:
             if any(since_s // DAY_S <= day < start_s // DAY_S for day in page.days):
                 break
@@ -81,6 +88,9 @@ class LinkUsage(Struct):
         gaps = [span_of(day) for page in self.pages for day in page.unreadable_days]
         for page in self.pages[-1:]:
             gaps += *page.gaps[1:], *(gap for gap in page.dropped if gap[0] < page.wall_s)
+        first_s, began_s = self.first_began_s, self.began_s
+        if self.hours.start != ALL_HOURS.start and first_s and began_s and first_s < began_s:
+            gaps.append((first_s, began_s))
         return self._asked_for(gaps)
 
     @property
@@ -102,9 +112,9 @@ class LinkUsage(Struct):
     @property
     def misdated_days(self) -> list[int]:
         """The days that were not asked for, and that only a wrong clock can have given orders."""
-        if self.since_s is None:
+        if (began_s := self.began_s) is None:
             return []
-        possible = range(self.pages[-1].gaps[0][1] // DAY_S, int(time.time() + HOUR_S) // DAY_S + 1)
+        possible = range(began_s // DAY_S, int(time.time() + HOUR_S) // DAY_S + 1)
         asked = Question(self.hours).days
         return [day for day in self.pages[-1].days if not (day in possible or day in asked)]
 
