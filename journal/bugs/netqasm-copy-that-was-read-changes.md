@@ -10,6 +10,6 @@
 
 **Not built.** A copy could get its own register. That takes an instruction, which a copy in a callback would put into some later subroutine.
 
-**Cost.** A register's future that has been read no longer follows a loop that is given its register as `loop_register`.
+**Cost.** A register's future that has been read no longer follows a loop that is given its register as `loop_register`. We had overlooked that a gate's angle is read with no check, so an independent test of this fix got a wrong bit from such a loop. That subroutine now fails too, and `test_a_gate_takes_no_stale_angle_from_a_register_that_a_loop_counts_in` shows it.
 
 **Test.** `test_a_copy_that_was_read_keeps_its_outcome` and `test_a_subroutine_uses_no_copy_whose_register_has_changed`.

@@ -141,6 +141,12 @@ def test_a_subroutine_uses_no_copy_whose_register_has_changed(tmp_path):
     assert len(errors) == 4 and all("was read as 1" in each for each in errors)
 
 
+def test_a_gate_takes_no_stale_angle_from_a_register_that_a_loop_counts_in(tmp_path):
+    start = "(n := conn.builder.new_register(0)), conn.flush(), int(n), (q := Qubit(conn))\n"
+    (error,) = errors_of(tmp_path, start, ["with conn.loop(2, loop_register=n.reg): q.rot_X(n, 0)"])
+    assert "was read as 0" in error
+
+
 def test_a_numpy_array_of_objects_holds_futures(tmp_path):
     body = """
         import numpy

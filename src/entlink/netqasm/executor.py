@@ -11,6 +11,7 @@ from netqasm.backend import executor, network_stack
 from netqasm.lang.encoding import RegisterName
 from netqasm.lang.operand import Immediate
 from netqasm.qlink_compat import LinkLayerOKTypeK
+from netqasm.sdk.futures import RegFuture
 from netqasm.sdk.shared_memory import SharedMemoryManager
 
 import entlink
@@ -18,7 +19,7 @@ from entlink.client.qlink_bases import BasisChoice
 from entlink.model.physics import Z
 from entlink.model.processor import MAX_OPERATIONS
 from entlink.netqasm.application import ApplicationError
-from entlink.netqasm.futures import Hook
+from entlink.netqasm.futures import Hook, require_one_value
 from entlink.netqasm.pairs import ROTATION_AXES, PairSource
 from entlink.netqasm.roles import Arrival, NetqasmRole
 
@@ -106,6 +107,8 @@ class Executor(executor.Executor):
             if isinstance(operand, Immediate) and type(operand.value) is not int:
                 if isinstance(operand.value, Hook):
                     operand.value.run()
+                elif isinstance(operand.value, RegFuture):
+                    require_one_value(operand.value)
                 setattr(command := copy(command), field, Immediate(int(operand.value)))
         return super()._execute_command(subroutine_id, command)
 

@@ -87,16 +87,16 @@ def renewal_of(future: Any) -> Any:
 
 def check_of(future: Any) -> Any:
     """The command that fails a subroutine if the future stands for two values."""
+    return future.builder.hook(lambda: require_one_value(future))
 
-    def check() -> None:
-        (kept,) = getattr(future, "kept", [None])
-        if kept is not None and kept != _read(future):
-            raise ApplicationError(
-                f"it uses a future that was read as {kept}, but another future has overwritten "
-                "its entry: give each outcome its own entry, or use `int(future)`"
-            )
 
-    return future.builder.hook(check)
+def require_one_value(future: Any) -> None:
+    (kept,) = getattr(future, "kept", [None])
+    if kept is not None and kept != _read(future):
+        raise ApplicationError(
+            f"it uses a future that was read as {kept}, but another future has overwritten its "
+            "entry, or a loop counts there: give each outcome its own entry, or use `int(future)`"
+        )
 
 
 def _with_hooks(method: Method) -> Method:
