@@ -7,11 +7,13 @@ import json
 import time
 
 import pytest
+from msgspec import msgpack
 
 from entlink.monitor import usage_survey
 from entlink.runtime.config.export import export_host
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
+from entlink.wire.usage import decode_page
 from tests.runtime.test_revocation import move
 from tests.support.cluster import APPS, CHAIN, FAST, eventually
 from tests.support.commands import await_link, command
@@ -213,3 +215,12 @@ def test_filters_choose_rows(make_cluster, capsys):
 def test_bad_options_name_their_cause(tmp_path, capsys, words, cause):
     assert command(create_network(tmp_path / "network", CHAIN), "usage", *words.split()) == 2
     assert cause in capsys.readouterr().err
+
+
+def test_figures_that_cannot_be_read_are_unavailable(make_cluster, capsys, monkeypatch):
+    layout = make_cluster(CHAIN).layout
+    await_link(layout, "a", "b")
+    page_of_0_4_0 = msgpack.encode([True, 0, [], [], None])
+    monkeypatch.setattr(usage_survey, "decode_page", lambda _: decode_page(page_of_0_4_0))
+    (link,) = usage(layout, capsys, "--link", "a:b", "--timeout", 30)["links"]
+    assert link["state"] == "unavailable" and "another release" in link["why"]

@@ -4,6 +4,8 @@ import asyncio
 import time
 from contextlib import aclosing
 
+from msgspec import DecodeError
+
 from entlink.client.aio import AsyncClient
 from entlink.client.calls.waiting import ask
 from entlink.model.names import ends_of
@@ -81,7 +83,7 @@ class UsageSurvey:
             usage.clock_error_s = pages[-1].wall_s - int(time.time())
         return None if usage.is_verified else "it has not caught up, so its disk may be old"
 
-    async def _pages(self, client: AsyncClient, peer: str) -> list[UsagePage]:
+    async def _pages(self, client: AsyncClient, peer: str) -> list[UsagePage] | NoAnswer:
         days, pages = self._question.days, list[UsagePage]()
         fields = {"peer": peer, "last_day": days[-1], "hourly": self._question.needs_hours}
         first: int | None = days[0]
@@ -89,6 +91,9 @@ class UsageSurvey:
             asking = ask(client, GetUsage, Usage, first_day=first, **fields)
             if not (data := (await client._run(asking)).page):
                 return []
-            pages.append(decode_page(data))
+            try:
+                pages.append(decode_page(data))
+            except DecodeError:
+                return NoAnswer("its figures cannot be read, so it may run another release")
             first = pages[-1].next_day
         return pages
