@@ -123,6 +123,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The independent check of 0.4.0](checks-of-0.4.0.md)
 - [The suite's time, and two cores](suite-time.md)
 - [A review of the tests that changed after 0.3.0](changed-tests.md)
+- [What the search finds once a fix is taken out](reach-of-the-search.md)
 - [Restoring the tests that gave way before 0.4.0](checks-restored.md)
 - [The audit's excuses need evidence from outside the service](evidence-for-excuses.md)
 - [The scripts of earlier bugs, on 0.4.0](bug-scripts-of-0.4.0.md)

@@ -373,3 +373,12 @@ These were only read, by someone who had not written them.
 | The test of an overtaken move follows the new arguments of `drain`. | It is as strict. |
 | The test of nodes that drain together looks at every unpaused report. | It is as strict, and fails if it never looks. |
 | The expected failure for a node that is paused behind another became tests/takeover/test_pauses.py. | It is stricter, as it bounds the pause. Where all nodes save in the end, it bounds only the quickest one's. |
+
+### Tests of the clients in the last batch
+
+Nobody else has read these changes.
+
+| Change | Why |
+|---|---|
+| The test that an old TLS connection is renewed is gone. | Its change [was undone](bugs/rotation-fails-stored-orders.md). The old bug keeps its expected failure. |
+| `test_another_client_gets_no_void_bit_by_a_bare_id` is no longer expected to fail. | The bug is fixed, and the test's body is the same. |

@@ -19,12 +19,13 @@ pytestmark = [pytest.mark.timeout(0), pytest.mark.xfail(raises=AssertionError, s
 
 SEEDS = {
     "withdrawn secrets cut off heralds": (9111077, "removal", False),
+    "a group's unused set keeps the only qubit": (4135526, "groups", True),
 }
 
 
 @pytest.mark.parametrize("cause", SEEDS)
 def test_a_seed_breaks_no_promise_in_any_life(cause):
-    """Each fails in 2 to 7 of 300 lives."""
+    """The rarest fails in 2 to 7 of 300 lives."""
     case = case_of(*SEEDS[cause])
     for life in case.seed, *range(2000):
         assert run_case(replace(case, seed=life)).failures == [], life

@@ -129,6 +129,8 @@ Which orders get in, their chances, their places after a restart, and who gets h
 - [One refusal limited named starts on an idle link](one-refusal-limits-named-starts-on-an-idle-link.md)
 - [An error in planning was called hopeless](planning-fault-is-called-hopeless.md)
 - [A standing order shut named starts out](standing-orders-shut-out-named-starts.md)
+- [A flood took both of a receiver's two places again](flood-retakes-both-of-two-places.md)
+- [One application's refusals kept another from being timed again](refusals-keep-another-application-untimed.md)
 
 ## Holders and readers
 
@@ -286,6 +288,7 @@ Orders run on from a disk that may be older than what was confirmed.
 - [An order that was never acknowledged came back `unconfirmed`](unacknowledged-order-returns-unconfirmed.md)
 - [A running station or receiver forgot a failure that old disks could undo](witnesses-forget-failures.md)
 - [A returning disk's archive was not sent](returning-disks-archive-is-not-sent.md)
+- [An ID that is called new can make a second order (open)](id-called-new-skips-other-links.md)
 
 ## Removed links
 
@@ -597,6 +600,7 @@ A node is short of CPU, or one client costs it too much.
 - [A node that had been paused threw out a client as too fast](too-fast-after-pause.md)
 - [Waiting requests could take 250 MB a connection](waiting-requests-memory.md)
 - [Requests that waited for one link stalled the node](waiting-requests-stall.md)
+- [A hub whose host withholds CPU time refuses orders that it could serve (open)](withheld-time-gets-a-hubs-orders-refused.md)
 
 ## Networks, secrets and moves
 
@@ -788,16 +792,21 @@ Setting up, editing, reloading, draining and moving.
 - [One slow client lowers its whole application's chances (open)](slow-client-lowers-its-applications-chances.md)
 - [A crowd's slow ping had orders refused after the crowd had passed](slow-ping-lingers.md)
 - [A slow reader's tight orders failed far more often than stated](stale-halves-fail-slow-readers-orders.md)
-- [A stall makes a running holder seem late (open)](stall-makes-a-running-holder-seem-late.md)
+- [A stall makes a running holder seem late](stall-makes-a-running-holder-seem-late.md)
 - [On a machine that was short of CPU, admitted orders failed far more often than stated](stalls-fail-admitted-orders.md)
 - [A starved node called its slow disk a shortage of CPU](starved-node-hides-slow-disk.md)
 - [A read that never returned froze its node](stuck-read-freezes-node.md)
 - [A tiny standing order failed another application's late reads](tiny-standing-order-fails-a-late-reader.md)
 - [Two bookings shut out a third application's long orders](two-bookings-shut-out-a-third-application.md)
 - [Workers that asked at once all gave up a receiver's last place](workers-all-give-up-the-last-place.md)
-- [A move keeps a node paused that has saved everything](move-keeps-a-node-paused-that-has-saved-all.md)
-- [A move of two nodes costs a standing set its qubits (open)](move-of-two-nodes-loses-a-standing-set.md)
+- [A move kept a node paused that had saved everything](move-keeps-a-node-paused-that-has-saved-all.md)
+- [A move of two nodes cost a standing set its qubits](move-of-two-nodes-loses-a-standing-set.md)
 - [An alert fired for a sound link whose receiver set a limit](receivers-limit-fires-serves-nobody.md)
+- [A forced move gave up outcomes for which it had not waited](forced-move-gives-up-fresh-outcomes.md)
+- [A move that is killed at its write leaves its node drained (open)](killed-move-leaves-node-drained.md)
+- [The note of a host's version outlasted going back to 0.4.0 (partly open)](note-outlasts-going-back.md)
+- [A restart of a neighbour's host keeps a lost host from being taken over (open)](restarted-neighbour-blocks-take-over.md)
+- [Two moves of one node can leave its successor drained (open)](second-move-leaves-successor-drained.md)
 
 ## Processes and the machine
 
@@ -913,6 +922,9 @@ Status, metrics, logs, the dashboard and `explain`.
 - [A link stayed down for 4 s after a cut, on a machine with late timers](link-stays-down-after-a-cut-on-a-late-machine.md)
 - [Usage was complete after both disks were lost](usage-is-complete-after-two-lost-disks.md)
 - [A usage row had a negative figure after many old disks (open)](usage-is-negative-after-many-old-disks.md)
+- [An expired order was billed twice after a catch-up broke off](broken-catch-up-bills-order-twice.md)
+- [Usage left out an order that still ran on a returning disk](running-order-of-returning-disk-is-left-out.md)
+- [`entlink usage` crashed while the nodes still ran 0.4.0](usage-crashes-before-the-upgrade.md)
 
 ## Hardware drivers
 
@@ -969,6 +981,7 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [Nine false alarms of the audit and the search](audit-false-alarms-traced.md)
 - [The checks of groups passed planted faults](checks-of-groups-gave-way.md)
 - [The audit did not check a group's hold](audit-misses-a-groups-hold.md)
+- [The checks blamed the library for waits for a CPU](checks-miss-waits-for-a-cpu.md)
 
 ## Hubs
 
@@ -1062,6 +1075,11 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [An outcome of 1 counted as 0 beside a float](netqasm-outcome-times-a-float-is-0.md)
 - [A receiver in a loop repeated its first bit](netqasm-receiver-in-a-loop-repeats-its-first-bit.md)
 - [A second `instantiate` was ignored](netqasm-second-instantiate-is-ignored.md)
+- [A NumPy array of objects could not hold futures](netqasm-array-of-objects-refuses-futures.md)
+- [A copy of a future changed after it had been read](netqasm-copy-that-was-read-changes.md)
+- [A wait for an unlisted thread's message was ended as a deadlock](netqasm-message-of-an-unlisted-thread-is-a-deadlock.md)
+- [Some requests for pairs failed, and named no cause](netqasm-requests-fail-without-a-cause.md)
+- [A refused release was repeated without a pause](refused-release-is-repeated-without-a-pause.md)
 
 ## Groups
 
@@ -1097,3 +1115,4 @@ Reading scenario files, replaying them, planning, and checking the records.
 - [A paused worker failed a group that could have waited](paused-worker-fails-a-patient-group.md)
 - [Provisional sensors of two groups blocked each other](provisional-sensors-block-each-other.md)
 - [A waiting sensor refused groups for good](waiting-sensor-refuses-groups-for-good.md)
+- [A group's unused set costs a standing order all its periods (open)](groups-unused-set-starves-standing-order.md)
