@@ -382,3 +382,5 @@ Nobody else has read these changes.
 |---|---|
 | The test that an old TLS connection is renewed is gone. | Its change [was undone](bugs/rotation-fails-stored-orders.md). The old bug keeps its expected failure. |
 | `test_another_client_gets_no_void_bit_by_a_bare_id` is no longer expected to fail. | The bug is fixed, and the test's body is the same. |
+
+A later reader found `test_a_move_that_is_overtaken_leaves_the_successor_undrained` weaker than it was. It no longer overtakes a node that is already drained or paused.

@@ -108,6 +108,25 @@ The large ones ran for 8 s on the seed 30901, at 2b2cf52e, with no violation. Bo
 | `tidewater --load 10` | stored orders a second | 2,285, 2,345, 1,644 | 1,647, 1,575, 1,748 |
 | `exchange` | orders, % | 100, 99.4, 100 | 99.9, 81.7, 96.0 |
 
+## At full length
+
+These ran at e2385ff2, without the pooling of stalls, for the lengths in `benchmarks/targets.py`. The seeds were 40101 to 40103, and no run had a violation.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| all eleven | CPU time withheld, s | 67, 84, 26 | 28, 81, 65 |
+| `overload --load 2` | share of capacity | 0.984, 0.987, 0.985 | 0.986, 0.988, 0.986 |
+| `rough` | share of capacity | 0.949, 0.951, 0.946 | 0.953, 0.952, 0.944 |
+| `uneven` | share of capacity | 0.933, 0.931, 0.936 | 0.938, 0.934, 0.932 |
+| `fleeting` | orders, % | 91.4, 90.5, 89.5 | 91.8, 91.3, 88.6 |
+| `crowded` | share of capacity | 0.795, 0.797, 0.795 | 0.798, 0.796, 0.793 |
+| `bright` | sensing orders, % | 99.93, 99.97, 99.99 | 100, 99.99, 100 |
+| `pulse` | orders, % | 99.0, 99.4, 99.4 | 99.7, 99.6, 99.7 |
+| `exchange --load 3` | stored orders a second | 3,102, 3,414, 3,496 | 2,954, 2,923, 2,295 |
+| `tidewater --load 20` | stored orders a second | 2,047, 1,788, 2,290 | 1,748, 1,813, 1,552 |
+| `tidewater --load 40` | stored orders a second | 1,206, 1,416, 1,542 | 1,534, 1,132, 1,330 |
+| `tidewater --scale 2.5 --load 4` | stored orders a second | 2,084, 2,181, 2,177 | 1,793, 1,454, 1,733 |
+
 ## What follows
 
 Goodput is unchanged wherever CPU time is not the limit. An order costs about a fifth more CPU, mostly because

@@ -375,4 +375,5 @@ The cost here is 1.9 MB a node and 2% of the CPU, while a station saves 2.1 MB. 
 **The soak's test still fails,** with 2.08 kB a node a minute in the last third of the run without either.
 A run of 100 minutes at 21d27301 (seed 9703, 180,716 orders, no violation) gave 3.62. That figure moves as other programs share the libraries. Its anonymous memory rose by 0.9, 0.9 and 1.1 kB a minute in the last three tens of minutes.
 A run of 130 minutes at f5ec66ef (seed 9801, 233,664 orders) gave 1.04 for the nodes and 1.08 for the stations, against the limit of 1. Other work kept that machine full, and one failure was told 32 ms late, which we have not traced.
+A run of 125 minutes at e2385ff2 (seed 9901, 225,205 orders, no violation) gave the nodes 17.6, 2.9 and -2.9 in its thirds. The test calls that unclear, since other programs shared the machine.
 A quiet machine may pass the test. We had none for so long.
