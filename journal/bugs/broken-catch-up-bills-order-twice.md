@@ -32,3 +32,5 @@ The next draw's cases were not valid, as it dropped a catch-up's messages but de
 One case of the search also counted twice after both ends had got old disks three times in a row, and two histories had used one epoch's number. It was not traced further, and has no test.
 
 **Test.** tests/virtual/test_usage_of_expired_orders.py, with an expected failure for the order that only the second disk has.
+
+**Undone, so the bug is open.** With the fix, `test_a_busy_spell_leaves_nothing_behind` saw the capped table `TrackRecord._counted` grow by 42 entries, where it allows 40. That may be only the seed's luck, but we have not traced it. Commit 36026f99 has the fix, and the bug's tests are expected to fail.

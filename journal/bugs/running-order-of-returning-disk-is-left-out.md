@@ -11,3 +11,5 @@
 **What stays.** An order with neither pairs nor a verdict on that disk is still left out. The peer's word that it is over is the same as for an order that never reached both disks, which is not usage.
 
 **Test.** `test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back` in tests/virtual/test_usage_of_expired_orders.py.
+
+**Undone, so the bug is open.** With the fix, `test_a_busy_spell_leaves_nothing_behind` saw the capped table `TrackRecord._counted` grow by 42 entries, where it allows 40. That may be only the seed's luck, but we have not traced it. Commit 36026f99 has the fix, and the bug's tests are expected to fail.

@@ -149,8 +149,6 @@ class UsageSummary(Struct, frozen=True, array_like=True):
     """The end knows that its disk is old."""
     is_current: bool = False
     """The end knows that its disk is not old, even if it has restarted."""
-    long_orders: set[int] = set()
-    """The admissions' stamps of its open orders that are older than an order that has expired."""
 
 
 class UsagePage(Struct, array_like=True):

@@ -121,7 +121,6 @@ class CatchUp:
                     self._save(sheet)
                 if known:
                     self._take_open(known)
-                self._usage.settle_expired()
                 self._keep(self._usage.corrections())
                 if known is not None and not more:
                     self._finish(gap_after)
@@ -157,13 +156,7 @@ class CatchUp:
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
         self._plan_copy(theirs)
-        mine = self._mine.marks
-        do_stamps_compare = _descends(marks, mine) and marks.origins == mine.origins
-        self._usage.begin(
-            theirs.usage,
-            is_one_history=_is_one_history(mine, marks),
-            expired_through=marks.forgotten_through if do_stamps_compare else 0,
-        )
+        self._usage.begin(theirs.usage, is_one_history=_is_one_history(self._mine.marks, marks))
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
@@ -286,11 +279,10 @@ class CatchUp:
 
     def _forget(self, forgotten: Forgotten) -> None:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
-        if order := self._book.open.get(forgotten.name):
-            record = order.record
-            if is_decided := record.ended and record.verdict:
-                self._save(Untold(record))
-            if (is_decided or record.committed) and (row := self._usage.row_for_forgotten(record)):
+        order = self._book.open.get(forgotten.name)
+        if order and order.record.ended and order.record.verdict:
+            self._save(Untold(order.record))
+            if row := self._usage.row_for_forgotten(order.record):
                 self._save(row)
                 self._channel.send(row)
         self._save(forgotten)

@@ -24,12 +24,6 @@ def furthest(one: Amount, other: Amount) -> Amount:
     return max(one[:_OUTCOMES], other[:_OUTCOMES]) + max(one[_OUTCOMES:], other[_OUTCOMES:])
 
 
-def as_over(amount: Amount) -> Amount:
-    """An order that still ran when it used this has ended since, with an unknown outcome."""
-    used = Figures(*amount)
-    return tuple(used._replace(running=0, unconfirmed=used.unconfirmed + used.running))
-
-
 def amount_of(record: Record, is_open: bool) -> Amount:
     """The order's outcome is the one that a look-up gives."""
     verdict, terms = record.verdict, record.ticket.terms

@@ -6,13 +6,12 @@ So it does not matter which disk is old, by how much, or whether the orders have
 
 from collections import deque
 from collections.abc import Callable
-from functools import cache
 
 from msgspec.structs import replace
 
 from entlink.link.history.book import Book
 from entlink.link.history.entries import Entry
-from entlink.link.usage.amounts import as_over, furthest, minus
+from entlink.link.usage.amounts import furthest, minus
 from entlink.link.usage.gaps import fused, joined
 from entlink.link.usage.meter import key_of
 from entlink.model.time import NEVER
@@ -20,7 +19,6 @@ from entlink.wire.records import OrderOpened, Record
 from entlink.wire.usage import (
     EVER,
     HOUR_S,
-    HOURS_A_DAY,
     NOTHING,
     UNCOUNTED,
     Amount,
@@ -55,15 +53,12 @@ class UsageExchange:
             set_aside=[_as_it_stands(each, book) for each in meter.aside.values()],
             is_backup=book.lacks.is_restored,
             is_current=is_current,
-            long_orders={each.opened for each in self._open_through(book.marks.forgotten_through)},
         )
         self._theirs = UsageSummary()
         span = book.lacks.uncopied
         self._uncopied_through = span.through if span and book.epoch else 0
         """This end was given every order up to this stamp, either open or within its usage."""
         self._were_open = set(book.open)  # A catch-up may drop an order for the peer's copy.
-        self._expired: dict[RowKey, list[Record]] = {}
-        """By row, this end's open orders that the peer has counted, and may have dropped since."""
         self.unsent_days: deque[int] = deque()
         self._disputed: dict[str, tuple[Record, Amount]] = {}
         """By name, an order's later copy, and how much of it any row that is later still holds."""
@@ -72,19 +67,13 @@ class UsageExchange:
         self._own_rows: dict[RowKey, Counted | None] = {}
         """This history's last rows, as they were before the peer's archive brought others."""
 
-    def begin(self, theirs: UsageSummary, *, is_one_history: bool, expired_through: int) -> None:
-        """The peer may have dropped the orders that were opened up to `expired_through`."""
+    def begin(self, theirs: UsageSummary, *, is_one_history: bool) -> None:
         self._theirs, mine = theirs, self.summary.digests
-        self._leave_settled_orders()
         if theirs.set_aside:
             self._settle(theirs.set_aside)
             mine = self._meter.digests()
         if not (is_one_history or self._meter.is_mixed):
             self._pin_open_orders()
-        for each in self._open_through(expired_through):
-            is_uncounted = _count_of(each).amount == NOTHING
-            if is_uncounted and each.hour is not None and each.opened not in theirs.long_orders:
-                self._expired.setdefault(key_of(each, each.hour, each.part), []).append(each)
         self.unsent_days += sorted(day for day in mine if mine[day] != theirs.digests.get(day))
 
     def next_sheets(self) -> list[Sheet]:
@@ -104,9 +93,6 @@ class UsageExchange:
         may_be_lost &= record.opened <= max(book.marks.filed_through, book.removed.through)
         may_be_filed = may_be_lost or is_damaged or book.is_damaged(record.ticket.name)
         is_counted = may_be_filed and self._meter.has_counted_since(record, self._theirs.stamp)
-        if self._meter.is_mixed and record.opened <= book.marks.forgotten_through:
-            # The record has its own history's last row, so a later row is this history's.
-            is_counted |= self._meter.has_counted_since(record, _count_of(record).version)
         is_uncopied = record.opened <= self._uncopied_through
         if is_counted or (is_uncopied and record.ticket.name not in self._were_open):
             return replace(record, hour=None)
@@ -174,19 +160,8 @@ class UsageExchange:
         meter = self._meter
         is_own_row = meter.is_mixed and record.counted and meter.held(record) == record.counted
         if is_own_row and (use := meter.set_aside(record)):
-            return UsageRows([(use.key, (1, minus(as_over(use.amount), use.held)))])
+            return UsageRows([(use.key, (1, minus(use.amount, use.held)))])
         return None
-
-    def settle_expired(self) -> None:
-        """Call after each message that may have brought rows.
-
-        The peer's word that an order is over comes last, if ever. So an empty row of the order's
-        own says at once that the shared row holds it.
-        """
-        for key in [key for key in self._expired if self._meter.version(key) > self.summary.stamp]:
-            still_open = (e for e in self._expired.pop(key) if e.ticket.name in self._book.open)
-            if rows := [(key_of(e, key[0], -e.opened), (1, NOTHING)) for e in still_open]:
-                self._save(UsageRows(rows))
 
     def finish(self, *, have_both_restarted: bool, are_disks_old: bool) -> None:
         """Call once the peer's sheets and open orders are here."""
@@ -218,15 +193,10 @@ class UsageExchange:
             return NOTHING if is_mine_later else minus(theirs.amount, theirs.held)
         return minus(furthest(mine.amount, theirs.amount), (mine if is_mine_later else theirs).held)
 
-    def _open_through(self, opened: int) -> list[Record]:
-        return [each.record for each in self._book.open.values() if each.record.opened <= opened]
-
     def _leave_settled_orders(self) -> None:
         """An open order that has a row of its own is not counted again."""
-        keys_of = cache(self._meter.keys_of)
-        for record in self._open_through(NEVER):
-            own = record.hour is not None and key_of(record, record.hour, -record.opened)
-            if own and own in keys_of(own[0] // HOURS_A_DAY):
+        for record in [order.record for order in self._book.open.values()]:
+            if (own := self._meter.set_aside(record)) and self._meter.version(own.key):
                 self._save(OrderOpened(replace(record, hour=None)))
 
     def _new_gaps(self, have_both_restarted: bool, are_disks_old: bool) -> UsageIndex | None:

@@ -204,10 +204,6 @@ class Meter(metaclass=Slotted):
             self._ledger.lacking.setdefault(self._link, NEVER)
         return sheet
 
-    def keys_of(self, day: int) -> set[RowKey]:
-        shelved = sheets.rows_of(sheet) if (sheet := self.sheet(day)) else {}
-        return {*shelved, *(key for key in self.recent if key[0] // HOURS_A_DAY == day)}
-
     def digests(self) -> dict[int, bytes]:
         """Put all rows in their sheets, and name those that can be read, for a catch-up."""
         self._unreadable = {day for day in self.labels if self._read(day) is None}
