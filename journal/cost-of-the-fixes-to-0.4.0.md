@@ -127,6 +127,22 @@ These ran at e2385ff2, without the pooling of stalls, for the lengths in `benchm
 | `tidewater --load 40` | stored orders a second | 1,206, 1,416, 1,542 | 1,534, 1,132, 1,330 |
 | `tidewater --scale 2.5 --load 4` | stored orders a second | 2,084, 2,181, 2,177 | 1,793, 1,454, 1,733 |
 
+These ran at 36026f99 on the seeds 40201 to 40203, also with no violation.
+
+| Scenario | Figure | 0.4.0 | With the fixes |
+|---|---|---|---|
+| all five | CPU time withheld, s | 6, 17, 30 | 16, 5, 68 |
+| `overload` | share of capacity | 0.962, 0.963, 0.962 | 0.961, 0.961, 0.964 |
+| | kept, % | 98.9, 98.7, 98.7 | 98.9, 98.7, 98.7 |
+| `tunable` | sets a second on a good link | 69.9, 70.2, 69.9 | 70.4, 70.1, 70.3 |
+| `tidewater` | possible stored orders, % | 97.3, 97.2, 96.5 | 97.0, 96.9, 96.3 |
+| | the service's cores | 3.30, 2.99, 3.01 | 3.85, 3.78, 3.38 |
+| | memory, GB | 3.62, 3.66, 3.63 | 5.22, 5.23, 5.23 |
+| | hand-over p50, ms | 0.56, 0.53, 0.52 | 0.57, 0.57, 0.53 |
+| | hand-over p99, ms | 4.4, 1.9, 2.3 | 3.0, 2.5, 2.5 |
+| `storm` | slowest recovery, ms | 109, 97, 98 | 116, 98, 98 |
+| `tidewater --load 10` | stored orders a second | 2,594, 2,277, 1,892 | 1,767, 2,060, 909 |
+
 ## What follows
 
 Goodput is unchanged wherever CPU time is not the limit. An order costs about a fifth more CPU, mostly because
