@@ -50,3 +50,13 @@ def test_a_file_in_memory_is_read_without_a_thread(monkeypatch):
     with NamedTemporaryFile(dir="/dev/shm", buffering=0) as file:
         file.write(b"data")
         assert reads.BoundedReads().read(file.name, 1, 2) == b"at"
+
+
+def test_a_python_that_cannot_ask_what_is_cached_still_reads(tmp_path, monkeypatch):
+    def preadv(*_):
+        raise NotImplementedError("preadv2: flags unavailable on this platform")
+
+    monkeypatch.delattr(reads.os, "RWF_NOWAIT", raising=False)
+    monkeypatch.setattr(reads.os, "preadv", preadv)
+    (path := tmp_path / "file").write_bytes(b"data")
+    assert reads.BoundedReads().read(str(path), 1, 2) == b"at"

@@ -12,7 +12,7 @@ STEP_S, STEPS = 0.1, 10
 """The wait is counted in steps, so that a pause of the node is not blamed on its disk."""
 MAX_STUCK = 3
 """With so many files stuck, the disk is not asked for any other."""
-_F_GET_SEALS = 1034  # Not every build of Python names it.
+_F_GET_SEALS, _RWF_NOWAIT = 1034, 8  # Not every build of Python names these.
 
 _log = logging.getLogger("entlink.storage")
 
@@ -55,12 +55,12 @@ class BoundedReads:
 
 
 def _cached(path: str, offset: int, size: int) -> bytes:
-    """Not every file system can tell."""
+    """Not every file system can tell, and not every build of Python can ask."""
     with suppress(OSError):
         fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            with suppress(OSError):
-                count = os.preadv(fd, [data := bytearray(size)], offset, os.RWF_NOWAIT)
+            with suppress(OSError, NotImplementedError):
+                count = os.preadv(fd, [data := bytearray(size)], offset, _RWF_NOWAIT)
                 return bytes(memoryview(data)[:count])
             fcntl(fd, _F_GET_SEALS)  # This fails unless the file is in memory, as on tmpfs.
             return os.pread(fd, size, offset)
