@@ -13,6 +13,7 @@ from shutil import which
 import pytest
 
 import entlink
+from entlink.runtime import linux
 from entlink.runtime.config import files
 from entlink.runtime.parts import locks
 from entlink.runtime.setup import create_network
@@ -32,6 +33,17 @@ def refuse(thread):
 threading.Thread.start = refuse
 sys.exit(main())
 """
+DENYING = """
+import ctypes, os, struct, sys
+
+# A seccomp filter that fails one system call with EPERM, as systemd's SystemCallFilter can.
+steps = (0x20, 0, 0, 0), (0x15, 0, 1, int(sys.argv[1])), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+prctl, program = ctypes.CDLL(None).prctl, struct.pack("HP", len(steps), ctypes.addressof(code))
+assert prctl(38, 1, 0, 0, 0) == prctl(22, 2, program, 0, 0) == 0
+os.execv(sys.argv[2], sys.argv[2:])
+"""
+SYS_SETPRIORITY = {"x86_64": 141, "aarch64": 140}.get(os.uname().machine)
 
 
 @pytest.fixture
@@ -95,6 +107,34 @@ def test_a_containers_first_process_obeys_sigterm(layout):
         assert box.stderr.readline().startswith("Waiting")
         os.kill(child_of(box.pid), signal.SIGTERM)
         assert box.wait(PATIENCE_S) == 128 + signal.SIGTERM
+
+
+def serves_under(layout, *prefix):
+    if subprocess.run([*prefix, which("true")], capture_output=True).returncode:
+        pytest.skip("this user cannot confine a process so")
+    with running(layout, "up", prefix=prefix, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as up:
+        assert any(line.startswith("Ready") for line in up.stdout)
+        await_link(layout, "a", "b")
+        up.kill()
+        assert "Traceback" not in up.stderr.read()
+
+
+@pytest.mark.skipif(not SYS_SETPRIORITY, reason="the call's number is not listed for this CPU")
+def test_a_network_serves_where_it_may_not_lower_a_priority(layout):
+    serves_under(layout, sys.executable, "-c", DENYING, str(SYS_SETPRIORITY))
+
+
+@pytest.mark.skipif(not which("unshare"), reason="it gives `up` a /proc of its own")
+def test_a_network_serves_where_proc_shows_only_processes(layout):
+    container = "unshare", "--user", "--map-root-user", "--mount", "--pid", "--fork", "--kill-child"
+    mount = 'mount -t proc -o subset=pid proc /proc && exec "$0" "$@"'
+    serves_under(layout, *container, "sh", "-c", mount)
+
+
+def test_up_says_what_it_needs_where_it_may_not_watch_processes(layout):
+    prefix = sys.executable, "-c", DENYING, str(linux.SYS_PIDFD_OPEN)
+    with running(layout, "up", prefix=prefix, stderr=subprocess.PIPE) as up:
+        assert up.wait(PATIENCE_S) == 2 and "must allow pidfd_open" in up.stderr.read()
 
 
 def child_of(parent):

@@ -1,6 +1,7 @@
 """The Linux facilities that Python 3.11 does not wrap, or that its portable builds leave out."""
 
 import ctypes
+import errno
 import math
 import os
 import resource
@@ -27,7 +28,19 @@ MFD_CLOEXEC = 1
 
 def pidfd_open(pid: int) -> int:
     """A descriptor that becomes readable when the process ends."""
-    return checked(libc.syscall(SYS_PIDFD_OPEN, pid, 0))
+    try:
+        return checked(libc.syscall(SYS_PIDFD_OPEN, pid, 0))
+    except OSError as error:
+        if error.errno not in (errno.ENOSYS, errno.EPERM, errno.EACCES):
+            raise
+        needs = "Linux 5.3 or newer, and any filter of system calls must allow pidfd_open"
+        raise OSError(error.errno, f"cannot watch processes, which needs {needs}") from error
+
+
+def give_way(niceness: int) -> None:
+    """Lower this process's priority, unless a filter of system calls forbids that."""
+    with suppress(OSError):
+        os.nice(niceness)
 
 
 def memfd_create(name: str) -> int:
@@ -79,8 +92,9 @@ def cpu_quota(root: Path = Path("/")) -> float:
 
 
 def idle_ns_by_cpu() -> dict[int, int]:
+    """It is empty if the kernel hides that."""
     tick_ns = SECOND // os.sysconf("SC_CLK_TCK")
-    rows = [line.split(None, 6) for line in Path("/proc/stat").read_bytes().splitlines()[1:]]
+    rows = [line.split(None, 6) for line in _read_machine("stat")[1:]]
     return {
         int(row[0][3:]): (int(row[4]) + int(row[5])) * tick_ns  # idle, and waiting for a disk
         for row in rows
@@ -90,10 +104,9 @@ def idle_ns_by_cpu() -> dict[int, int]:
 
 def disk_interrupts_by_cpu() -> dict[int, int]:
     """How many of the disks' answers each CPU has handled. It is empty if the kernel hides that."""
-    with suppress(OSError):
-        for line in Path("/proc/softirqs").read_bytes().splitlines():
-            if line.lstrip().startswith(b"BLOCK:"):
-                return dict(enumerate(map(int, line.split()[1:])))
+    for line in _read_machine("softirqs"):
+        if line.lstrip().startswith(b"BLOCK:"):
+            return dict(enumerate(map(int, line.split()[1:])))
     return {}
 
 
@@ -182,6 +195,14 @@ def _threads_under(pid: int, with_descendants: bool = True) -> Iterator[int]:
             yield int(task.name)
             for child in _read_proc(pid, f"task/{task.name}/children").split() * with_descendants:
                 yield from _threads_under(int(child))
+
+
+def _read_machine(file: str) -> list[bytes]:
+    """A service's /proc may show nothing but processes."""
+    try:
+        return Path("/proc", file).read_bytes().splitlines()
+    except OSError:
+        return []
 
 
 def _read_proc(pid: int, file: str) -> bytes:

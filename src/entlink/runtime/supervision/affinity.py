@@ -124,7 +124,7 @@ class CpuAffinity:
         self.review_at = now + REVIEW_EVERY_NS
         last, idle_ns = self._last, self._idle_ns()
         self._last = now, idle_ns
-        if last is None:
+        if last is None or not idle_ns:
             return
         then, earlier = last
         idled_ns = {cpu: idle_ns.get(cpu, 0) - earlier.get(cpu, 0) for cpu in self._cpus}

@@ -342,9 +342,9 @@ class Fleet:
         is_throng = nodes >= _THRONG_PER_CPU * self._cpus
         niceness = THRONG_NICENESS if is_throng else NODE_NICENESS
         if part == self._network.simulated_processors:
-            os.nice(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
+            linux.give_way(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
         elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
-            os.nice(niceness)
+            linux.give_way(niceness)
         run_part(self._layout, part, replace(self._options, machine=machine, baton=baton), reports)
 
     def _is_hub(self, node: str) -> bool:
