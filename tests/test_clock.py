@@ -3,7 +3,6 @@
 import subprocess
 import sys
 import time
-from importlib import import_module
 
 import msgspec
 import pytest
@@ -40,10 +39,6 @@ def test_the_service_reads_the_same_clock_as_clients(suspended_s):
     before, native, after = map(int, subprocess.check_output(command).split())
     assert before - MS < native < after + MS
     assert native > now_ns() + (suspended_s - 60) * SECOND
-
-
-def test_a_driver_that_follows_the_example_of_0_3_0_finds_the_clock():
-    assert import_module("entlink.clock") is import_module("entlink.system.clock")
 
 
 @pytest.mark.parametrize("now_ns", [now_ns, _native.now_ns])

@@ -3,13 +3,8 @@
 The names below load on first use, because every node process imports this package too.
 """
 
-import sys
 from importlib import import_module
 from typing import TYPE_CHECKING
-
-from entlink._aliases import ShortNames
-
-sys.meta_path.insert(0, ShortNames())
 
 if TYPE_CHECKING:
     from entlink.client.public import *  # noqa: F403

@@ -49,20 +49,15 @@ def test_a_lost_run_is_checked_like_the_rest_of_a_request(cluster, mistake):
     assert client.answer_to(resume).get("code") == "malformed"
 
 
-@pytest.mark.parametrize(
-    ("hello", "accept", "is_told"),
-    [({}, {}, False), ({"steady": False}, {}, True), ({}, {"max_periods": 1}, True)],
-)
-def test_a_receiver_of_the_first_release_hears_of_no_later_term(cluster, hello, accept, is_told):
+@pytest.mark.parametrize("hello", [{}, {"steady": False}])
+def test_a_receiver_hears_every_term_whatever_it_says_of_its_clock(cluster, hello):
     receiver = greeted(cluster, "b", **hello)
-    answer(receiver, "accept", senders=["*"], **accept)
+    answer(receiver, "accept", senders=["*"])
     wanted = Terms("keep", 1, 0.8, 1000, hold_ms=20, use_within_ms=10)
     order = cluster.app("a").order("b", wanted, receiver="raw")
     cluster.run_until(lambda: receiver.of_type("incoming"))
     told = receiver.of_type("incoming")[0], answer(receiver, "look_up", order=order.name)
-    assert ["use_within_ms" in line["terms"] for line in receiver.events if "terms" in line] == [
-        is_told for _ in told
-    ]
+    assert [line["terms"]["use_within_ms"] for line in told] == [10, 10]
 
 
 @pytest.mark.parametrize("is_accepted", [False, True])
@@ -84,19 +79,6 @@ def test_a_receiver_hears_of_timed_terms_only_if_it_has_accepted_them(
     else:
         assert any(each["orders"] for each in asker.of_type("orders")) == is_accepted
     assert ("fresh" in str(asker.events)) == is_accepted
-
-
-def test_to_a_client_of_the_first_release_a_noisy_link_is_overloaded():
-    cluster = Cluster([link()], ("app", "raw"), seed=1)
-    cluster.inject("noisy", "a:b", 600, 0.35)
-    old, new = greeted(cluster, "a", "old"), greeted(cluster, "a", "new", steady=True)
-    while answer(new, "get_links")["links"][0]["state"] != "noisy":
-        assert cluster.now_s < 150
-        cluster.run(1)
-    assert answer(old, "get_links")["links"][0]["state"] == "overloaded"
-    told = [answer(each, "get_quote", peer="b", terms=terms())["quote"] for each in (new, old)]
-    assert [quote["reason"] for quote in told] == ["link_noisy", "overloaded"]
-    assert told[1]["cause"] == "noisy"
 
 
 def test_no_reason_or_cause_is_new_to_clients_of_the_second_release():

@@ -5,8 +5,6 @@ from collections.abc import Iterable
 from hashlib import sha256
 from hmac import compare_digest
 
-from msgspec import UNSET
-
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
@@ -128,11 +126,10 @@ class Clients(metaclass=Slotted):
         connection.app, connection.client = hello.app, hello.client
         connection.flow = f"{self.config.name}/{hello.app}"
         connection.token_digest, connection.greeted_at = digest, hello.now
-        connection.clock.trust(steady=hello.steady is True)
-        if hello.steady is True and hello.clock == self.config.clock != "":
+        connection.clock.trust(steady=hello.steady)
+        if hello.steady and hello.clock == self.config.clock != "":
             connection.clock.share(hello.now, connection.heard_at)
         connection.clock.doubt_ns = connection.heard_at - connection.made_at
-        connection.is_of_first_release = hello.steady is UNSET
         del self.strangers[connection]
         clients = self._by_app.setdefault(hello.app, {})
         if stale := clients.pop(hello.client, None):

@@ -9,7 +9,6 @@ from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
 from entlink.model.names import flow_of
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND
-from entlink.upgrade import first_release
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.client_messages import (
     MAX_REQUEST_BYTES,
@@ -49,7 +48,6 @@ class ClientConnection(metaclass=Slotted):
         """The client's application, as `node/application`."""
         self.client = ""
         self.token_digest = b""
-        self.is_of_first_release = False
         self.has_old_token = False
         self.greeted_at = 0
         """When the client said `hello`, on its own clock."""
@@ -217,7 +215,7 @@ class ClientConnection(metaclass=Slotted):
                 sent_at = self._sent_at + stamp - self._stamp
                 self._stamp, self._sent_at = stamp, sent_at if sent_at < now else now
             is_suspect = self.clock.heard(stamp, now, kind is Ack or kind is Verdict)
-            if kind in _ABOUT_THE_CLIENT or self.is_of_first_release:
+            if kind in _ABOUT_THE_CLIENT:
                 self._learn_from(request)
             if is_suspect:
                 self.ping(now)
@@ -239,8 +237,6 @@ class ClientConnection(metaclass=Slotted):
             self.pongs = min(self.pongs + 1, self.pings)
         elif type(request) is Accept or type(request) is Resume:
             self.lifeline = request.lifeline or self.lifeline
-        if self.is_of_first_release and first_release.is_later(request):
-            self.is_of_first_release = False
 
     def _enforce_limits(self, line: bytes) -> None:
         if self.closed:

@@ -27,7 +27,6 @@ from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
 from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
-from entlink.upgrade import first_release
 from entlink.wire import client_messages as client
 from entlink.wire.channel import CHANNEL_ID, Channel, Pace
 from entlink.wire.datagram import Datagram
@@ -298,8 +297,6 @@ class Node(metaclass=Slotted):
         clients = self._clients
         while clients.outbox:
             connection, events = clients.outbox.popitem()
-            if connection.is_of_first_release:
-                events = first_release.translated(events)
             output.writes.append((connection.number, _encode_lines(events)))
             if connection.closed and connection.number in clients.connections:
                 output.closes.append(connection.number)

@@ -22,7 +22,7 @@ class Welcome(BaseEvent):
     retention_ms: float = 0
     """How long a finished order keeps its name."""
     settles: bool = False
-    """Always true. Clients of earlier releases send `void_saved` only if it is."""
+    """Always true: the node takes `void_saved`."""
     incarnation: int = 0
     """It grows whenever the node changes hosts."""
 

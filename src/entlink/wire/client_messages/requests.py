@@ -51,8 +51,8 @@ class Hello(_Request):
     app: Name
     token: Annotated[str, Meta(max_length=256)]
     client: OrderId
-    steady: bool | UnsetType = UNSET
-    """No time daemon slews the client's clock. Clients of 0.1.0 are known by leaving it out."""
+    steady: bool = False
+    """No time daemon slews the client's clock."""
     patient: bool = False
     """Has no effect."""
     clock: Annotated[str, Meta(max_length=200)] = ""
