@@ -6,17 +6,11 @@ python -m benchmarks.growth [HOURS [SEED]]
 import logging
 import sys
 
-from entlink.link.history.untold import MAX_UNTOLD
-from tests.support.growth import CAPPED, SURVIVORS, Churn, grown
+from tests.support.growth import SURVIVORS, Census, Churn, caps, grown, overfull
 
 ROUNDS = 6
 SLACK = 40
 """Objects. Counters and recent samples come and go by about that many."""
-SLOW_TO_FILL = {
-    "UntoldOrders._away": MAX_UNTOLD,
-    "Shapes._known": 1000,
-}
-"""Capped tables that take hours to fill, and how many objects each may gain."""
 
 
 def main(hours: float = 3, seed: int = 1) -> bool:
@@ -28,20 +22,23 @@ def main(hours: float = 3, seed: int = 1) -> bool:
         churn.run(hours * 3600 / ROUNDS, orders_per_s=1.5, faults_per_s=0.05)
         churn.rest()
         censuses.append(churn.census())
-        cells = (f"{_cell(*censuses[-1][name]):>20}" for name in SURVIVORS)
+        cells = (f"{_cell(censuses[-1][name]):>20}" for name in SURVIVORS)
         print(f"{churn.cluster.now_s / 3600:5.1f} {churn.orders:7}", *cells, flush=True)
     growth = grown(censuses[0], censuses[-1], SLACK)
-    growth = {key: count for key, count in growth.items() if count > SLOW_TO_FILL.get(key[1], 0)}
     for (process, holder), count in sorted(growth.items()):
         print(f"GROWS: {process} has {count} more objects in {holder}")
-    if not growth:
+    too_long = {key: count for each in censuses for key, count in overfull(each).items()}
+    for (process, holder), count in sorted(too_long.items()):
+        print(f"PAST ITS CAP: {process} has {count} entries in {holder}")
+    if not (growth or too_long):
         print(f"Nothing grew without a bound, in any of {len(censuses[-1])} processes.")
-    return not growth
+    return not (growth or too_long)
 
 
-def _cell(objects: dict[str, int], size: dict[str, int]) -> str:
-    count = sum(count for holder, count in objects.items() if holder not in CAPPED)
-    capped = sum(size[holder] for holder in CAPPED)
+def _cell(counts: Census) -> str:
+    objects, size, _ = counts
+    count = sum(count for holder, count in objects.items() if holder not in caps())
+    capped = sum(size[holder] for holder in caps())
     return f"{count} / {(sum(size.values()) - capped) // 1000} + {capped // 1000}"
 
 

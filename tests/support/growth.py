@@ -5,38 +5,48 @@ import sys
 from collections import Counter, deque
 from random import Random
 from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import NamedTuple
 
+from entlink.client import book, failures
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
-from entlink.model.orders import Terms
+from entlink.link.history import untold
+from entlink.link.lead import track_record
+from entlink.model import failed_orders
+from entlink.model.orders import Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
+from entlink.node.service import tally
+from entlink.policy import shapes
 from entlink.runtime.parts import heap
+from entlink.simulator import device, sampling
 from entlink.simulator.device import Device
 from entlink.wire import client_messages as wire
 from entlink.wire.channel import Channel
 from tests.support.virtual import ONE_PAIR, link
 
+TABLE = dict | set | list | deque | Recent
 RETENTION_S = 20
 REST_S = 130
 APPS = ("steady", "sloppy", "fleeting")
 NEIGHBOURS = {"a": "b", "b": "ac", "c": "b"}
 SURVIVORS = ("node b", "station b:c", "client b/steady", "client b/sloppy")
 """They are never restarted, which would hide a leak. Node b both leads and follows."""
-CAPPED = {
-    "OrderBook.finished": "a client's last 256 orders",
-    "OrderBook.voidable": "a client's last 256 failures with pairs, or 16,384 recent ones",
-    "OrderBook.known": "an index of those two, and of the orders that are open or unrecorded",
-    "UntoldOrders.by_client": "1,024 outcomes of an application whose clients may yet be back",
-    "Device._operations": "a simulated device's last 256 results",
-    "Sampling._pairs": "the test pairs of a sample that is being taken",
-    "Lags._apps": "the last few delays of each configured application",
-    "Tally.setbacks": "a link's counts of 256 kinds of refusal and failure",
-    "Meter.recent": "three rows for each requester and receiver, for the present hour",
+LOWERED_LIMITS = {
+    "entlink.client.book.MAX_FINISHED": 16,
+    "entlink.client.book.MAX_PAST": 16,
+    "entlink.client.book.MAX_VOIDABLE": 16,
+    "entlink.client.failures.MAX_FAILURES": 4,
+    "entlink.link.history.untold.MAX_FOR_ONE_CLIENT": 4,
+    "entlink.link.history.untold.MAX_UNTOLD": 4,
+    "entlink.link.lead.track_record._REMEMBERED": 4,
+    "entlink.node.service.tally._MAX_KINDS": 8,
+    "entlink.policy.shapes._REMEMBERED": 4,
+    "entlink.simulator.device.MAX_OPERATIONS": 16,
 }
-"""Tables that are bounded by their length alone."""
+"""A short run fills these, which shows that each table keeps to its limit."""
 FAULTS = [
     *[(action, node) for action in ("kill", "power_cut") for node in "ac"],
     *[(action, "b") for action in ("pause", "disk_full", "disk_error", "rekey", "disconnect")],
@@ -44,6 +54,29 @@ FAULTS = [
     *[("kill_app", app) for app in ("a", "c", "b/fleeting", "b/fleeting")],
     ("wipe", "a"), ("wipe", "c"), ("kill_station", "a:b"), ("pause_app", "b"),
 ]  # fmt: skip
+
+
+def caps():
+    """The most entries of each table that only its length bounds, once the network is at rest."""
+    orders = book.MAX_FINISHED + book.MAX_VOIDABLE
+    owed = len(APPS) * (untold.MAX_UNTOLD + 1)  # clients: each is owed an order at least
+    return {
+        "Device._operations": device.MAX_OPERATIONS,
+        "FailedOrders._kept": failed_orders.MAX_FAILED_ORDERS,
+        "HeardFailures._heard": failures.MAX_FAILURES,
+        "Lags._apps": len(APPS),
+        "Meter.recent": 3 * 2 * len(APPS) * (len(APPS) + 1),  # rows, ends, requesters, receivers
+        "OrderBook.finished": book.MAX_FINISHED,
+        "OrderBook.known": orders,
+        "OrderBook.past": book.MAX_PAST,
+        "OrderBook.voidable": book.MAX_VOIDABLE,
+        "Sampling._pairs": 2 * sampling.MAX_TEST_PAIRS,
+        "Shapes._known": shapes._REMEMBERED,
+        "Tally.setbacks": tally._MAX_KINDS + len(Reason),  # the rest count as any application's
+        "TrackRecord._counted": track_record._REMEMBERED,
+        "UntoldOrders._away": owed,
+        "UntoldOrders.by_client": 2 * owed,
+    }
 
 
 class Churn:
@@ -86,7 +119,7 @@ class Churn:
         roots |= {f"client {name}": p.session for name, p in cluster.applications.items()}
         cached = Counter({_name_of(f): f.cache_info().currsize for f in _function_caches()})
         counts = {name: census(root) for name, root in roots.items()}
-        return counts | {"any process": (cached, Counter())}
+        return counts | {"any process": Census(cached, Counter(), Counter())}
 
     def _order(self):
         rng = self._rng
@@ -111,25 +144,37 @@ class Churn:
                 app.post(lambda: app.player.ask(wire.GetQuote, None, peer=peer, terms=terms))
 
 
+class Census(NamedTuple):
+    """Each count is by the attribute that first leads to what is counted."""
+
+    objects: Counter
+    size: Counter
+    longest: Counter
+    """The entries of the longest table that the attribute itself holds."""
+
+
 def census(root):
-    """The objects and the bytes that `root` keeps alive, by the attribute that first leads to them.
+    """The objects and the bytes that `root` keeps alive.
 
     A simulated disk, and whatever else belongs to the virtual cluster, is left out.
     """
-    objects, size = Counter(), Counter()
+    objects, size, longest = counts = Census(Counter(), Counter(), Counter())
     seen, queue = {id(root)}, deque([(root, "", False)])
     while queue:
         thing, holder, in_table = queue.popleft()
         if not isinstance(thing, int | float | str):  # those may be shared, or not, by chance
             objects[holder] += 1
         size[holder] += sys.getsizeof(thing)
+        if not in_table and isinstance(thing, TABLE):
+            entries = len(list(thing.items()) if isinstance(thing, Recent) else thing)
+            longest[holder] = max(longest[holder], entries)
         for entry in _parts(thing, holder, in_table):
             if id(entry[0]) not in seen and not _is_foreign(entry[0]):
                 seen.add(id(entry[0]))
                 queue.append(entry)
         if isinstance(thing, dict | set | list | deque):
             objects[holder] += len(thing)
-    return objects, size
+    return counts
 
 
 def grown(before, after, slack):
@@ -137,8 +182,18 @@ def grown(before, after, slack):
     return {
         (process, holder): count
         for process in before.keys() & after.keys()
-        for holder, count in (after[process][0] - before[process][0]).items()
-        if count > slack and holder not in CAPPED
+        for holder, count in (after[process].objects - before[process].objects).items()
+        if count > slack and holder not in caps()
+    }
+
+
+def overfull(counts):
+    """By process and attribute, the length of each table that is past its cap."""
+    return {
+        (process, holder): each.longest[holder]
+        for process, each in counts.items()
+        for holder, cap in caps().items()
+        if each.longest[holder] > cap
     }
 
 
@@ -158,7 +213,7 @@ def _parts(thing, holder, in_table):
     kind = type(thing)
     if kind is FunctionType:
         return [(cell, holder, in_table) for cell in thing.__closure__ or ()]
-    is_table = isinstance(thing, dict | set | list | deque | Recent)
+    is_table = isinstance(thing, TABLE)
     in_table = (in_table or is_table) and kind not in (
         ServedLink,
         Channel,

@@ -32,7 +32,7 @@ def test_removed_applications_leave_no_rows_behind():
         cluster.run(0.1)
     cluster.reload("a", without=passing)
     cluster.run(15)
-    objects, _ = census(cluster.nodes["a"].node)
+    objects = census(cluster.nodes["a"].node).objects
     assert {table: objects[table] for table in BY_APPLICATION if objects[table] >= 20} == {}
 
 
