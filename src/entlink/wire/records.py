@@ -215,6 +215,12 @@ class Record(Struct, array_like=True):
     """How much of the order the link's usage holds. If two copies differ, the greater is right."""
     part: int = ORDERS
     """The part of its hour's usage that it counts in."""
+    admitted_ms: int = 0
+    """Since 1970, on the clock that names `hour`. An order from before the record store has 0."""
+    admitted_after_us: int = 0
+    """The time from its submission to its admission."""
+    decided_after_us: int = 0
+    """The time from its submission to its verdict, or 0 if that is not known."""
 
     @property
     def granted(self) -> int:
@@ -351,6 +357,8 @@ class Acked(Struct, frozen=True, array_like=True, tag=9):
 class Decided(Struct, frozen=True, array_like=True, tag=10):
     name: str
     verdict: RecordedVerdict
+    after_us: int = 0
+    """As `Record.decided_after_us`."""
 
 
 class Rebased(Struct, frozen=True, array_like=True, tag=11):

@@ -52,6 +52,11 @@ def amount_of(record: Record, is_open: bool) -> Amount:
     return tuple(figures._replace(**{state: 1}))
 
 
+def periods_served(record: Record) -> int:
+    """In how many periods both applications of a standing order got their set."""
+    return Figures(*amount_of(record, False)).pairs // record.ticket.terms.pairs
+
+
 def _may_have_been_refused(record: Record) -> bool:
     """A node that gets no answer refuses at once, so a fault can keep that from every disk."""
     verdict, cursor = record.verdict, record.cursors[REQUESTER]
