@@ -45,6 +45,7 @@ def hosts(state="up", needs_secrets=False, is_unfit=False, **facts):
 def traffic(minute, failed=0, cancelled=0, cpu=0, **facts):
     """The link admits 100 orders a minute."""
     counts = {"acknowledged": 100, "failed:deadline": failed, "failed:cancelled": cancelled}
+    counts["broken"] = failed
     refused = Setbacks("app", "refused", Reason.OVERLOADED, cpu * minute, [], Cause.CPU)
     return scrape(counters={k: n * minute for k, n in counts.items()}, setbacks=[refused], **facts)
 
@@ -67,6 +68,10 @@ TROUBLES = {
     "LinkDark": [scrape(state="dark", retests=True)] * 60,
     "LinkNoisy": [scrape(state="noisy")] * 60,
     "OrdersFailing": [traffic(minute, failed=30) for minute in HOUR],
+    "ReceiverNotReading": [
+        scrape(unread_orders=256, counters={"refused:over_receiver_limit": minute})
+        for minute in HOUR
+    ],
     "ShortOfCpu": [traffic(minute, cpu=30) for minute in HOUR],
     "LinkUnsteady": [scrape(b=GONE, state="down"), scrape()] * 30,
     "LinkServesNobody": [refusing(minute, cause=Cause.DISK) for minute in HOUR],

@@ -9,15 +9,18 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+from msgspec import to_builtins
+from msgspec.structs import replace
 
 from entlink import Refused
 from entlink.lab.scenario.blocks import metro
 from entlink.lab.virtual.cluster import Cluster
+from entlink.monitor.activity import Window, between, mean_rates, sample
 from entlink.monitor.routes import Routes
 from tests.support.commands import command
-from tests.support.monitor import PATIENCE_S
+from tests.support.monitor import PATIENCE_S, eventually, running_dashboard
 from tests.support.snapshots import snapshot_of
-from tests.support.virtual import ONE_PAIR
+from tests.support.virtual import ONE_PAIR, link, run_to_end
 
 playwright = pytest.importorskip("playwright.sync_api")
 expect = playwright.expect
@@ -215,7 +218,7 @@ def test_a_standing_order_is_shown_by_its_periods_and_no_failure_as_100_percent(
         """async () => {
           const trends = new (await import("./trends.js")).Trends();
           const sample = { time_s: 1, known: true, pairs: 0, refused: {}, failed: { deadline: 2 } };
-          sample.rounds_missed = 2;
+          sample.broken = 0;
           return Array.from({ length: 50 }, (_, n) => {
             trends.show([{ ...sample, fulfilled: (n + 1) / 1.0037 }]);
             return document.getElementById("figures").textContent;
@@ -365,9 +368,10 @@ def test_a_burst_of_failures_stays_in_the_heading_and_marks_its_link(dashboard, 
     answer = made_up(dashboard, page, ["a:b", "b:c"])
     refused = {"draining": 1, "not_accepting": 1, "over_receiver_limit": 1}
     sample = {"known": True, "fulfilled": 9, "pairs": 9, "refused": refused, "failed": {}}
+    sample["broken"] = 0
     answer |= {"history": [sample | {"time_s": n} for n in range(30)], "interval_s": 1}
-    answer["history"][20]["failed"] = {"deadline": 30}
-    answer["rates"] = {"a:b": {"fulfilled": 9, "pairs": 9}, "b:c": {"failed:deadline": 1}}
+    answer["history"][20] |= {"failed": {"deadline": 30}, "broken": 30}
+    answer["rates"] = {"a:b": {"fulfilled": 9, "pairs": 9}, "b:c": {"broken": 1}}
     sign_in(page, dashboard)
     expect(page.locator("#figures")).to_contain_text("Promises kept90% in 30 s")
     expect(page.locator("#health.overloaded")).to_contain_text("orders failing on 1 link")
@@ -407,3 +411,70 @@ def test_the_heading_has_unrest_and_etcd_and_the_legend_has_other_releases(dashb
     expect(page.locator("#legend .other_release")).to_be_visible()
     answer |= {"unrest": {"restarted": {"a": 2, "b": 1}, "stalled": {"a": 2, "b": 1}}, "time_s": 1}
     expect(page.locator("#health")).to_contain_text("stalls of 1 node · 3 restarts")
+
+
+def test_orders_that_were_never_admitted_break_no_promise(dashboard, page):
+    cluster, window = Cluster([link()]), Window()
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR))
+    cluster.inject("pause", "a", 2)
+    for _ in range(9):
+        cluster.app("a").order("b", replace(ONE_PAIR, deadline_ms=300))
+    cluster.run(5)
+    report = cluster.inspect("a")
+    window.add(between(replace(report, run=0), report))
+    answer = made_up(dashboard, page, ["a:b"])
+    answer |= {"history": [to_builtins(sample(1, [window.latest]))], "interval_s": 30}
+    answer["rates"] = mean_rates([window])
+    assert answer["rates"]["a:b"]["failed:deadline"]
+    sign_in(page, dashboard)
+    expect(page.locator("#figures")).to_contain_text("Promises kept")
+    assert "Promises kept100%" in page.locator("#figures").text_content()
+    assert page.locator("#health").text_content() == "All links serving"
+
+
+def test_planned_work_that_leaves_no_link_serving_is_a_warning(dashboard, page):
+    overview = made_up(dashboard, page, ["a:b", "b:c"])["overview"]
+    overview["health"], overview["links"][0]["state"] = "maintenance", "stopped"
+    sign_in(page, dashboard)
+    expect(page.locator("#health.drained")).to_have_text("Planned work; all else serving")
+    overview["links"][1]["state"] = "drained"
+    expect(page.locator("#health.overloaded")).to_have_text("Planned work; no link serving")
+
+
+def test_nodes_that_have_yet_to_time_out_are_not_said_to_serve(cluster, dashboard, page):
+    sign_in(page, dashboard)
+    expect(page.locator("#health")).to_have_text("All links serving")
+    with running_dashboard(cluster.layout, "--interval", "0.2", "--timeout", "600") as patient:
+        for node in "abc":
+            cluster.supervisor.kill(node)
+        eventually(lambda: len(patient.json("api/network")["overdue"]) == 3)
+        answer = patient.json("api/network")
+    page.route("**/api/network", lambda route: route.fulfill(json=answer))
+    expect(page.locator("#health.overloaded")).to_have_text("Waiting for 3 nodes to answer")
+
+
+def test_back_leaves_a_link_that_was_opened_by_its_reversed_name(dashboard, page):
+    sign_in(page, dashboard)
+    expect(page.locator("#map circle")).to_have_count(3)
+    for name, title in ("c", "c"), ("b:a", "a:b"):
+        page.evaluate("name => location.hash = name", name)
+        expect(page.locator("#focus h2")).to_have_text(title)
+    page.go_back()
+    expect(page.locator("#focus h2")).to_have_text("c")
+
+
+def test_no_figure_stays_above_the_sign_in_form(dashboard, page):
+    sign_in(page, dashboard)
+    expect(page.locator("#figures")).to_contain_text("Fulfilled")
+    page.evaluate("location.hash = 'token='")
+    expect(page.locator("#sign-in")).to_be_visible()
+    assert page.locator("header").inner_text().split() == ["entlink", "Not", "signed", "in"]
+
+
+def test_find_brings_its_panel_into_sight_on_a_phone(dashboard, page):
+    page.set_viewport_size({"width": 390, "height": 700})
+    sign_in(page, dashboard)
+    expect(page.locator("#map circle")).to_have_count(3)
+    page.get_by_label("Find a node or link").fill("a:b")
+    page.keyboard.press("Enter")
+    expect(page.locator("#focus h2")).to_be_in_viewport(ratio=0.99)

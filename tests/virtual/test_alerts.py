@@ -1,8 +1,11 @@
 """The alerts that take many orders or pairs, on nodes that run for minutes of virtual time."""
 
+import pytest
+
 from entlink.lab.virtual.cluster import Cluster
 from entlink.monitor.metrics import exposition
 from tests.support.alerts import assert_fired
+from tests.support.backlogs import idle_reader
 from tests.support.snapshots import snapshot_of
 from tests.support.virtual import SENSING, key, link
 from tests.virtual.test_starved_nodes import offer, starved
@@ -42,3 +45,17 @@ def test_a_link_whose_test_pairs_are_poor_fires_only_that_alert(tmp_path):
     cluster = Cluster([link()], seed=1)
     cluster.inject("noisy", "a:b", 3600, 0.35)
     assert_fired(tmp_path, scrapes_under_load(cluster, 10), ["LinkNoisy"])
+
+
+@pytest.mark.parametrize("max_open", [256, 4096])
+def test_a_receiver_that_never_reads_fires_after_its_orders_have_stopped_failing(
+    tmp_path, max_open
+):
+    cluster, scrapes = Cluster([link()]), []
+    idle_reader(cluster).send("accept", ref=2, senders=["*"], max_open=max_open)
+    for orders in [300] + [2] * 24:
+        for _ in range(orders):
+            cluster.app("a").order("b", key(1, 300))
+            cluster.run(60 / orders)
+        scrapes.append(exposition(snapshot_of(cluster), traffic=True).decode())
+    assert_fired(tmp_path, scrapes, ["ReceiverNotReading"], within="1m")

@@ -50,3 +50,26 @@ def test_an_idle_link_recovers_although_no_operator_asks(restarted):
     assert "down" in states()
     cluster.run(6)
     assert states() == {"idle"}
+
+
+@pytest.mark.parametrize("ends", ["ab", "ba"])
+@pytest.mark.parametrize("sync_ms", [300, 900])
+def test_a_link_whose_disk_makes_it_refuse_every_order_is_not_well(ends, sync_ms):
+    cluster = Cluster([link()], seed=1)
+    cluster.inject("disk_slow", "a", 40, sync_ms)
+    for _ in range(15):
+        order = cluster.app(ends[0]).order(ends[1], key(1, 200))
+        cluster.run(2)
+    assert order.declined
+    view = shown(cluster)
+    assert view.state not in SERVING and "disk" in view.why
+    cluster.run(60)
+    assert shown(cluster).state == "idle"
+
+
+def test_hopeless_orders_leave_a_link_well():
+    cluster = Cluster([link()], seed=1)
+    for _ in range(15):
+        cluster.app("a").order("b", key(10_000, 200))
+        cluster.run(2)
+    assert shown(cluster).state == "idle"

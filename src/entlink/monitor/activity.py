@@ -79,8 +79,8 @@ class ActivitySample(Struct, frozen=True):
     """
     left_out: int = 0
     """The watched nodes that gave no rate."""
-    rounds_missed: float = 0.0
-    """The failed orders that were legs of a group's unlucky round, and so broke no promise."""
+    broken: float = 0.0
+    """The failed orders that broke a promise."""
 
 
 def between(old: Report, new: Report, apart_s: float = 0) -> Activity:
@@ -139,7 +139,7 @@ def sample(time_s: float, activities: Iterable[Activity], left_out: int = 0) -> 
         by_reason(rates, "failed"),
         (p50, p90, p99) if waits else None,
         left_out,
-        rates.get("rounds_missed", 0.0),
+        rates.get("broken", 0.0),
     )
 
 

@@ -82,9 +82,9 @@ groups:
       # A group's missed rounds are bad luck, unless the link fulfils nothing at all.
       - alert: EntlinkOrdersFailing
         expr: |
-          sum without (node, reason) (increase(entlink_orders_failed_total{reason!="cancelled"}[5m]))
-            - sum without (node) (increase(entlink_rounds_missed_total[5m]))
-              * (sum without (node) (increase(entlink_orders_fulfilled_total[5m])) > bool 0)
+          sum without (node) (increase(entlink_promises_broken_total[5m]))
+            + sum without (node) (increase(entlink_rounds_missed_total[5m]))
+              * (sum without (node) (increase(entlink_orders_fulfilled_total[5m])) == bool 0)
             > clamp_min(0.2 * sum without (node) (increase(entlink_orders_acknowledged_total[5m])), 10)
           unless min_over_time(entlink_link_up[5m]) == 0
         for: 10m
@@ -92,6 +92,17 @@ groups:
         annotations:
           summary: "{{ $labels.link }} serves, but over a fifth of its admitted orders fail."
           action: "`entlink refusals {{ $labels.link }} failed` shows whose they are, and why."
+
+      - alert: EntlinkReceiverNotReading
+        expr: |
+          min_over_time(entlink_unread_orders[5m]) > 0 and ignoring (node) sum without (node, reason) (
+            increase(entlink_orders_refused_total{reason="over_receiver_limit"}[15m])
+          ) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A receiver at {{ $labels.node }} does not read its pairs, so {{ $labels.link }} refuses its orders.
+          action: "`entlink refusals {{ $labels.link }} over_receiver_limit` names the senders. Restart their receiver."
 
       - alert: EntlinkShortOfCpu
         expr: |

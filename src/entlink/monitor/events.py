@@ -45,9 +45,9 @@ def _kind_of_restart(old: Report, new: Report) -> str:
 
 
 def _crashes_between(old: Report, new: Report) -> int:
-    """Each worker reports its node's count. A node of 0.4.0 reports none."""
-    before, after = (each.counters.get("unplanned_starts") for each in (old, new))
-    return 0 if before is None or after is None else after // new.workers - before // old.workers
+    """Each worker reports its node's count."""
+    before, after = (r.counters.get("unplanned_starts", 0) // r.workers for r in (old, new))
+    return after - before
 
 
 def _station_of(link: LinkReport) -> tuple[str, int, int]:

@@ -31,6 +31,7 @@ _Series = tuple[list[str], float]
 _COUNTERS = {
     "acknowledged": ("orders_acknowledged_total", "Orders admitted."),
     "fulfilled": ("orders_fulfilled_total", "Orders fulfilled."),
+    "broken": ("promises_broken_total", "Admitted orders that failed, but for bad luck or a wish."),
     "rounds_missed": ("rounds_missed_total", "Legs of groups that failed for want of a set."),
     "pairs": ("pairs_total", "Pairs sent to requesting applications."),
     "datagrams_rejected": ("datagrams_rejected_total", "Datagrams that a channel turned away."),
@@ -73,8 +74,8 @@ def _health(snapshot: NetworkSnapshot, reports: list[Report]) -> Iterator[Metric
     )
     nodes = (([node.name], node.state not in UNANSWERED) for node in overview.nodes)
     yield _family("node_up", "1 if the node answered its last poll.", "node", nodes)
-    links = (([link.name], link.state in SERVING) for link in overview.links)
-    yield _family("link_up", "1 if the link is idle, busy or overloaded.", "link", links)
+    links = (([link.name], link.state in (*SERVING, "refusing")) for link in overview.links)
+    yield _family("link_up", "1 if it is idle, busy, overloaded or refusing.", "link", links)
     yield from _measurements(snapshot, _LOSS)
     uptimes = (([r.node], r.uptime_s) for r in reports)
     yield _family("node_uptime_seconds", "Since the node started.", "node", uptimes)
@@ -177,6 +178,8 @@ def _link_ends(reports: list[Report]) -> Iterator[Metric]:
     ends = [([link_name(r.node, end.peer), r.node], end) for r in reports for end in r.links]
     held = ((labels, end.held_qubits) for labels, end in ends)
     yield _family("held_qubits", "Qubits that applications hold.", "link node", held)
+    unread = ((labels, end.unread_orders) for labels, end in ends)
+    yield _family("unread_orders", "Ended, and not read by the receiver.", "link node", unread)
     for key, (name, meaning) in _COUNTERS.items():
         counts = ((labels, end.counters.get(key, 0)) for labels, end in ends)
         yield _family(name, meaning, "link node", counts)

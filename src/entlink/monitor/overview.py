@@ -16,6 +16,7 @@ from entlink.model.physics import Measurements
 from entlink.monitor import places
 from entlink.monitor.absences import planned_absences
 from entlink.monitor.hosts import TakeoverView, survey_hosts
+from entlink.monitor.meanings import meaning
 from entlink.monitor.probe import (
     NoAnswer,
     Reading,
@@ -41,8 +42,8 @@ NodeState = Literal[
     "other_release", "down",
 ]  # fmt: skip
 LinkCondition = Literal[
-    "idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up",
-    "other_release", "down",
+    "idle", "busy", "overloaded", "draining", "drained", "stopped", "refusing", "noisy", "dark",
+    "catching_up", "other_release", "down",
 ]  # fmt: skip
 Health = Literal["ok", "maintenance", "degraded", "down"]
 Number = TypeVar("Number", int, float)
@@ -309,6 +310,10 @@ def _link_state(
         if report and report.trouble is Reason.DRAINING:
             return "draining", f"{report.peer} refuses new orders"
     decisive = next(iter(states.values()))
+    for node, report in ends.items():
+        if decisive in SERVING and report and (cause := report.refuses_all_for):
+            why = meaning(Reason.OVERLOADED, cause)
+            return "refusing", f"it has lately admitted no order from {node}, as {why}"
     measured = next(report.measured for report in ends.values() if report)
     if decisive == "noisy" and measured and measured.fidelity is None:
         return decisive, "it has had too few test pairs of late, so it vouches for no fidelity"

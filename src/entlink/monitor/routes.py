@@ -105,6 +105,7 @@ def _network(snapshot: NetworkSnapshot) -> Response:
             "history": snapshot.history,
             "events": snapshot.events,
             "unrest": snapshot.unrest,
+            "overdue": snapshot.overdue,
         }
     )
 

@@ -63,6 +63,8 @@ class NetworkSnapshot(Struct, frozen=True):
     events: tuple[NetworkEvent, ...]
     unplanned_restarts: dict[str, int] = {}
     unrest: dict[str, Counter[str]] = {}
+    overdue: tuple[str, ...] = ()
+    """Nodes whose states are from before a poll that they have yet to answer."""
 
 
 @dataclass
@@ -254,7 +256,11 @@ class Watcher:
         self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
         counts = dict(self._events.unplanned_restarts), self._events.unrest()
-        self.snapshot = NetworkSnapshot(now_s, self.interval_s, overview, rates, *past, *counts)
+        answering = (node for node, said in self._readings.items() if isinstance(said, Report))
+        overdue = tuple(node for node in answering if pollings[node].is_overdue(steady_s))
+        self.snapshot = NetworkSnapshot(
+            now_s, self.interval_s, overview, rates, *past, *counts, overdue
+        )
         self._stale_s = time.monotonic() + self.interval_s + STALE_S
 
     def _is_sure(self, link: str, now_s: float) -> bool:

@@ -51,6 +51,7 @@ const selected = () => network?.named.get(location.hash.slice(1)) ?? null;
 
 /** An error has the `status` of the answer, if there was one. */
 async function get(path) {
+  if (!sessionStorage.token) throw new Error("not signed in");
   const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.token)}` };
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
   const body = await response.json();
@@ -71,7 +72,7 @@ async function refreshNetwork() {
   }
   document.body.classList.remove("stale");
   if (answer.time_s !== shownAt) showNetwork(answer);
-  const { health, takeover } = answer.overview, [colour, text] = HEALTH[health], { restarts } = network;
+  const { health, takeover } = answer.overview, [colour, text] = headline(answer), { restarts } = network;
   const shaken = network.links.filter((link) => link.restarted).length;
   const unrest = [restarts && plural(restarts, "restart"), shaken && `a station's restart on ${plural(shaken, "link")}`];
   const lost = takeover?.hosts.filter((host) => host.state === "lost").length;
@@ -89,6 +90,14 @@ async function refreshNetwork() {
   showHealth(worries.length && health !== "down" ? "overloaded" : colour, [text, ...worries].join(" · "));
 }
 
+/** It is reassuring only if links are known to serve. */
+function headline({ overview: { health, links }, overdue }) {
+  const isWell = health === "ok" || health === "maintenance";
+  if (isWell && overdue.length) return ["overloaded", `Waiting for ${plural(overdue.length, "node")} to answer`];
+  const isAllAway = health === "maintenance" && links.every((link) => PLANNED.includes(link.state));
+  return isAllAway ? ["overloaded", "Planned work; no link serving"] : HEALTH[health];
+}
+
 function showStale(status) {
   showHealth(status ? "idle" : "down", status ? "Polling the nodes" : "The dashboard does not answer");
   document.body.classList.add("stale");
@@ -98,7 +107,7 @@ function showStale(status) {
 function signIn(token, complaint = "Not signed in") {
   sessionStorage.token = token;
   byId("sign-in").hidden = Boolean(token);
-  document.querySelector("main").hidden = !token;
+  for (const part of document.querySelectorAll("main, #figures, #freshness")) part.hidden = !token;
   showHealth("idle", token ? "Connecting" : complaint);
 }
 
@@ -152,17 +161,21 @@ async function refreshSetbacks() {
   if (asked === filter()) showSetbacks(answer, asked);
 }
 
-function find(text) {
+function find(text, open = (address) => location.assign(address)) {
   const names = text && network ? search(network, text) : [];
-  if (names.length === 1) [location.hash, byId("find").value] = [names[0], ""];
+  if (names.length === 1) {
+    open(`#${names[0]}`);
+    byId("find").value = "";
+  }
   const more = names.length > MAX_FOUND ? [`and ${number(names.length - MAX_FOUND)} more`] : [];
   const found = [`${names.length} names match “${text}”:`, ...names.slice(0, MAX_FOUND).map(anchor), ...more];
   const answer = names.length ? found : [`No node or link is called “${text}”`];
   byId("missing").replaceChildren(...(text && names.length !== 1 ? answer : []));
 }
 
+/** Another spelling of a name leaves no entry in the history, or Back would return to it. */
 function checkAddress() {
-  find(selected() ? "" : location.hash.slice(1));
+  find(selected() ? "" : location.hash.slice(1), (address) => location.replace(address));
 }
 
 function render() {
@@ -172,7 +185,7 @@ function render() {
   for (const { state, chip } of chips) {
     const { length } = network.links.filter((link) => has(link, state));
     chip.lastChild.textContent = number(length);
-    chip.hidden = (state in MARKS || PLANNED.includes(state) || state === "other_release") && !length && state !== only;
+    chip.hidden = (state in MARKS || PLANNED.includes(state) || ["refusing", "other_release"].includes(state)) && !length && state !== only;
     set(chip, { "aria-pressed": state === only });
   }
   const title = item?.links ? `Links of ${item.name}` : "Trouble first, then the busiest";
@@ -216,6 +229,7 @@ addEventListener("hashchange", () => {
   if (!network) return;
   checkAddress();
   render();
+  byId("focus").scrollIntoView({ block: "nearest" });
   refreshLink();
   refreshSetbacks();
 });

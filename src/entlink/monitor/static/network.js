@@ -2,7 +2,7 @@
 
 import { sum, total } from "./numbers.js";
 
-export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "noisy", "dark", "catching_up", "other_release", "down"];
+export const LINK_STATES = ["idle", "busy", "overloaded", "draining", "drained", "stopped", "refusing", "noisy", "dark", "catching_up", "other_release", "down"];
 export const PLANNED = ["draining", "drained", "stopped"];
 export const RECENT_S = 300;
 /** What else a link can be singled out by, with a warning about such links. */
@@ -55,8 +55,8 @@ export function update(network, { overview, rates, window_s, unrest, history, in
 
 /** As the alert OrdersFailing, but over the last `seconds`. */
 function isFailing(rates, seconds) {
-  const { fulfilled = 0, rounds_missed = 0, "failed:cancelled": cancelled = 0 } = rates;
-  const failed = total(rates, "failed") - cancelled - (fulfilled ? rounds_missed : 0);
+  const { fulfilled = 0, rounds_missed = 0, broken = 0 } = rates;
+  const failed = broken + (fulfilled ? 0 : rounds_missed);
   return failed * seconds >= FAILING.orders && failed > FAILING.share * (failed + fulfilled);
 }
 

@@ -46,8 +46,7 @@ function overWindow(history, window_s) {
   const recent = history.filter((s) => s === last || (s.known && s.time_s > last.time_s - window_s));
   const pairs = sum(recent.map((sample) => sample.pairs)) / recent.length;
   const kept = sum(recent.map((sample) => sample.fulfilled));
-  const broken = sum(recent.map((s) => all({ ...s.failed, cancelled: 0 }) - (s.rounds_missed ?? 0)));
-  const ended = kept + (broken > 1e-9 ? broken : 0); // The rates have rounding errors.
+  const ended = kept + sum(recent.map((sample) => sample.broken));
   return { window_s, pairs, kept, ended, isPartial: recent.some((sample) => sample.left_out) };
 }
 

@@ -20,6 +20,7 @@ from entlink.wire.client_messages import (
     Setbacks,
 )
 from entlink.wire.header import Mismatch, OtherFilesOld, OtherVersion, OwnFilesOld, UnprovenVersion
+from entlink.wire.records import RECEIVER
 
 _MAX_QUEUE_SHOWN = 200
 _NAMED_ORDERS = 3
@@ -121,6 +122,8 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         ended_outcomes=sum(count for order, count in unsaved.items() if order.record.ended),
         unsaved_orders=[order.name for order, count in unsaved.items() if count][:_NAMED_ORDERS],
         is_too_slow=link.is_too_slow(now),
+        refuses_all_for=None if running else link.tally.refuses_all_for(now),
+        unread_orders=sum(map(_is_unread, end.book.open.values())),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,
         has_usage=not end.book.meter.is_empty,
@@ -147,6 +150,11 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         shown = running[:_MAX_QUEUE_SHOWN]
         report.queue = [qualified(link, order, status(end, order, now), now) for order in shown]
     return report
+
+
+def _is_unread(order: LinkOrder) -> bool:
+    record = order.record
+    return order.side == RECEIVER and record.ended and order.cursor.through < record.committed
 
 
 def _has_peer_everything(link: ServedLink, now: int) -> bool:

@@ -20,6 +20,11 @@ _REMEMBERED_AS_LISTED = 256
 _MAX_KINDS = 256
 _RECENT_OF_A_KIND = 16
 _LATE_IN_A_ROW = 3
+_FAULTS = Cause.DISK, Cause.DIM, Cause.DELAY
+"""Behind a refusal, these show that a sound link would have admitted the order."""
+_FAULTS_IN_A_ROW = 5
+_FAULT_SHOWS_NS = 10 * SECOND
+_FAULT_LASTS_NS = 30 * SECOND
 
 _BAD_LUCK = Reason.DEADLINE, Reason.HOPELESS, Reason.UNMATCHED
 
@@ -54,6 +59,16 @@ class SetbackSeries:
         """The oldest comes first."""
 
 
+class _Spell(NamedTuple):
+    """Refusals for a fault of the link, between which no order was acknowledged."""
+
+    acknowledged: int
+    began_at: int
+    last_at: int
+    refusals: int
+    cause: Cause
+
+
 class Tally:
     def __init__(self, node_waits: WaitHistogram) -> None:
         self.counters: Counter[str] = Counter()
@@ -63,11 +78,23 @@ class Tally:
         self.waits, self._node_waits = WaitHistogram(), node_waits
         self._overloaded_at = -NEVER
         self._acknowledged_when_late: tuple[int, ...] = ()
+        self._spell: _Spell | None = None
 
     @property
     def answers_late(self) -> bool:
         """Whether several orders have had no answer in time since the last that was admitted."""
         return self._acknowledged_when_late == (self.counters["acknowledged"],) * _LATE_IN_A_ROW
+
+    def refuses_all_for(self, now: int) -> Cause | None:
+        """The fault for which the link has lately refused all that it should have admitted."""
+        spell = self._present_spell(now)
+        lasts = spell and spell.last_at - spell.began_at >= _FAULT_SHOWS_NS
+        return spell.cause if spell and lasts and spell.refusals >= _FAULTS_IN_A_ROW else None
+
+    def _present_spell(self, now: int) -> _Spell | None:
+        spell, acknowledged = self._spell, self.counters["acknowledged"]
+        is_recent = spell and now - spell.last_at < _FAULT_LASTS_NS
+        return spell if spell and is_recent and spell.acknowledged == acknowledged else None
 
     def is_overloaded(self, now: int) -> bool:
         return now - self._overloaded_at < SECOND
@@ -104,6 +131,10 @@ class Tally:
         if is_given_up:
             counts = *self._acknowledged_when_late, self.counters["acknowledged"]
             self._acknowledged_when_late = counts[-_LATE_IN_A_ROW:]
+        if quote.cause and quote.cause in _FAULTS:
+            new = _Spell(self.counters["acknowledged"], now, now, 0, quote.cause)
+            spell = self._present_spell(now) or new
+            self._spell = new._replace(began_at=spell.began_at, refusals=spell.refusals + 1)
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
         kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
         refused_at = connection.clock.at_least(now + US)
@@ -156,8 +187,9 @@ class Tally:
             ):  # counted
                 noted = NotedSetback(ticket, record.chance, now, None)
                 self._note((app, "failed", verdict.reason, None), noted)
-                if ticket.terms.round is not None and verdict.reason in _BAD_LUCK:
-                    self.counters["rounds_missed"] += 1
+                if not verdict.refused and verdict.reason is not Reason.CANCELLED:
+                    is_luck = ticket.terms.round is not None and verdict.reason in _BAD_LUCK
+                    self.counters["rounds_missed" if is_luck else "broken"] += 1
             return
         self.counters["fulfilled"] += 1
         if wait_ns is not None:

@@ -53,7 +53,11 @@ class LinkReport(Struct):
     epoch: int
     open_orders: int
     counters: dict[str, int]
-    """`acknowledged`, `fulfilled`, `pairs`, `refused:REASON` and `failed:REASON`."""
+    """`acknowledged`, `fulfilled`, `pairs`, `refused:REASON` and `failed:REASON`.
+
+    Of the admitted orders that failed and were not cancelled, `rounds_missed` counts the legs of
+    groups' unlucky rounds, and `broken` the others.
+    """
     wait_ms_buckets: dict[str, int]
     """Fulfilled stored orders by the time that they took, keyed by each bucket's upper edge.
 
@@ -123,6 +127,10 @@ class LinkReport(Struct):
     """The names of up to three orders that have `unsaved_outcomes`."""
     is_lending_archive: bool = False
     """The peer has yet to copy some of this end's finished orders."""
+    refuses_all_for: Cause | None = None
+    """For this fault, the link has of late admitted none of the orders placed at this end."""
+    unread_orders: int = 0
+    """Orders that have ended, and whose receiver at this end has yet to acknowledge their pairs."""
 
 
 class Edits(Struct):
