@@ -26,7 +26,9 @@ def asked(terms):
     return r.Asked(**structs.asdict(terms))
 
 
-def audited(scenario, serve, reason="overloaded", cause=None, settings=(), answer_ms=1):
+def audited(
+    scenario, serve, reason="overloaded", cause=None, settings=(), answer_ms=1, outcome="fulfilled"
+):
     """`serve` says how long an order takes, or None to refuse it."""
     history = [r.Header(r.VERSION, "host"), r.RunStarted(0), r.RunEnded(10**6 * SECOND), *settings]
     for row, order in enumerate(scenario.orders):
@@ -40,12 +42,12 @@ def audited(scenario, serve, reason="overloaded", cause=None, settings=(), answe
             continue
         done = t + answer_ms * MS + round(takes_s * SECOND)
         history.append(r.Acknowledged(t + answer_ms * MS, *who, 0.99))
-        if order.mode == "keep":
+        if order.mode == "keep" and outcome == "fulfilled":
             seqs, count = [*range(row << 10, (row << 10) + order.pairs)], order.pairs
             history.append(
                 r.Stored(done, *who, f"{order.link}/1/", seqs, bytes(count), [0] * count)
             )
-        history.append(r.Outcome(done, *who, "fulfilled"))
+        history.append(r.Outcome(done, *who, outcome))
     return audit(history, [], links_of(scenario), schedule_of(scenario))
 
 
@@ -133,10 +135,11 @@ def test_one_hiccup_is_no_lock_out(until_s, is_found):
         pytest.param([1 + n / 100 for n in range(25)] + [7], True, id="a flood and one more"),
     ],
 )
-def test_only_one_burst_counts_as_one_order(times_s, is_found):
-    order = poisson({"modest": 1}, ONE_PAIR).orders[0]
+def test_only_one_burst_of_failures_counts_as_one_order(times_s, is_found):
+    order = poisson({"modest": 1}, structs.replace(ONE_PAIR, deadline_ms=1000)).orders[0]
     scenario = Scenario([LINK], [structs.replace(order, at_s=at_s) for at_s in times_s])
-    assert bool(denied(scenario, lambda _: None)) == is_found
+    assert bool(denied(scenario, lambda _: 0.001, outcome="failed")) == is_found
+    assert denied(scenario, lambda _: None), "every refusal counts"
 
 
 @pytest.mark.parametrize("load", [1.1, 1.5, 3])
@@ -262,8 +265,8 @@ def test_the_links_own_word_excuses_no_refusal(reason, is_found):
     assert bool(denied(cases.first_hoarder(), admitting(modest=0), reason)) == is_found
 
 
-def loaded(share, *nodes, until_s=100):
-    return r.CpuLoad(0, until_s * SECOND, share, nodes)
+def loaded(share, *nodes, until_s=100, is_foreign=True):
+    return r.CpuLoad(0, until_s * SECOND, share, nodes, is_foreign)
 
 
 @pytest.mark.parametrize(
@@ -273,13 +276,14 @@ def loaded(share, *nodes, until_s=100):
         pytest.param([loaded(0.1, LINK.a)], False, 55, id="one end not measured"),
         pytest.param([loaded(0.6)], False, 55, id="busy"),
         pytest.param([loaded(0.95)], False, 0, id="full"),
+        pytest.param([loaded(0.95, is_foreign=False)], False, 55, id="filled by the service"),
         pytest.param([loaded(0.1), loaded(1, LINK.b)], False, 0, id="one end full"),
         pytest.param([loaded(0.1)], True, 0, id="idle"),
         pytest.param([loaded(0.1), loaded(1, "other")], True, 0, id="another node full"),
         pytest.param([loaded(0.1), loaded(1, until_s=9)], True, 0, id="full long before"),
     ],
 )
-def test_refusals_for_lack_of_cpu_need_cpus_that_were_full(loads, is_found, unverified):
+def test_refusals_for_lack_of_cpu_need_cpus_that_other_work_filled(loads, is_found, unverified):
     report = audited(cases.first_hoarder(), admitting(modest=0), cause="cpu", settings=loads)
     assert any(each.kind == "share_denied" for each in report.violations) == is_found
     assert report.unverified.get("owed_orders_refused_for_cpu", 0) == unverified

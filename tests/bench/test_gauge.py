@@ -62,6 +62,14 @@ def test_but_not_one_that_the_replay_itself_starves(monkeypatch, hog):
     assert not any(isinstance(each, Fault) for each in seen)
 
 
+@pytest.mark.parametrize(("own_s", "is_foreign"), [(0.1, True), (0.9, False)])
+def test_a_full_machine_is_on_record_with_who_filled_it(monkeypatch, own_s, is_foreign):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
+    after = Sample(SECOND, 0, {1: Times("a", 0, 0, 0)}, {1: own_s})
+    seen = Gauge(None, {}, [], print, has_all_nodes=True).between(Sample(0, 0, {}), after, MS, 0)
+    assert CpuLoad(0, SECOND, 1, (), is_foreign) in seen
+
+
 @pytest.mark.parametrize(
     ("sent", "is_scheduled", "paused"),
     [

@@ -47,7 +47,8 @@ def test_a_flood_hardly_reaches_the_node_which_still_counts_every_refusal(cluste
     assert len(seen) <= 5
     (series,) = cluster.nodes["a"].node.links.get("a:b").tally.setbacks.values()
     assert series.count == 1 + len(orders)
-    cluster.history.append(CpuLoad(0, cluster.loop.now, 1, ("b",)))  # as `tell` has pretended
+    pretended = CpuLoad(0, cluster.loop.now, 1, ("b",), is_foreign=True)  # as `tell` has it
+    cluster.history.append(pretended)
     audited(cluster)
 
 

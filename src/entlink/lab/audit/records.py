@@ -89,6 +89,8 @@ class CpuLoad(_Record):
     until: Nanoseconds
     share: float
     nodes: tuple[str, ...] = ()
+    is_foreign: bool = False
+    """Whether other work than the service and its applications made most of the load."""
 
 
 class Configured(_Record):

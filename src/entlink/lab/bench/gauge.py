@@ -113,13 +113,14 @@ class Gauge:
             return
         cores = len(self._cpus) - (after.idle_ns - before.idle_ns) / span_ns
         own_s = sum(s - before.own_cpu_s.get(pid, 0) for pid, s in after.own_cpu_s.items())
-        if own_s * SECOND / span_ns < cores / 2:  # Otherwise the service may have starved itself.
+        is_foreign = own_s * SECOND / span_ns < cores / 2
+        if is_foreign:  # Otherwise the service may have starved itself.
             for part in starved:
                 yield from self._pauses_of(part, *spell)
         of_stations = (load for part, load in loads.items() if is_hardware(part))
         share = max(cores / min(len(self._cpus), self._quota), 0.0, *of_stations)
         yield records.Timed(after.at, sync_ns, all_waits_ns // max(all_turns, 1), nodes, chore_ns)
-        yield records.CpuLoad(*spell, round(share, 2), nodes)
+        yield records.CpuLoad(*spell, round(share, 2), nodes, is_foreign)
         for node, load in loads.items():
             if load > share:
                 yield records.CpuLoad(*spell, round(load, 2), (node,))

@@ -7,6 +7,9 @@ from collections.abc import Iterator
 from entlink.lab.audit.records import CpuLoad
 from entlink.model.time import SECOND
 
+HOST = "host"
+"""Work that is booked under this name is none of the service's."""
+
 
 class Cpus:
     """Processes take their turns on the first that is free, in the order that they asked."""
@@ -28,4 +31,5 @@ class Cpus:
         """In each second, that of all CPUs, or of the busiest process if that is higher."""
         for second, used_ns in self._used_ns.items():
             share = max(used_ns.total() / len(self._free_at), *used_ns.values()) / SECOND
-            yield CpuLoad(second * SECOND, (second + 1) * SECOND, share, nodes)
+            is_foreign = used_ns[HOST] > used_ns.total() / 2
+            yield CpuLoad(second * SECOND, (second + 1) * SECOND, share, nodes, is_foreign)

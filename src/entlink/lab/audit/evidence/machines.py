@@ -30,7 +30,8 @@ class Machines:
             spell = clocks.earliest(origin + load.t), clocks.latest(origin + load.until)
             for level in (level for level in (0, BUSY, FULL) if load.share >= level):
                 for node in load.nodes or (_ALL,):
-                    spells[node, level].append(spell)
+                    if level < FULL or load.is_foreign:
+                        spells[node, level].append(spell)
         self._at_least = {key: Spells(each) for key, each in spells.items()}
 
     def save_s(self, link: str, answer_s: float | None) -> float:
@@ -45,7 +46,10 @@ class Machines:
         return save_s if answer_s is None else min(save_s, answer_s)
 
     def lacked_cpu(self, link: str, at: int, span_ns: int) -> bool | None:
-        """Whether an end's CPUs were full within that span of `at`. None if that is unclear."""
+        """Whether other work filled an end's CPUs within that span of `at`.
+
+        None if that is unclear, or if the service kept them busy itself: it may just be slow.
+        """
 
         def reached(level: float, span_ns: int) -> list[bool]:
             return [

@@ -33,7 +33,7 @@ PERIOD_S = 20
 HICCUP_S = 1.0
 """Orders that are all lost within this time are one event."""
 BURST_S = 0.002
-"""So are those of the worst burst, placed within this time, even if others are lost later."""
+"""So are the failures of the worst burst, placed within this time. Each refusal is a choice."""
 HINDSIGHT_S = 60
 """An order with a shorter deadline counts against its application's earlier ones too."""
 NOT_ABOUT_SHARING = frozenset(
@@ -41,7 +41,7 @@ NOT_ABOUT_SHARING = frozenset(
 )
 """Refusals by the applications' own doing, or for a limit that holds for everyone."""
 SHORT_OF_CPU = "cpu"
-"""It is an excuse only if an end's CPUs were measured to be full, within `CPU_SPAN_S`."""
+"""It is an excuse only if other work was measured to fill an end's CPUs, within `CPU_SPAN_S`."""
 CPU_SPAN_S, CPU_FACTOR = 3.0, 2
 """It is no excuse if another got so many times the orders that this one asked for, that near."""
 FLOOD_SPAN_S, FLOOD_FACTOR = 3.0, 2
@@ -334,5 +334,7 @@ def _chance_of_losses(owed: Sequence[_Claim], risk: float) -> float:
     lost = [claim.at for claim in owed if claim.unserved]
     if not lost or lost[-1] - lost[0] <= HICCUP_S:
         return 1.0
-    repeats = max(bisect(lost, at + BURST_S) - first for first, at in enumerate(lost)) - 1
+    failed = [claim.at for claim in owed if claim.unserved and claim.admitted]
+    bursts = (bisect(failed, at + BURST_S) - first for first, at in enumerate(failed))
+    repeats = max(bursts, default=1) - 1
     return binomial_tail(len(owed) - repeats, risk, len(lost) - repeats)
