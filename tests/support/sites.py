@@ -31,9 +31,9 @@ def need_etcd():
         pytest.skip("etcd is not installed")
 
 
-def start_etcd(folder, *tls_options):
+def start_etcd(folder, *options):
     need_etcd()
-    return LocalEtcd(folder, tls_options)
+    return LocalEtcd(folder, options)
 
 
 class Site:

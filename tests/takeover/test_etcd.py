@@ -195,7 +195,7 @@ def test_an_existing_network_takes_up_etcd_over_tls(tmp_path, capsys):
         assert len({part.port for part in network.parts.values()}) == len(network.parts)
         assert json.loads(layout.credential("a", "app").read_text())["standby"] == "10.0.0.3"
 
-        Etcd(layout, [etcd.url], 30).change([Put(f"/entlink/{network.id}/file", b"{}")], {})
+        Etcd(layout, [etcd.url], 30).change([Put(f"/entlink/{network.id}/index", b"{}")], {})
         with pytest.raises(NetworkError, match="not signed"):
             Board(layout, network).latest()
 

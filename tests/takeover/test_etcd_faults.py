@@ -37,11 +37,13 @@ def edit(layout, change):
     layout.network_file.write_text(json.dumps(network))
 
 
-def test_a_full_etcd_is_named_and_an_edit_says_what_it_has_left(site, capsys):
+def test_a_full_etcd_is_named_and_its_refusal_leaves_the_network_as_it_was(site, capsys):
     member = etcd_of(site)._post("/maintenance/status")["header"]["member_id"]
     etcd_of(site)._post("/maintenance/alarm", action="ACTIVATE", memberID=member, alarm="NOSPACE")
     assert "as etcd is full" in site.said(capsys, "status", status=1)
-    assert "The change is saved" in site.said(capsys, "app", "remove", "alice", status=2)
+    said = site.said(capsys, "app", "remove", "alice", status=2)
+    assert "etcd is full" in said and "Nothing was changed" in said
+    assert load_network(site.first) == site.latest
 
 
 def test_a_lost_host_is_no_health_and_stays_lost_when_etcd_is_restored(site, capsys):

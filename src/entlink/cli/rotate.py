@@ -17,7 +17,6 @@ from entlink.cli.reload import announce
 from entlink.monitor.hosts import survey_hosts
 from entlink.runtime.config.board import COMMAND_TIMEOUT_S
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
 from entlink.runtime.config.vault import load_rotation
 
@@ -34,9 +33,6 @@ def run(args: argparse.Namespace) -> int:
     if args.phase == Phase.RETIRE:
         _check_exports(layout)
     announce(layout, rotate(layout, Phase(args.phase)))
-    network = load_network(layout)
-    if args.phase == Phase.RETIRE and network.takeover and not network.retired_keys:
-        print("The hosts' key stays, as they run 0.4.0. To replace it, upgrade and rotate again.")
     return 0
 
 

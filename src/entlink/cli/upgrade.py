@@ -15,11 +15,12 @@ from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, first_layout_of
 from entlink.cli.takeover import network_with_takeover
-from entlink.runtime.config import files, publishing
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Upgrade
 from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.errors import listed
 
+_OF_0_5_0 = 5
+"""The wire version of the earliest release from which running hosts can switch."""
 _STARTING_S = 15
 """For this long after the switch, parts that have yet to serve count as planned work."""
 
@@ -70,8 +71,6 @@ def run(args: argparse.Namespace) -> int:
         with suppress(EtcdDown):
             board.announce(afterwards, _STARTING_S)
     print(f"All have restarted with it, within {time.monotonic() - began_s:.1f} s.")
-    with files.locked(layout.directory):
-        publishing.name_secrets(layout)
     return 0
 
 
@@ -83,14 +82,12 @@ def _running_hosts(board: Board, args: argparse.Namespace) -> set[str]:
         raise CommandError("no host is running")
     if (down := sorted(hosts - leased)) and not args.force:
         raise CommandError(f"these hosts are down: {', '.join(down)}. Start them, or add --force")
-    # 0.4.0 cannot read what two keys have sealed.
-    deaf = hosts & notices.left_behind if len(board.keys.signing) > 1 else set()
-    if deaf and not args.force:
+    if old := sorted(host for host, at in notices.wire_versions.items() if at < _OF_0_5_0):
         raise CommandError(
-            f"these hosts have missed an upgrade, and cannot answer this one: "
-            f"{', '.join(sorted(deaf))}. Restart them, or add --force"
+            f"these hosts run a release before 0.5.0, which cannot switch to this one: "
+            f"{', '.join(old)}. Install 0.5.0 and upgrade to that first, or restart them all"
         )
-    return (hosts & leased) - deaf
+    return hosts & leased
 
 
 def _await_all(

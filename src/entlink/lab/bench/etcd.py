@@ -22,7 +22,7 @@ class LocalEtcd:
     """It ends with the thread that started it, at the latest."""
 
     def __init__(
-        self, folder: Path, tls_options: Sequence[str] = (), peer_ports: Sequence[int] = ()
+        self, folder: Path, options: Sequence[str] = (), peer_ports: Sequence[int] = ()
     ) -> None:
         """Without `peer_ports`, of which the first is its own, it is the only member."""
         if (program := shutil.which("etcd")) is None:
@@ -34,11 +34,12 @@ class LocalEtcd:
             next(iter(peers.items())),
         )
         cluster = ",".join(map("=".join, peers.items()))
-        self.url = f"{'https' if tls_options else 'http'}://{LOOPBACK}:{self._port}"
+        has_tls = any(option.startswith("--cert-file") for option in options)
+        self.url = f"{'https' if has_tls else 'http'}://{LOOPBACK}:{self._port}"
         self._command = [
             *(program, f"--data-dir={self.data}", f"--name={name}", f"--initial-cluster={cluster}"),
             *(f"--listen-client-urls={self.url}", f"--advertise-client-urls={self.url}"),
-            *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}", *tls_options),
+            *(f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}", *options),
         ]
         folder.mkdir(parents=True, exist_ok=True)
         self._is_alone = not peer_ports

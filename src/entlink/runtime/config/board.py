@@ -1,11 +1,11 @@
 """What a network keeps in etcd: its file, and what each host says of itself.
 
-Every value is signed with the hosts' own key, so whoever can write to etcd cannot make up a
-version. No value holds a secret or an order.
+Every value is signed with the hosts' own key, or named by its hash in one that is. So whoever can
+write to etcd cannot make up a version. No value holds a secret or an order.
 """
 
 import zlib
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from types import MappingProxyType
 from typing import NamedTuple, TypeVar
@@ -13,11 +13,12 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec import Struct
 
-from entlink.runtime.config.etcd import Etcd, Put
+from entlink.runtime.config.etcd import Etcd, EtcdDown, Put
 from entlink.runtime.config.hosts_keys import HostsKeys, RetiredSeal
 from entlink.runtime.config.layout import Hold, Layout
 from entlink.runtime.config.network import Arrival, Network, Revision
 from entlink.runtime.config.network_file import encode_network, parse_network
+from entlink.runtime.config.pieces import Pieces
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages.reports import UNSTATED_WIRE_VERSION
 
@@ -40,15 +41,9 @@ class Version(NamedTuple):
     def parse(cls, data: bytes, source: object) -> "Version":
         return cls(parse_network(data, source), data)
 
-    def packed(self) -> bytes:
-        """The marks follow the compressed file, where 0.4.0 does not see them."""
-        if not (marks := self.network.secret_marks):
-            return zlib.compress(self.data)
-        unmarked = encode_network(msgspec.structs.replace(self.network, secret_marks={}))
-        return zlib.compress(unmarked) + msgspec.msgpack.encode(marks)
-
     @classmethod
     def unpack(cls, packed: bytes) -> "Version":
+        """Up to 0.5.0, a version was one value: the compressed file, and then its marks."""
         stream = zlib.decompressobj()
         version = cls.parse(stream.decompress(packed), "the file in etcd")
         if not stream.unused_data:
@@ -130,15 +125,19 @@ class Notices(NamedTuple):
 
     @property
     def left_behind(self) -> set[str]:
-        """The hosts that run on with 0.4.0, while others have been upgraded."""
-        running = self.leased & self.reports.keys()
-        old = {host for host in running if self.reports[host].awaits_upgrade}
-        return old if old != running else set()
+        """The hosts that run on with an earlier wire version, while others have been upgraded."""
+        newest = max(self.wire_versions.values(), default=0)
+        return {host for host, version in self.wire_versions.items() if version < newest}
+
+    @property
+    def wire_versions(self) -> dict[str, int]:
+        """Those of the running hosts."""
+        return {host: at.wire_version for host, at in self.reports.items() if host in self.leased}
 
     def holds_of(self, network: Network, node: str) -> tuple[Hold, ...]:
         """A node has those that it came with, until its host reports on this incarnation."""
         report, number = self.reports.get(network.nodes[node].host), network.incarnations.get(node)
-        if report and (report.awaits_upgrade or report.incarnations.get(node) == number):
+        if report and report.incarnations.get(node) == number:
             return report.holds.get(node, ())
         return network.arrivals.get(node, Arrival()).holds
 
@@ -163,6 +162,7 @@ class Board:
         self.keys = HostsKeys.load(layout, network)
         self._etcd = Etcd(layout, self.settings.etcd, timeout_s)
         self._prefix = f"/entlink/{network.id}/"
+        self._pieces = Pieces(self._etcd, f"{self._prefix}pieces/")
 
     # Versions
 
@@ -203,39 +203,54 @@ class Board:
         return f"etcd {why}: mend that, and disarm its alarm {' and '.join(alarms)}"
 
     def latest(self) -> Version | None:
-        return self._version_at("file")
+        return self._version_at("index", "file")
 
     def append(
         self,
         version: Version,
         head: Revision,
         *,
-        lost: Iterable[str] = (),
+        lost: Collection[str] = (),
         taken: Collection[str] = (),
     ) -> bool:
         """Make it the latest, unless `head` no longer is, or a `lost` host has come back."""
-        sealed = self._etcd.get(head_key := f"{self._prefix}notices/head")
+        head_key, number = f"{self._prefix}notices/head", version.revision.number
+        sealed, index = self._etcd.get_each([head_key, f"{self._prefix}index"])
         if self._head_in(sealed) != head:
             return False
+        stored = self._pieces.stored()
+        names = self._pieces.write(version.data, number, stored, self._names_in("index", index))
         puts = [
-            self._put("file", version.packed()),
+            self._put("index", msgspec.json.encode(names)),
+            self._put("file", None),
             self._notice("head", version.revision),
         ]
         if taken:
             lease = self._etcd.grant(self.settings.rest_s)
-            puts.append(self._notice(f"cooling/{version.revision.number}", sorted(taken), lease))
-        absent = (f"{folder}/{host}" for host in lost for folder in ("leases", "resting"))
-        expected = dict.fromkeys(self._notice(name, None).key for name in absent)
-        return self._etcd.change(puts, expected | {head_key: sealed})
+            puts.append(self._notice(f"cooling/{number}", sorted(taken), lease))
+        none_new = {}  # A test for each host could pass etcd's limit on operations.
+        for folder in ("leases", "resting") if lost else ():
+            present = self._etcd.keys(prefix := f"{self._prefix}notices/{folder}/")
+            if present.keys() & lost:
+                return False
+            none_new[prefix] = max(present.values(), default=0)
+        if is_added := self._etcd.change(puts, {head_key: sealed}, none_new):
+            with suppress(EtcdDown):  # The next version deletes them too.
+                self._pieces.delete_unused(stored, names, number)
+        return is_added
 
     def offer(self, host: str, version: Version | None) -> None:
         """Show the operator a version that etcd has lost. None withdraws it."""
-        data = version.packed() if version else None
+        index = None
+        if version:
+            names = self._pieces.write(version.data, version.revision.number, self._pieces.stored())
+            index = msgspec.json.encode(names)
         notice = self._notice(f"offered/{host}", version and version.revision)
-        self._etcd.change([self._put(f"offers/{host}", data), notice], {})
+        former = self._put(f"offers/{host}", None)
+        self._etcd.change([self._put(f"indexes/{host}", index), former, notice], {})
 
     def offered_by(self, host: str) -> Version | None:
-        return self._version_at(f"offers/{host}")
+        return self._version_at(f"indexes/{host}", f"offers/{host}")
 
     # Hosts
 
@@ -270,12 +285,26 @@ class Board:
         lease = self._etcd.grant(for_s) if upgrade else 0
         self._etcd.change([self._notice("upgrade", upgrade, lease)], {})
 
-    def _version_at(self, name: str) -> Version | None:
+    def _version_at(self, name: str, former_name: str) -> Version | None:
         """A version that only a retired key has signed counts as lost, and so does its head."""
+        tried, keys = None, [self._prefix + name, self._prefix + former_name]
+        while True:  # A later version can delete its pieces at any time.
+            index, packed = self._etcd.get_each(keys)
+            if not (names := self._names_in(name, index)):
+                with suppress(RetiredSeal):
+                    return Version.unpack(self.keys.unseal(former_name, packed)) if packed else None
+                return None
+            if data := self._pieces.read(names):
+                return Version.parse(data, "the file in etcd")
+            if names == tried:
+                raise NetworkError(f"etcd lacks a piece of the network file that its {name} names")
+            tried = names
+
+    def _names_in(self, name: str, sealed: bytes | None) -> list[str]:
         with suppress(RetiredSeal):
-            if (sealed := self._etcd.get(self._prefix + name)) is not None:
-                return Version.unpack(self.keys.unseal(name, sealed))
-        return None
+            if sealed is not None:
+                return msgspec.json.decode(self.keys.unseal(name, sealed), type=list[str])
+        return []
 
     def _head_in(self, sealed: bytes | None) -> Revision:
         with suppress(RetiredSeal):

@@ -198,10 +198,8 @@ def add_application(
         new = [node for node in nodes if app not in network.node(node).applications]
         topology.add_application(network, app, nodes, weight)
         check_network(network)
-        upgraded = publishing.upgraded_nodes(layout, network) if new else set()
-        if unsure := {*new} - upgraded:  # At the others, every removal has taken effect.
-            answers = ask(sorted(network.nodes.keys() - upgraded))
-            generations.hear_nodes(layout, network, app, unsure, answers)
+        if new and not network.takeover:  # With etcd, every removal has taken effect.
+            generations.hear_nodes(layout, network, app, new, ask(sorted(network.nodes)))
         return _save(layout, network, left)
 
 
@@ -303,11 +301,16 @@ def follow_addresses(layout: Layout) -> list[str]:
 
 def use_takeover(layout: Layout, plan: setup.TakeoverPlan) -> list[str]:
     """Begin to use take-over, or choose the standbys afresh."""
-    with files.locked(layout.directory):
+    with files.locked(layout.directory), files.undoable() as undo:
         if (network := _editable(layout)).takeover:  # Its way to etcd may be what was wrong.
             plan.connect(network)
             plan.write_files(layout)
             save_network(layout, network)
+            try:
+                publishing.fetch(layout)
+            except NetworkError:
+                undo()
+                raise
     with _editing(layout) as (network, left):
         plan.apply_to(network)
         plan.write_files(layout)
@@ -330,18 +333,20 @@ def _editing(
         network = _latest(layout)
         incarnations.check_unmoved(network, unmoved or {})
         left, before = _tidy(layout, network), copy.deepcopy(network) if unmoved else network
-        with _finishing_earlier_edit(layout, network):
-            yield network, left
-        if network.takeover:
+        with files.undoable() as undo:
+            with _finishing_earlier_edit(layout, network):
+                yield network, left
+            if not network.takeover:
+                return
             try:
-                publishing.publish(layout, unmoved, moves)
+                publishing.publish(layout, unmoved, moves, undo)
             except BaseException:
                 if unmoved:  # Nor do the parts move that have never run.
                     save_network(layout, before)
                     upkeep.follow_addresses(layout, before)
                 raise
-            if moves:
-                upkeep.follow_addresses(layout, load_network(layout))
+        if moves:
+            upkeep.follow_addresses(layout, load_network(layout))
 
 
 @contextlib.contextmanager
@@ -396,9 +401,7 @@ def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
     vault = issue_secrets(network, os.urandom, old)
-    asks_etcd = before.takeover and any(vault.tokens.values())
-    upgraded = publishing.upgraded_nodes(layout, network) if asks_etcd else ()
-    generations.note_tokens(layout, network, old, vault.tokens, upgraded)
+    generations.note_tokens(layout, network, old, vault.tokens, network.nodes)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)

@@ -3,11 +3,14 @@
 Only this module uses the client library, and only once a request is made. No node loads it.
 """
 
+import json
 import ssl
+import sys
 import time
-from base64 import b64encode
-from collections.abc import Callable, Iterable, Mapping
+from base64 import b64decode, b64encode
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
@@ -23,13 +26,26 @@ T = TypeVar("T")
 DEFAULT_PORT = 2379
 _NO_CHECK_TIME = 0x200000
 """OpenSSL's flag. A host's clock may be wrong, so dates do not count under a given authority."""
+_BATCH_KEYS, _BATCH_BYTES = 64, 512 << 10
+"""By default, etcd takes 128 operations and 1.5 MiB in one request."""
+_REFUSALS = {
+    "database space exceeded": "is full: compact and defragment it, and disarm its alarm NOSPACE",
+    "request is too large": "takes too small requests: give `--max-request-bytes` its default",
+    "larger than max": "takes too small requests: give `--max-request-bytes` its default",
+    "too many operations": "takes too few operations at once: give `--max-txn-ops` its default",
+    "404 page not found": "has no HTTP gateway there: set `enable-grpc-gateway: true` in its file",
+}
 
 _failed_at_s: dict[str, float] = {}
 """By URL, when each member last failed any client of this process."""
 
 
 class EtcdDown(NetworkError):
-    """No member has answered. A change that was asked for may still have been made."""
+    """No member has done as it was asked. A change may have been made even so, or be made later."""
+
+
+class EtcdRefused(EtcdDown):
+    """No member still has the request. But a change that makes etcd full is made, and refused."""
 
 
 class Put(NamedTuple):
@@ -46,6 +62,21 @@ class Etcd:
     def get(self, key: str) -> bytes | None:
         return next(iter(self._ask(lambda client: client.get(key))), None)
 
+    def get_each(self, keys: Sequence[str]) -> list[bytes | None]:
+        """The values of a few keys are those of one moment."""
+        found = []
+        for at in range(0, len(keys), _BATCH_KEYS):
+            reads = [{"request_range": _key(key)} for key in keys[at : at + _BATCH_KEYS]]
+            answers = self._post("/kv/txn", success=reads)["responses"]
+            found += [answer["response_range"].get("kvs") for answer in answers]
+        return [b64decode(rows[0].get("value", "")) if rows else None for rows in found]
+
+    def keys(self, prefix: str) -> dict[str, int]:
+        """The rest of each key, with the revision of etcd that created it."""
+        rows = self._post("/kv/range", **_range(prefix), keys_only=True).get("kvs", ())
+        names = (b64decode(row["key"]).decode(errors="replace")[len(prefix) :] for row in rows)
+        return {name: int(row["create_revision"]) for name, row in zip(names, rows, strict=True)}
+
     def get_all(self, prefix: str) -> dict[str, tuple[bytes, int]]:
         """The values of one moment, each with its lease or 0, by the rest of their keys."""
         return {
@@ -58,13 +89,34 @@ class Etcd:
         answer = self._post("/maintenance/alarm", action="GET")
         return {each["alarm"] for each in answer.get("alarms", ())}
 
-    def change(self, puts: Iterable[Put], provided: Mapping[str, bytes | None]) -> bool:
-        """Make all changes at once, if each key in `provided` has that value, or none."""
-        request = {
-            "compare": [_comparison(key, value) for key, value in provided.items()],
-            "success": [*map(_operation, puts)],
-        }
-        return bool(self._ask(lambda client: client.transaction(request)).get("succeeded"))
+    def change(
+        self,
+        puts: Iterable[Put],
+        provided: Mapping[str, bytes | None],
+        none_new: Mapping[str, int] = MappingProxyType({}),
+    ) -> bool:
+        """Make all changes at once, if each key in `provided` has that value, or none.
+
+        Also, no key with a prefix in `none_new` may have been created after that revision.
+        """
+        tests = [_comparison(key, value) for key, value in provided.items()]
+        tests += [
+            {**_range(prefix), "target": "CREATE", "result": "LESS", "create_revision": last + 1}
+            for prefix, last in none_new.items()
+        ]
+        answer = self._post("/kv/txn", compare=tests, success=[*map(_operation, puts)])
+        return bool(answer.get("succeeded"))
+
+    def put_in_batches(self, puts: Iterable[Put]) -> None:
+        batch, size = list[Put](), 0
+        for put in puts:
+            size += len(put.value or b"")
+            if len(batch) == _BATCH_KEYS or size > _BATCH_BYTES:
+                self.change(batch, {})
+                batch, size = [], len(put.value or b"")
+            batch.append(put)
+        if batch:
+            self.change(batch, {})
 
     def grant(self, seconds: int) -> int:
         """Returns a new lease, whose keys vanish when it lapses."""
@@ -90,16 +142,25 @@ class Etcd:
 
     def _ask(self, request: Callable[["Etcd3Client"], T]) -> T:
         """A member that fails goes to the back of the line."""
-        from etcd3gw.exceptions import Etcd3Exception
+        from etcd3gw.exceptions import Etcd3Exception, PreconditionFailedError
 
-        troubles = []
+        troubles, refusals, is_pending, earlier = [], [], False, sys.exception()
         for url, client in sorted(self._members, key=lambda each: _failed_at_s.get(each[0], 0)):
             try:
                 return request(client)
             except (Etcd3Exception, OSError, ValueError, KeyError) as error:
-                troubles.append(f"{url}: {_cause(error)}")
+                first = _first_cause(error, earlier)
+                troubles.append(f"{url}: {(said := _words_of(first))}")
                 _failed_at_s[url] = time.monotonic()
-        raise EtcdDown(f"etcd does not answer ({'; '.join(sorted(troubles))})")
+                if type(error) in (Etcd3Exception, PreconditionFailedError):
+                    known = (why for words, why in _REFUSALS.items() if words in said)
+                    refusals.append(f"etcd {next(known, 'refuses the request')}")
+                elif isinstance(first, ssl.SSLError) and first.library:
+                    refusals.append("there is no TLS connection to etcd")
+                else:
+                    is_pending |= not isinstance(first, ConnectionRefusedError)
+        why = f"{min(refusals, default='etcd does not answer')} ({'; '.join(sorted(troubles))})"
+        raise EtcdDown(why) if is_pending else EtcdRefused(why)
 
 
 def _client(layout: Layout, url: str, timeout_s: float) -> "Etcd3Client":
@@ -119,26 +180,39 @@ def _client(layout: Layout, url: str, timeout_s: float) -> "Etcd3Client":
 
 
 def _comparison(key: str, value: bytes | None) -> dict[str, Any]:
-    test = {"key": _text(key.encode()), "result": "EQUAL"}
+    test = {**_key(key), "result": "EQUAL"}
     if value is None:
         return {**test, "target": "CREATE", "create_revision": 0}
     return {**test, "target": "VALUE", "value": _text(value)}
 
 
 def _operation(put: Put) -> dict[str, Any]:
-    key = _text(put.key.encode())
     if put.value is None:
-        return {"request_delete_range": {"key": key}}
-    return {"request_put": {"key": key, "value": _text(put.value), "lease": put.lease}}
+        return {"request_delete_range": _key(put.key)}
+    return {"request_put": {**_key(put.key), "value": _text(put.value), "lease": put.lease}}
+
+
+def _key(key: str) -> dict[str, str]:
+    return {"key": _text(key.encode())}
+
+
+def _range(prefix: str) -> dict[str, str]:
+    return {**_key(prefix), "range_end": _text(prefix.encode() + b"\xff")}
 
 
 def _text(data: bytes) -> str:
     return b64encode(data).decode()
 
 
-def _cause(error: BaseException) -> str:
-    """The library wraps the first error several times over."""
-    while inner := error.__cause__ or error.__context__:
+def _first_cause(error: BaseException, earlier: BaseException | None) -> BaseException:
+    """The library wraps it several times over. `earlier` was being handled before the request."""
+    while (inner := error.__cause__ or error.__context__) and inner is not earlier:
         error = inner
+    return error
+
+
+def _words_of(error: BaseException) -> str:
     said = getattr(error, "detail_text", None) or getattr(error, "strerror", None) or error
+    with suppress(ValueError, TypeError, KeyError):
+        said = json.loads(str(said))["message"]
     return str(said).strip()[:200]

@@ -5,8 +5,9 @@ import json
 import os
 import stat
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from pathlib import Path
 from typing import TypeVar
 
@@ -21,6 +22,10 @@ PRIVATE = 0o600
 PUBLIC = 0o644
 
 T = TypeVar("T", bound="Versioned")
+
+_Former = dict[Path, tuple[bytes, int] | None]
+"""The content and the mode that each file had, if it was there."""
+_steps: ContextVar[list[_Former] | None] = ContextVar("steps", default=None)
 
 
 class Versioned(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
@@ -92,6 +97,7 @@ def write_all(contents: Mapping[Path, bytes], mode: int, *, for_owner: bool = Tr
     All are durable on return. Written together, they share the disk's commits. With
     `for_owner`, each belongs to its folder's owner.
     """
+    _note_step(contents)
     writer = threading.get_native_id()  # A warden takes no lock, so writers share no draft.
     drafts = {path: path.with_name(f".{writer}.{path.name}.draft") for path in contents}
     folders = {path.parent for path in contents}
@@ -126,9 +132,36 @@ def encode(content: msgspec.Struct) -> bytes:
 def remove(paths: Iterable[Path]) -> None:
     """Durably, if they exist."""
     found = [path for path in paths if exists(path)]
+    _note_step(found)
     for path in found:
         path.unlink()
     flush({path.parent for path in found})
+
+
+@contextmanager
+def undoable() -> Iterator[Callable[[], None]]:
+    """Gives a function that takes back all writes and removals since, the last one first."""
+
+    def undo() -> None:
+        _steps.set(None)
+        while steps:
+            step = steps.pop()
+            remove(path for path, was in step.items() if was is None)
+            for mode in {was[1] for was in step.values() if was}:
+                write_all({p: was[0] for p, was in step.items() if was and was[1] == mode}, mode)
+
+    token = _steps.set(steps := list[_Former]())
+    try:
+        yield undo
+    finally:
+        _steps.reset(token)
+
+
+def _note_step(paths: Iterable[Path]) -> None:
+    if (steps := _steps.get()) is not None:
+        steps.append(former := dict.fromkeys(paths))
+        for path in filter(exists, former):
+            former[path] = path.read_bytes(), stat.S_IMODE(path.stat().st_mode)
 
 
 def flush(paths: Iterable[Path]) -> None:

@@ -39,11 +39,15 @@ class VersionMemory:
                 return data
 
     def write(self, data: bytes) -> None:
-        if len(data) > MAX_BYTES:
-            raise NetworkError(f"the network file is larger than {MAX_BYTES >> 20} MiB")
+        check_fits(data)
         half, record = self._map[0] % 2 + 1, _HEADER.pack(len(data), crc32(data)) + data
         self._map[_start_of(half) : _start_of(half) + len(record)] = record
         self._map[0] = half
+
+
+def check_fits(data: bytes) -> None:
+    if len(data) > MAX_BYTES:
+        raise NetworkError(f"the network file is larger than {MAX_BYTES >> 20} MiB")
 
 
 def _start_of(half: int) -> int:

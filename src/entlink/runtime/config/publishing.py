@@ -6,7 +6,7 @@ edit. The caller holds the folder's lock.
 """
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
@@ -21,50 +21,31 @@ from entlink.runtime.config import (
     versions,
 )
 from entlink.runtime.config.board import COMMAND_TIMEOUT_S, LOST_VERSIONS, Board, Notices, Version
-from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.etcd import EtcdDown, EtcdRefused
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.memory import check_fits
 from entlink.runtime.config.network import Arrival, Network, Revision, check_network
 from entlink.runtime.config.network_file import encode_network, load_network, save_network
 from entlink.runtime.config.vault import load_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
+from entlink.wire import header
 
 _NOT_FOR_EDITING = ("revision", "incarnations", "arrivals", "retired_keys", "secret_marks")
 _ABSENT = object()
+
+
+class _InDoubt(EtcdDown):
+    """The version may have reached etcd, or may still do so."""
 
 
 def is_draft(layout: Layout, network: Network) -> bool:
     return network.takeover is not None and not layout.is_exported
 
 
-def are_hosts_upgraded(network: Network, board: Board) -> bool:
-    """Whether they have left 0.4.0, but for any that an upgrade has left out.
-
-    Those that are down count only if none runs. The marks stay when all hosts go back.
-    """
-    notices = board.notices()
-    known = notices.reports.keys() & network.hosts.keys()
-    have_left = [not notices.reports[at].awaits_upgrade for at in known & notices.leased or known]
-    return all(have_left) or (any(have_left) and bool(network.secret_marks))
-
-
-def upgraded_nodes(layout: Layout, network: Network) -> set[str]:
-    """Those whose hosts have told etcd that they have left 0.4.0."""
-    reports = Board(layout, network).notices().reports if network.takeover else {}
-    hosts = {host for host, report in reports.items() if not report.awaits_upgrade}
-    return {name for name, node in network.nodes.items() if node.host in hosts}
-
-
 def has_edits(layout: Layout, draft: Network) -> bool:
     known = versions.kept(layout, draft.revision)
     return known is not None and known.network != draft
-
-
-def name_secrets(layout: Layout) -> None:
-    """After an upgrade, add a version with marks, unless that would publish an edit too."""
-    latest = fetch(layout)
-    if latest and not latest.network.secret_marks and load_network(layout) == latest.network:
-        publish(layout)
 
 
 def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | None:
@@ -81,10 +62,14 @@ def fetch(layout: Layout, timeout_s: float = COMMAND_TIMEOUT_S) -> Version | Non
 
 
 def publish(
-    layout: Layout, unmoved: Mapping[str, int] | None = None, moves: Mapping[str, str] | None = None
+    layout: Layout,
+    unmoved: Mapping[str, int] | None = None,
+    moves: Mapping[str, str] | None = None,
+    undo: Callable[[], None] | None = None,
 ) -> Version:
     """Add the operator's edits as a new version. If there are none, etcd may be down.
 
+    An edit that is sure not to reach etcd is taken back with `undo`, as it could block the next.
     An edit that needs the `unmoved` parts at these incarnations is not left for later.
     The `moves`, of parts to their standbys, are in no draft, so no later command can make them.
     """
@@ -92,12 +77,16 @@ def publish(
         while (version := _try_to_publish(layout, unmoved or {}, moves or {})) is None:
             pass
         return version
-    except EtcdDown as error:
-        known = None if moves else versions.kept(layout, load_network(layout).revision)
-        if known and known.network == _successor(
-            layout, known.network, bool(known.network.secret_marks)
-        ):
-            return known
+    except NetworkError as error:
+        if isinstance(error, EtcdDown) and not moves:
+            known = versions.kept(layout, load_network(layout).revision)
+            if known and known.network == _successor(layout, known.network):
+                return known
+        if undo and not isinstance(error, _InDoubt):
+            undo()
+            raise NetworkError(f"{error}. Nothing was changed") from None
+        if not isinstance(error, EtcdDown):
+            raise
         if unmoved or moves:
             raise EtcdDown(
                 f"{error}. If the move has reached etcd, it still takes effect: "
@@ -116,8 +105,7 @@ def _try_to_publish(
     if latest := fetch(layout):
         incarnations.check_unmoved(latest.network, unmoved)
     board = Board(layout, load_network(layout))
-    is_upgraded = latest is None or are_hosts_upgraded(latest.network, board)
-    network = _successor(layout, latest.network if latest else None, is_upgraded)
+    network = _successor(layout, latest.network if latest else None)
     if latest and moves:
         for part, host in moves.items():
             topology.move(network, part, host)
@@ -129,15 +117,39 @@ def _try_to_publish(
         return latest
     head = latest.revision if latest else Revision()
     network.revision = head.next()
+    _check_release(notices := board.notices())
     if latest and network.incarnations != latest.network.incarnations:
-        _carry_holds(network, latest.network, board.notices())
-    version = Version.of(network)
-    is_added = board.append(version, head)
-    # If its answer is lost, a request is repeated at another member, which then refuses it.
-    if not (is_added or board.notices().head.descends_from(version.revision)):
+        _carry_holds(network, latest.network, notices)
+    check_fits((version := Version.of(network)).data)
+    if not _append(board, version, head):
         return None
     versions.keep(layout, version, version.data)
     return version
+
+
+def _check_release(notices: Notices) -> None:
+    if max(notices.wire_versions.values(), default=header.VERSION) < header.VERSION:
+        raise NetworkError(
+            "the hosts run an earlier release, and could not read this one's versions: "
+            "first run `entlink upgrade`"
+        )
+
+
+def _append(board: Board, version: Version, head: Revision) -> bool:
+    """etcd may have it although it says no: when it has just filled up, or is asked twice."""
+    refusal = None
+    try:
+        try:
+            if board.append(version, head):
+                return True
+        except EtcdRefused as error:
+            refusal = error
+        is_added = board.notices().head.descends_from(version.revision)
+    except NetworkError as error:
+        raise _InDoubt(refusal or error) from None
+    if refusal and not is_added:
+        raise refusal
+    return is_added
 
 
 def _carry_holds(network: Network, before: Network, notices: Notices) -> None:
@@ -170,7 +182,7 @@ def _take_records(network: Network, latest: Network) -> None:
         setattr(network, field, copy.copy(getattr(latest, field)))
 
 
-def _successor(layout: Layout, latest: Network | None, is_upgraded: bool) -> Network:
+def _successor(layout: Layout, latest: Network | None) -> Network:
     """The draft with all that follows from its edits, but for a new revision."""
     network = load_network(layout)
     draft = encode_network(network)
@@ -187,8 +199,7 @@ def _successor(layout: Layout, latest: Network | None, is_upgraded: bool) -> Net
     keyrings, keys = load_keyrings(layout, network), hosts_keys.read_keys(layout)
     if not exists(layout.rotation_file):
         network.retired_keys = tuple(map(secret_marks.mark, keys[1:]))
-    if is_upgraded or network.secret_marks:
-        network.secret_marks = secret_marks.of_all(network, keyrings)
+    network.secret_marks = secret_marks.of_all(network, keyrings)
     for host, entry in network.hosts.items():
         entry.secrets = versions.fingerprint(network, host, keyrings, keys)
     return network

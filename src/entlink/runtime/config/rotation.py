@@ -18,8 +18,7 @@ from msgspec.structs import replace
 
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
-from entlink.runtime.config import files, hosts_keys, publishing
-from entlink.runtime.config.board import Board
+from entlink.runtime.config import files, hosts_keys
 from entlink.runtime.config.changes import editing
 from entlink.runtime.config.keyring import Keyring
 from entlink.runtime.config.layout import Layout
@@ -75,23 +74,16 @@ def _begin(layout: Layout, network: Network, phase: Phase) -> Vault:
             f"{phase} cannot follow {rotation.phase}: run {', '.join(Phase)} in turn"
         )
     if network.takeover and not rotation.hosts_key:
-        rotation.hosts_key = _new_hosts_key(layout, network, phase)
+        if phase == Phase.RETIRE:
+            raise NetworkError(
+                "nothing was retired, as this rotation has yet to replace the hosts' key. "
+                f"Run {Phase.SWITCH} again, and export to every host"
+            )
+        rotation.hosts_key = os.urandom(SECRET_BYTES).hex()
     files.write_private({layout.rotation_file: replace(rotation, phase=phase)})
     if rotation.hosts_key:
         hosts_keys.add_key(layout, rotation.hosts_key.encode())
     return rotation.fresh
-
-
-def _new_hosts_key(layout: Layout, network: Network, phase: Phase) -> str:
-    """Hosts that run 0.4.0 can have only one key, so it comes with the first phase after that."""
-    if not publishing.are_hosts_upgraded(network, Board(layout, network)):
-        return ""
-    if phase == Phase.RETIRE:
-        raise NetworkError(
-            "nothing was retired, as this rotation began before the upgrade, and has yet to "
-            f"replace the hosts' key. Run {Phase.SWITCH} again, and export to every host"
-        )
-    return os.urandom(SECRET_BYTES).hex()
 
 
 def _merged(keyring: Keyring, fresh: Keyring, phase: Phase) -> Keyring:
