@@ -1,0 +1,71 @@
+"""The options by which commands select orders from the record store."""
+
+import argparse
+import re
+from datetime import UTC, datetime
+
+from entlink.cli.errors import CommandError
+from entlink.model.names import NAME_PATTERN, ends_of, link_name
+from entlink.runtime.config.network import Network
+from entlink.wire.queries import END_HOUR, FIRST_HOUR, Selection
+from entlink.wire.usage import HOUR_S
+
+
+def add_period(parser: argparse.ArgumentParser, since: int = FIRST_HOUR) -> None:
+    first = "the first hour, such as 2027-01, 2027-01-08, 2027-01-08T17 or 2027-01-08T00+01:00"
+    last = "the first hour to leave out"
+    parser.add_argument("--since", type=_hour, default=since, metavar="TIME", help=first)
+    parser.add_argument("--until", type=_hour, default=END_HOUR, metavar="TIME", help=last)
+
+
+def add_filters(parser: argparse.ArgumentParser) -> None:
+    add_period(parser)
+    for option, metavar, text in (
+        ("--app", "[NODE/]APP", "only the orders that this application placed"),
+        ("--receiver", "APP", "only the orders that this application received"),
+        ("--link", "A:B", "only this link, even if it has been removed"),
+        ("--node", "NODE", "only this node's links"),
+    ):
+        text += "; can be repeated"
+        parser.add_argument(option, action="append", default=[], metavar=metavar, help=text)
+
+
+def add_forms(parser: argparse.ArgumentParser, json: str = "print one JSON object") -> None:
+    forms = parser.add_mutually_exclusive_group()
+    forms.add_argument("--csv", action="store_true", help="print CSV")
+    forms.add_argument("--json", action="store_true", help=json)
+
+
+def period_of(args: argparse.Namespace) -> tuple[int, int]:
+    if args.since >= args.until:
+        raise CommandError("--until must be later than --since, as its own hour is left out")
+    return args.since, args.until
+
+
+def selection_of(args: argparse.Namespace) -> Selection:
+    for name in (*(part for app in args.app for part in app.split("/", 1)), *args.receiver):
+        if not re.match(NAME_PATTERN, name):
+            raise CommandError(f"{name!r} cannot be the name of a node or an application")
+    links = tuple(link_name(*ends_of(link)) if ":" in link else link for link in args.link)
+    return Selection(*period_of(args), links, (*args.node,), (*args.app,), (*args.receiver,))
+
+
+def check_names(selection: Selection, network: Network) -> None:
+    """Call if the store has found nothing. It may know links that the network's file lacks."""
+    known = {*network.links, *network.removals}
+    for link in sorted({*selection.links} - known):
+        raise CommandError(f"the network has never had a link {link!r}")
+    for node in sorted({*selection.nodes} - {end for link in known for end in ends_of(link)}):
+        network.node(node)
+
+
+def _hour(text: str) -> int:
+    try:
+        time = datetime.fromisoformat(f"{text}-01" if re.fullmatch(r"\d{4}-\d\d", text) else text)
+    except ValueError:
+        message = f"{text!r} is no time such as 2027-01, 2027-01-08 or 2027-01-08T17"
+        raise argparse.ArgumentTypeError(message) from None
+    hour, rest_s = divmod(time.replace(tzinfo=time.tzinfo or UTC).timestamp(), HOUR_S)
+    if rest_s:
+        raise argparse.ArgumentTypeError(f"usage is kept by whole hours of UTC, and {text} is none")
+    return int(hour)

@@ -1,0 +1,26 @@
+"""How times, names and figures are written in tables and in CSV."""
+
+import re
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_MONTHS = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec"
+_NO_TEXT = re.compile(rf"[^a-z_]|(true|false|({_MONTHS})[a-z]*-?\d[\d-]*)\Z", re.IGNORECASE)
+"""A spreadsheet may take a name that starts so for a formula, a number, a truth value or a date."""
+
+
+def moment(seconds: float, timespec: str = "seconds") -> str:
+    time = _EPOCH + timedelta(seconds=seconds)
+    return time.isoformat(timespec=timespec).replace("+00:00", "Z")
+
+
+@lru_cache(maxsize=1 << 16)
+def as_text(name: str) -> str:
+    return f"'{name}" if _NO_TEXT.match(name) else name
+
+
+def cell(value: str | int | float) -> str:
+    if isinstance(value, str):
+        return value
+    return f"{value:,}" if isinstance(value, int) else f"{value:,.3f}"
