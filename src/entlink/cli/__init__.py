@@ -28,6 +28,7 @@ COMMANDS = {
         "up": "start a whole network, or one host's share of it",
         "node": "run one node",
         "station": "run the process of one station, device or processor",
+        "recorder": "run one recorder, or list, add or remove them",
         "export": "copy the files that one host needs",
     },
     "Watch a running network": {

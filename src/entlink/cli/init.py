@@ -23,6 +23,7 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.placement import exposed_links
+from entlink.runtime.config.recorders import without_secrets
 
 DEFAULT_APP = "app"
 
@@ -81,6 +82,11 @@ def add_setup_options(parser: argparse.ArgumentParser) -> None:
         metavar="SECONDS",
         help=f"how long a finished order can be looked up (default: {setup.DEFAULT_RETENTION_S})",
     )
+    group.add_argument(
+        "--records",
+        metavar="URL",
+        help="keep the records in this postgresql:// database (default: in two SQLite files)",
+    )
     takeover.add_takeover_options(parser)
 
 
@@ -107,6 +113,8 @@ def unmet_options(args: argparse.Namespace, network: Network) -> list[str]:
         ),
         "policy": args.policy == network.policy,
         "retention": args.retention == network.retention_s,
+        "records": bool(args.records)
+        and without_secrets(args.records) in (at.database for at in network.recorders.values()),
         **dict.fromkeys(takeover.OPTIONS, False),
     }
     given = (name for name in met if getattr(args, name) is not None)
@@ -140,6 +148,7 @@ def create(args: argparse.Namespace) -> Layout:
         policy=args.policy or setup.DEFAULT_POLICY,
         retention_s=setup.DEFAULT_RETENTION_S if args.retention is None else args.retention,
         takeover=takeover.plan_of(args),
+        records=args.records or "",
     )
 
 

@@ -24,6 +24,6 @@ def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
     name = load_network(layout).part_for(args.name)
     if not is_hardware(name):
-        raise CommandError(f"{name} is a node")
+        raise CommandError(f"{name} is no station, device or processor")
     run_part(layout, name, PartOptions(args.seed, args.truth))
     return 0

@@ -13,6 +13,7 @@ import os
 import signal
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from importlib.metadata import version
 from pathlib import Path
@@ -168,19 +169,23 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
     if (pid := locks.holder(layout, locks.supervisor_name(args.host))) is not None:
         raise CommandError(f"{args.dir} is already running, under {locks.process(pid)}")
     if not network.processors:
-        _add_processors(layout, network, args.host)
+        _add_missing(layout, network, args.host, "processor", changes.add_processors)
+    if not network.recorders:
+        _add_missing(layout, network, args.host, "recorder", changes.add_recorders)
     return layout
 
 
-def _add_processors(layout: Layout, network: Network, host: str | None = None) -> None:
-    """A network from before 0.4.0 gets them unasked, unless other folders need the new files."""
+def _add_missing(
+    layout: Layout, network: Network, host: str | None, kind: str, add: Callable[[Layout], object]
+) -> None:
+    """An earlier release's network gets new parts unasked, unless other folders need the files."""
     # 0.2.0 gave a network no `id`, and left no mark in its exports. Those are run with --host.
     may_be_exported = layout.is_exported or (host and not network.id)
     if may_be_exported or len({part.host for part in network.parts.values()}) > 1:
-        until = "`entlink processor add` in the first folder"
-        print(f"The nodes have no processors until {until}.", file=sys.stderr)
+        until = f"`entlink {kind} add` in the first folder"
+        print(f"The nodes have no {kind}s until {until}.", file=sys.stderr)
         return
     try:
-        changes.add_processors(layout)
+        add(layout)
     except (NetworkError, OSError) as error:
-        print(f"The nodes have no processors: {error}", file=sys.stderr)
+        print(f"The nodes have no {kind}s: {error}", file=sys.stderr)

@@ -87,6 +87,15 @@ class ApplicationConfig(Struct, frozen=True):
         return min(max(self.weight, 1e-7), 1e7)
 
 
+class RecorderConfig(Struct, frozen=True):
+    """A recorder as a node sees it."""
+
+    store: str
+    """Several recorders may share one."""
+    token_digests: tuple[bytes, ...] = ()
+    """SHA-256 of each token that is accepted. Without any, its store is just absent."""
+
+
 class ProcessorEnd(Struct, frozen=True):
     """A processor as its node sees it."""
 
@@ -138,6 +147,7 @@ class NodeConfig(Struct, frozen=True):
     """The name of the node's clock, if a client can tell that it reads the same one."""
     starts_moving: bool = False
     """It was drained for a move, which its files do not show yet."""
+    recorders: dict[str, RecorderConfig] = {}
 
 
 class StationConfig(Struct, frozen=True):

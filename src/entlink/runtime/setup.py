@@ -14,7 +14,15 @@ from msgspec.structs import replace
 from entlink.model.names import ends_of, link_name
 from entlink.model.physics import Calibration
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
-from entlink.runtime.config import addresses, files, incarnations, placement, publishing, standbys
+from entlink.runtime.config import (
+    addresses,
+    files,
+    incarnations,
+    placement,
+    publishing,
+    recorders,
+    standbys,
+)
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import (
     OPERATOR,
@@ -106,12 +114,14 @@ def create_network(
     retention_s: float = DEFAULT_RETENTION_S,
     processor: ProcessorSettings = DEFAULT_PROCESSOR,
     takeover: TakeoverPlan | None = None,
+    records: str = "",
 ) -> Layout:
     """Write the network file, the secrets and the credentials.
 
     `applications` names each node's, and `weights` is by application name. Neighbours go on
     different `hosts` where they can, and a link's station goes on its lead's host. Each link in
-    `own_station` gets a process to itself. TLS is always on beyond loopback.
+    `own_station` gets a process to itself. TLS is always on beyond loopback. `records` is the
+    URL of a database for the record store.
     """
     layout = Layout(directory.absolute())
     network = plan_network(
@@ -126,6 +136,7 @@ def create_network(
         retention_s=retention_s,
         processor=processor,
     )
+    recorders.add_first(network, records, _next_port, (takeover and takeover.spares) or ())
     _move_ports(network, base_port)
     if takeover:
         takeover.apply_to(network)
@@ -141,6 +152,7 @@ def create_network(
         incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)
+        recorders.save_url(layout, records)
         if takeover:
             takeover.write_files(layout)
         save_network(layout, network)
@@ -222,6 +234,11 @@ def _station_groups(links: list[str], size: int, alone: Collection[str]) -> list
     shared = [link for link in links if link not in alone]
     count = -(-len(shared) // size)
     return [shared[i::count] for i in range(count)] + [[link] for link in links if link in alone]
+
+
+def _next_port(network: Network, host: str) -> int:
+    machine, parts = addresses.machine(host), network.parts.values()
+    return 1 + max((at.port for at in parts if addresses.machine(at.host) == machine), default=0)
 
 
 def _move_ports(network: Network, base_port: int | None) -> None:

@@ -17,7 +17,7 @@ import msgspec
 from entlink.runtime import linux
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import is_node
 from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
 from entlink.runtime.faults import Fault
 from entlink.runtime.parts import control, heap, locks
@@ -232,7 +232,7 @@ class Supervisor:
         return self._call(Fleet.deaths)
 
     def _check_node(self, node: str) -> None:
-        if is_hardware(self._call(Fleet.part_for, node)):
+        if not is_node(self._call(Fleet.part_for, node)):
             raise NetworkError(f"{node} is not a node, and only nodes have disks")
 
     def _confirm(self) -> None:

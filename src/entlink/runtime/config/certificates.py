@@ -5,11 +5,13 @@ and one node's key is of no use for posing as another.
 """
 
 import datetime
+import hmac
 import ipaddress
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from entlink.runtime.errors import NetworkError
@@ -41,6 +43,30 @@ def self_signed(
         .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         .sign(key, hashes.SHA256())
     )
+    return _as_pem(certificate, key)
+
+
+def derived(secret: bytes) -> tuple[str, str]:
+    """A certificate and its key that only the holders of a shared secret can make."""
+    key, subject = _derived_key(secret), x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "-")])
+    draft = x509.CertificateBuilder(subject, subject, key.public_key(), 1, VALID_FROM, VALID_UNTIL)
+    return _as_pem(draft.sign(key, None), key)
+
+
+def is_derived_from(der: bytes, secret: bytes) -> bool:
+    try:
+        return x509.load_der_x509_certificate(der).public_key() == _derived_key(secret).public_key()
+    except (ValueError, UnsupportedAlgorithm):
+        return False
+
+
+def _derived_key(secret: bytes) -> ed25519.Ed25519PrivateKey:
+    return ed25519.Ed25519PrivateKey.from_private_bytes(hmac.digest(secret, b"tls", "sha256"))
+
+
+def _as_pem(
+    certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey | ed25519.Ed25519PrivateKey
+) -> tuple[str, str]:
     pem = serialization.Encoding.PEM
     key_pem = key.private_bytes(
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()

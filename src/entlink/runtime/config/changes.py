@@ -23,6 +23,7 @@ from entlink.runtime.config import (
     generations,
     incarnations,
     publishing,
+    recorders,
     topology,
     upkeep,
 )
@@ -130,6 +131,28 @@ def add_processors(layout: Layout) -> list[str]:
     """Give a network the part that simulates its nodes' processors, if it lacks that."""
     with _editing(layout) as (network, left):
         topology.add_processors(network)
+        return _save(layout, network, left)
+
+
+def add_recorders(layout: Layout, url: str = "", host: str | None = None) -> list[str]:
+    """Give a network its first recorders if it has none, and otherwise one more."""
+    with _editing(layout) as (network, left):
+        if network.recorders or host:
+            recorders.add(network, url, host, topology.new_port)
+        else:
+            recorders.add_first(network, url, topology.new_port)
+        check_network(network)
+        recorders.save_url(layout, url)
+        return _save(layout, network, left)
+
+
+def remove_recorder(layout: Layout, name: str) -> list[str]:
+    """Its store stays where it is."""
+    with _editing(layout) as (network, left):
+        if network.recorders.pop(name, None) is None and name not in left.parts:
+            raise NetworkError(f"the network has no recorder {name!r}")
+        if not network.recorders:
+            raise NetworkError(f"{name} is the network's last recorder")
         return _save(layout, network, left)
 
 

@@ -68,6 +68,8 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
     parts = network.parts_held_by(host)
     incarnations.note_export(layout, network, parts)
     private = [*filter(exists, (layout.hosts_key, *layout.etcd_tls_files))]
+    if any(network.recorders[name].database for name in network.recorders.keys() & parts):
+        private.append(layout.database_url)
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(exists, credentials)

@@ -21,6 +21,7 @@ from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.processors import parcel_key, processor_end, processor_keys
+from entlink.runtime.config.recorders import recorder_keys
 from entlink.runtime.errors import NetworkError
 
 Locate = Callable[[Endpoint], Address]
@@ -40,7 +41,7 @@ class Keyring(files.Versioned):
     """Each tuple has one value, or two during a rotation: the first is used, both are accepted."""
 
     shared: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012 (msgspec copies defaults)
-    """By `peer_key`, `removed_key`, `station_key`, `device_key`, or a key of processors.py."""
+    """By `peer_key`, `removed_key`, `station_key`, `device_key`, processors.py or recorders.py."""
     token_digests: dict[str, tuple[bytes, ...]] = {}  # noqa: RUF012
     """By application."""
     identities: tuple[Identity, ...] = ()
@@ -80,7 +81,7 @@ def shared_keys(network: Network) -> list[tuple[str, str, str]]:
         keys += [(station_key(link, end), end, entry.station) for end in ends_of(link)]
         keys += [(device_key(link, end), end, device) for end, device in entry.devices.items()]
     keys += [(removed_key(link), *ends_of(link)) for link in network.removed_links]
-    return keys + processor_keys(network)
+    return keys + processor_keys(network) + recorder_keys(network)
 
 
 def load_keyring(layout: Layout, part: str) -> Keyring:

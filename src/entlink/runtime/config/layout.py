@@ -128,6 +128,14 @@ class Layout:
     def node_disk(self, node: str) -> Path:
         return self.directory / "data" / node
 
+    def store_file(self, recorder: str) -> Path:
+        return self.directory / "records" / recorder / "records.db"
+
+    @property
+    def database_url(self) -> Path:
+        """With its password. Only the hosts of recorders get it."""
+        return self.directory / "secrets" / "database.url"
+
     def hold(self, node: str, state: Hold) -> Path:
         """While this file exists, the node stays so across restarts."""
         return self.directory / "holds" / f"{node}.{state}"

@@ -31,6 +31,7 @@ OPERATOR = "operator"
 STATION_PREFIX = "station."
 DEVICE_PREFIX = "device."
 PROCESSOR_PREFIX = "processor."
+RECORDER_PREFIX = "recorder."
 """No node's name has a dot."""
 DEFAULT_DRIVER = "simulator"
 MAX_WORKERS = 32
@@ -77,6 +78,13 @@ class HardwareEntry(PartEntry, omit_defaults=True):
     driver: str = DEFAULT_DRIVER
     options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies defaults)
     """For the driver."""
+
+
+class RecorderEntry(PartEntry, omit_defaults=True):
+    database: str = ""
+    """Its URL without secrets. Without one, the recorder has a SQLite file of its own."""
+    max_gb: Annotated[float, Meta(gt=0, le=1e6)] | None = None
+    """The store's bound, if it is not the default."""
 
 
 class LinkEntry(Struct, omit_defaults=True, forbid_unknown_fields=True):
@@ -153,6 +161,7 @@ class NetworkSettings(files.Versioned, kw_only=True):
     stations: dict[str, HardwareEntry]
     devices: dict[str, HardwareEntry] = {}  # noqa: RUF012
     processors: dict[str, HardwareEntry] = {}  # noqa: RUF012
+    recorders: dict[str, RecorderEntry] = {}  # noqa: RUF012
     reserve: Annotated[float, Meta(ge=0, le=0.9)] = DEFAULT_RESERVE
     id: str = ""
     """Tells its disks from other networks'. One from before 0.3.0 gets it at its next edit."""
@@ -202,7 +211,7 @@ class Network(NetworkSettings, kw_only=True):
 
     @property
     def parts(self) -> dict[str, PartEntry]:
-        return {**self.hardware, **self.nodes}
+        return {**self.hardware, **self.nodes, **self.recorders}
 
     @property
     def removed_links(self) -> list[str]:
@@ -269,6 +278,10 @@ def is_hardware(part: str) -> bool:
     return part.startswith((STATION_PREFIX, DEVICE_PREFIX, PROCESSOR_PREFIX))
 
 
+def is_node(part: str) -> bool:
+    return not (is_hardware(part) or part.startswith(RECORDER_PREFIX))
+
+
 def check_name(kind: str, name: str) -> None:
     if not re.match(NAME_PATTERN, name):
         raise NetworkError(f"{kind} name {name!r} is not 1 to 64 letters, digits, '-' or '_'")
@@ -293,9 +306,10 @@ def check_network(network: Network) -> None:
 
     attempt(_check_settings, [network.policy])
     attempt(_check_node, network.nodes)
-    attempt(partial(_check_hardware, STATION_PREFIX), network.stations)
-    attempt(partial(_check_hardware, DEVICE_PREFIX), network.devices)
+    attempt(partial(_check_prefix, STATION_PREFIX), network.stations)
+    attempt(partial(_check_prefix, DEVICE_PREFIX), network.devices)
     attempt(_check_processor, network.processors)
+    attempt(partial(_check_prefix, RECORDER_PREFIX), network.recorders)
     attempt(_check_link, network.links)
     attempt(_check_link_name, network.removals)
     if problems:
@@ -333,13 +347,13 @@ def _check_node(network: Network, name: str) -> None:
 
 
 def _check_processor(network: Network, name: str) -> None:
-    _check_hardware(PROCESSOR_PREFIX, network, name)
+    _check_prefix(PROCESSOR_PREFIX, network, name)
     first = network.simulated_processors
     if network.processors[name].driver == DEFAULT_DRIVER and name != first:
         raise NetworkError(f"one part simulates all processors, so {name} cannot join {first}")
 
 
-def _check_hardware(prefix: str, _network: Network, name: str) -> None:
+def _check_prefix(prefix: str, _network: Network, name: str) -> None:
     kind = prefix.removesuffix(".")
     if not name.startswith(prefix):
         raise NetworkError(f"{kind} name {name!r} does not start with {prefix!r}")

@@ -28,7 +28,7 @@ T = TypeVar("T")
 _SUCCESSORS = {"share": "entlink"}
 """Of the policies that an earlier release may have written, and that are gone."""
 _LEFT_OUT_IF_EMPTY = (
-    *("devices", "processors", "id", "removals", "drains", "incarnations"),
+    *("devices", "processors", "recorders", "id", "removals", "drains", "incarnations"),
     *("retired_keys", "secret_marks"),
 )
 

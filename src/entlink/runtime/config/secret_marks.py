@@ -20,6 +20,7 @@ from entlink.runtime.config.keyring import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.processors import processor_key
+from entlink.runtime.config.recorders import recorder_key
 
 _MARK_BYTES = 4
 _NOBODYS = os.urandom(32)
@@ -67,6 +68,7 @@ def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str
     such as a removed link's, counts from the first version after the export.
     """
     found, nodes = {}, {processor_key(name): node for name, node in network.nodes.items()}
+    nodes |= {recorder_key(n, r): at for n, at in network.nodes.items() for r in network.recorders}
 
     def date(key: str) -> int:
         operator = nodes[key].applications.get(OPERATOR) if key in nodes else None

@@ -5,6 +5,7 @@ A part has the same port on both of its hosts, so no two parts of such a network
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import combinations
 
 from entlink.model.names import ends_of
 from entlink.runtime.config import addresses
@@ -61,9 +62,9 @@ def _add_hosts(network: Network, hosts: Iterable[str]) -> None:
 
 
 def _choose(network: Network, names: list[str]) -> None:
-    """A node avoids its neighbours' hosts first, and the parts of one host then spread evenly."""
+    """A part first avoids the hosts of its neighbours or its twin. Then the parts spread evenly."""
     parts, neighbours = network.parts, defaultdict[str, list[str]](list)
-    for lead, follower in map(ends_of, network.links):
+    for lead, follower in (*map(ends_of, network.links), *combinations(network.recorders, 2)):
         neighbours[lead].append(follower)
         neighbours[follower].append(lead)
     wards = Counter((name in network.nodes, at.host, at.standby) for name, at in parts.items())

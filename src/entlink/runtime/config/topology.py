@@ -91,6 +91,10 @@ def add_processors(network: Network) -> None:
         new_hardware(network, PROCESSOR_PREFIX, host, DEFAULT_DRIVER, {})
 
 
+def new_port(network: Network, host: str) -> int:
+    return _new_endpoint(network, host).port
+
+
 def add_application(network: Network, app: str, nodes: Iterable[str], weight: float | None) -> None:
     weights = {
         name: node.applications[app].weight

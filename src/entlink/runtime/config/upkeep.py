@@ -19,7 +19,7 @@ from entlink.runtime.config.keyring import (
     shared_keys,
 )
 from entlink.runtime.config.layout import HOLDS, Hold, Layout
-from entlink.runtime.config.network import OPERATOR, Network, is_hardware
+from entlink.runtime.config.network import OPERATOR, Network, is_node
 from entlink.runtime.config.vault import (
     Vault,
     load_credentials,
@@ -66,7 +66,7 @@ def purge(layout: Layout, network: Network) -> Purged:
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
     # A node's go last, as by them a removal that is run again knows that it had begun.
-    files.remove(map(layout.secrets, sorted(parts, key=is_hardware, reverse=True)))
+    files.remove(map(layout.secrets, sorted(parts, key=is_node)))
     files.remove(filter(files.is_abandoned, layout.drafts()))
     return Purged(changed, links - network.links.keys(), parts, (credentials | digests) - apps)
 

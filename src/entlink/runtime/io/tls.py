@@ -1,8 +1,12 @@
 """The node's side of TLS, as a filter on bytes, so that a handshake never waits for anything."""
 
 import contextlib
+import functools
+import hashlib
 import ssl
+from collections.abc import Mapping
 
+from entlink.runtime.config.certificates import derived
 from entlink.runtime.config.keyring import Identity
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.linux import memfd_create
@@ -23,6 +27,27 @@ def server_context(identity: Identity) -> ssl.SSLContext:
         except ssl.SSLError as error:
             raise NetworkError(f"the node's TLS certificate is unusable: {error}") from error
     return context
+
+
+def server_name(caller: str) -> str:
+    """A recorder names itself so in its greeting, and is then shown a certificate of its own."""
+    return f"{hashlib.sha256(caller.encode()).hexdigest()[:32]}.entlink.invalid"
+
+
+def answer_recorders(context: ssl.SSLContext, secrets: Mapping[str, tuple[bytes, ...]]) -> None:
+    """`secrets` are those that the server shares with each caller."""
+    by_name = {server_name(caller): each[0] for caller, each in secrets.items() if each}
+
+    def choose(tls: ssl.SSLObject | ssl.SSLSocket, name: str | None, _: object) -> None:
+        if name in by_name:
+            tls.context = derived_context(by_name[name])
+
+    context.sni_callback = choose
+
+
+@functools.lru_cache(maxsize=16)
+def derived_context(secret: bytes) -> ssl.SSLContext:
+    return server_context(Identity(*derived(secret)))
 
 
 class TlsFilter:

@@ -14,10 +14,11 @@ from entlink.runtime.config.keyring import Keyring, Locate, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
+from entlink.runtime.config.recorders import recorder_configs, recorder_key
 from entlink.runtime.config.secret_marks import load_usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
-from entlink.runtime.io.tls import server_context
+from entlink.runtime.io.tls import answer_recorders, server_context
 from entlink.runtime.parts.control import Baton
 from entlink.system.clock import clock_name
 from entlink.system.paths import exists
@@ -61,6 +62,7 @@ class NodeSettings(NamedTuple):
             starts_drained=self.starts_drained,
             starts_moving=self.starts_moving,
             clock=clock_name(),
+            recorders=recorder_configs(self.network, self.name, self.keyring.shared),
         )
 
     @property
@@ -94,6 +96,9 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
             layout.last_host(name).write_text(entry.host)
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
     tls = (kept or server_context(keyring.identities[0])) if entry.tls else None
+    if tls:
+        keys = {each: recorder_key(name, each) for each in network.recorders}
+        answer_recorders(tls, {each: keyring.shared.get(key, ()) for each, key in keys.items()})
     drained = exists(layout.hold(name, "drained"))
     moving = exists(layout.move_note(name, upkeep.life_of(layout, network, name)))
     at_start = (old.cpus, old.workers, old.baton, old.start) if old else ()

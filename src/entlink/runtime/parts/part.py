@@ -20,7 +20,7 @@ from entlink.model.time import NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import files, incarnations
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import PROCESSOR_PREFIX, is_hardware
+from entlink.runtime.config.network import PROCESSOR_PREFIX, RECORDER_PREFIX, is_hardware, is_node
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import HARDWARE_ACTIONS, Timeline
 from entlink.runtime.io.impairment import Impairment
@@ -150,6 +150,10 @@ class _Part:
             from entlink.runtime.parts.processor_host import ProcessorHost
 
             return ProcessorHost(loop, layout, name, self._options.seed)
+        if name.startswith(RECORDER_PREFIX):
+            from entlink.runtime.recorder.host import RecorderHost
+
+            return RecorderHost(layout, name)
         if is_hardware(name):
             from entlink.runtime.parts.station_host import StationHost
 
@@ -248,7 +252,7 @@ class _Part:
             host.udp.impairment = Impairment(
                 schedule.faults,
                 schedule.start_ns,
-                node=None if is_hardware(self._name) else self._name,
+                node=self._name if is_node(self._name) else None,
                 rng=random.Random(None if seed is None else f"{seed}/{self._name}"),
             )
         self._timeline = Timeline(schedule.faults, schedule.start_ns)

@@ -14,7 +14,10 @@ from entlink.runtime.config.processors import processor_of
 _GAP_ON_ONE_CPU_NS = 50 * MS
 _ALL_WITHIN_NS = 500 * MS
 """The parts that have moved take about as long to start."""
-_CHANGED_BY_MOVES = ("nodes", "stations", "processors", "incarnations", "arrivals", "revision")
+_CHANGED_BY_MOVES = (
+    *("nodes", "stations", "processors", "recorders"),
+    *("incarnations", "arrivals", "revision"),
+)
 
 
 def concerned_parts(old: Network, new: Network) -> set[str]:
@@ -31,6 +34,9 @@ def concerned_parts(old: Network, new: Network) -> set[str]:
     groups = [{*ends_of(link)} for link in new.removed_links]
     groups += [{*ends_of(name), at.station, *at.devices.values()} for name, at in new.links.items()]
     groups += [{node, processor_of(new, node) or node} for node in new.nodes]
+    groups += [
+        {part, recorder} for part in (*new.nodes, *new.recorders) for recorder in new.recorders
+    ]
     return moved.union(*(group for group in groups if group & moved))
 
 

@@ -123,7 +123,7 @@ def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set
     """The parts of every link whose whole history a running node has.
 
     After a power cut there are none, so a host that boots slowly keeps its parts. The processors
-    have no link, and go with any other part of their host.
+    and recorders have no link, and go with any other part of their host.
     """
     parts, witnessed = network.parts, set[str]()
     for host, report in reports.items():
@@ -132,8 +132,9 @@ def _witnessed_parts(network: Network, reports: Mapping[str, HostReport]) -> set
                 for link in network.links.keys() & links:
                     witnessed |= {*ends_of(link), network.links[link].station}
     hosts = {parts[name].host for name in witnessed}
-    busy = {part.host for name, part in parts.items() if name not in network.processors}
-    return witnessed | {n for n, at in network.processors.items() if at.host not in busy - hosts}
+    linkless = {*network.processors, *network.recorders}
+    busy = {part.host for name, part in parts.items() if name not in linkless}
+    return witnessed | {name for name in linkless if parts[name].host not in busy - hosts}
 
 
 def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Network:
@@ -204,7 +205,7 @@ def after_return(
 
 def _with_hosts_swapped(network: Network, names: list[str]) -> Network:
     after = copy.copy(network)
-    for table in ("nodes", "stations", "processors", "incarnations", "arrivals"):
+    for table in ("nodes", "stations", "processors", "recorders", "incarnations", "arrivals"):
         setattr(after, table, {key: copy.copy(at) for key, at in getattr(network, table).items()})
     after.revision, parts = network.revision.next(), after.parts
     for name in names:

@@ -1,0 +1,110 @@
+"""Where the recorders are placed, and the secrets of their connections.
+
+Each connection has one shared secret, from which both its token and its server's certificate
+follow. So exports, rotations and moves treat it like any other shared secret.
+"""
+
+import hashlib
+import hmac
+import itertools
+import zlib
+from collections.abc import Callable, Mapping, Sequence
+from urllib.parse import urlsplit
+
+from entlink.model.config import RecorderConfig
+from entlink.runtime.config import files
+from entlink.runtime.config.addresses import machine
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import RECORDER_PREFIX, Network, RecorderEntry
+from entlink.runtime.errors import NetworkError
+
+DATABASE = "database"
+"""The name of the one store that all recorders with a database share."""
+FIRST_TWINS = f"{RECORDER_PREFIX}0", f"{RECORDER_PREFIX}1"
+
+Shared = Mapping[str, tuple[bytes, ...]]
+NewPort = Callable[[Network, str], int]
+
+
+def recorder_key(part: str, other: str) -> str:
+    """Names the secret of a recorder and a node or a recorder. That with itself is operators'."""
+    return "recorder/" + "/".join(sorted((part, other)))
+
+
+def recorder_keys(network: Network) -> list[tuple[str, str, str]]:
+    """Returns each secret's key, with the two parts that have it."""
+    pairs = itertools.chain(
+        itertools.product(network.nodes, network.recorders),
+        itertools.combinations_with_replacement(network.recorders, 2),
+    )
+    return [(recorder_key(*pair), *pair) for pair in pairs]
+
+
+def token(secret: bytes, incarnation: int = 0) -> str:
+    """A node refuses the token of a recorder that has been replaced on another host."""
+    return hmac.digest(secret, b"token %d" % incarnation, "sha256").hex()
+
+
+def store_of(network: Network, recorder: str) -> str:
+    return DATABASE if network.recorders[recorder].database else recorder
+
+
+def nodes_of(network: Network, recorder: str) -> list[str]:
+    """The recorders of one store share the nodes among them."""
+    store = store_of(network, recorder)
+    team = sorted(each for each in network.recorders if store_of(network, each) == store)
+    return [n for n in network.nodes if team[zlib.crc32(n.encode()) % len(team)] == recorder]
+
+
+def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, RecorderConfig]:
+    """In a network from before 0.6.0, a node keeps its records for the recorders to come."""
+    configs = {}
+    for name in network.recorders:
+        number = network.incarnation(name).number
+        tokens = (token(secret, number) for secret in shared.get(recorder_key(node, name), ()))
+        digests = tuple(hashlib.sha256(each.encode()).digest() for each in tokens)
+        configs[name] = RecorderConfig(store_of(network, name), digests)
+    return configs or {name: RecorderConfig(name) for name in FIRST_TWINS}
+
+
+def add_first(network: Network, url: str, new_port: NewPort, spares: Sequence[str] = ()) -> None:
+    """A database needs one recorder. Otherwise there are two, on two hosts if possible."""
+    for _ in range(1 if url else 2):
+        add(network, url, None, new_port, spares)
+
+
+def add(
+    network: Network, url: str, host: str | None, new_port: NewPort, spares: Sequence[str] = ()
+) -> str:
+    if host is None:
+        hosts = [*(node.host for node in network.nodes.values()), *network.hosts, *spares]
+        taken = [machine(entry.host) for entry in network.recorders.values()]
+        host = min(hosts, key=lambda each: taken.count(machine(each)))
+    names = (f"{RECORDER_PREFIX}{number}" for number in itertools.count())
+    name = next(each for each in names if each not in network.recorders)
+    database = without_secrets(url) if url else ""
+    network.recorders[name] = RecorderEntry(host, new_port(network, host), database=database)
+    return name
+
+
+def without_secrets(url: str) -> str:
+    """Raises unless it is PostgreSQL's. The error has no password either."""
+    scheme, found, rest = url.partition("://")
+    shown = scheme + found + rest.rpartition("@")[2].partition("?")[0] if found else "that"
+    try:
+        place = urlsplit(url)
+        is_url = found and scheme in ("postgresql", "postgres") and place.port != 0
+    except ValueError:
+        is_url = False
+    if not is_url:
+        raise NetworkError(f"{shown} is no URL like postgresql://USER:PASSWORD@HOST:PORT/DATABASE")
+    return shown
+
+
+def save_url(layout: Layout, url: str) -> None:
+    if url:
+        files.write(layout.database_url, url.encode() + b"\n", files.PRIVATE)
+
+
+def load_url(layout: Layout) -> str:
+    return files.read_bytes(layout.database_url, private=True).decode(errors="replace").strip()

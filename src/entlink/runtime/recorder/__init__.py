@@ -1,0 +1,1 @@
+"""The recorder's process, and the way in which commands ask it."""
