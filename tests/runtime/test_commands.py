@@ -25,6 +25,7 @@ a,b,qubits,emitters,km,attempt_hz,success_prob,fidelity,decay_ms
 a,b,20,20,2,100000,0.001,0.98,5000
 """
 APPS = ("--app", "a/alice", "--app", "bob")
+OTHER_PROCESSES = "station.0", "processor.0", "recorder.0", "recorder.1", "supervisor.all"
 
 
 @pytest.fixture
@@ -71,7 +72,7 @@ def test_up_leaves_nothing_behind_not_even_a_paused_node(layout, spawn, end, sta
     up = spawn("up", "links.csv", *APPS)
     await_ready(up)
     running = locks.running(layout)
-    assert running.keys() == {"a", "b", "station.0", "processor.0", "supervisor.all"}
+    assert running.keys() == {"a", "b", *OTHER_PROCESSES}
     processes = [pidfd_open(pid) for pid in running.values()]
     os.kill(running["b"], signal.SIGSTOP)
     end(up, layout)
@@ -253,7 +254,7 @@ def test_a_stopped_node_stays_stopped_however_it_is_run(layout, spawn):
     up.wait()
     up = spawn("up")
     await_ready(up)
-    assert locks.running(layout).keys() == {"a", "station.0", "processor.0", "supervisor.all"}
+    assert locks.running(layout).keys() == {"a", *OTHER_PROCESSES}
     up.terminate()
     up.wait()
     alone = spawn("node", "b")

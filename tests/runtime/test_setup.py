@@ -235,6 +235,7 @@ def test_a_host_gets_its_own_secrets_and_no_others(tmp_path):
         "network.json",
         "secrets/b.json",
         "secrets/station.1.json",
+        "secrets/recorder.1.json",
         "credentials/b/bob.json",
         "credentials/b/operator.json",
     }

@@ -60,7 +60,7 @@ def test_each_host_runs_only_its_own_parts(tmp_path):
         with Supervisor(layout, hosts[1]) as second:
             first.wait_ready()
             second.wait_ready()
-            assert set(second.pids()) == {"b", "station.1"}
+            assert set(second.pids()) == {"b", "station.1", "recorder.1"}
             assert_serves(layout)
 
 

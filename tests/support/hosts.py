@@ -4,11 +4,13 @@ import json
 
 from entlink.runtime.config import addresses
 
+TABLES = "nodes", "stations", "processors", "recorders"
+
 
 def edit_hosts(layout, hosts):
     """Change each part's `host` in the text of the file, and give it a port that is free there."""
     network = json.loads(layout.network_file.read_text())
     for part, host in hosts.items():
-        entry = (network["nodes"] | network["stations"] | network["processors"])[part]
+        entry = next(network[table][part] for table in TABLES if part in network.get(table, ()))
         entry.update(host=host, port=next(addresses.free_ports(host)))
     layout.network_file.write_text(json.dumps(network))

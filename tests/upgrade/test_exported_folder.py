@@ -22,7 +22,7 @@ def test_the_next_export_undoes_nothing_that_an_upgrade_did(tmp_path, is_exporte
     first = create_network(tmp_path / "first", CHAIN, APPS)
     without_processors(first)
     running = export_host(first, "127.0.0.1", tmp_path / "host") if is_exported else first
-    up._add_processors(running, load_network(running))
+    up._add_new_parts(running, load_network(running))
     changes.remove_application(first, "bob")
     again = export_host(first, "127.0.0.1", tmp_path / "again")
     assert load_network(again).processors == load_network(running).processors
@@ -33,7 +33,7 @@ def test_a_folder_that_may_be_an_unmarked_export_gets_no_id_of_its_own(tmp_path,
     layout = create_network(tmp_path, CHAIN, APPS)
     without_processors(layout)
     save_network(layout, old := replace(load_network(layout), id=""))
-    up._add_processors(layout, old, None if lacks_host else "127.0.0.1")
+    up._add_new_parts(layout, old, None if lacks_host else "127.0.0.1")
     assert load_network(layout) == old
 
 

@@ -8,7 +8,7 @@ import argparse
 
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, add_simulator_options, layout_of
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import is_node
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.part import run_part
@@ -23,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
     name = load_network(layout).part_for(args.name)
-    if not is_hardware(name):
-        raise CommandError(f"{name} is no station, device or processor")
+    if is_node(name):
+        raise CommandError(f"{name} is a node")
     run_part(layout, name, PartOptions(args.seed, args.truth))
     return 0

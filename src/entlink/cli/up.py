@@ -13,7 +13,6 @@ import os
 import signal
 import sys
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from importlib.metadata import version
 from pathlib import Path
@@ -168,24 +167,24 @@ def _find_or_create(args: argparse.Namespace) -> Layout:
         )
     if (pid := locks.holder(layout, locks.supervisor_name(args.host))) is not None:
         raise CommandError(f"{args.dir} is already running, under {locks.process(pid)}")
-    if not network.processors:
-        _add_missing(layout, network, args.host, "processor", changes.add_processors)
-    if not network.recorders:
-        _add_missing(layout, network, args.host, "recorder", changes.add_recorders)
+    _add_new_parts(layout, network, args.host)
     return layout
 
 
-def _add_missing(
-    layout: Layout, network: Network, host: str | None, kind: str, add: Callable[[Layout], object]
-) -> None:
-    """An earlier release's network gets new parts unasked, unless other folders need the files."""
+def _add_new_parts(layout: Layout, network: Network, host: str | None = None) -> None:
+    """An earlier release's network gets them unasked, unless other folders need the new files."""
     # 0.2.0 gave a network no `id`, and left no mark in its exports. Those are run with --host.
     may_be_exported = layout.is_exported or (host and not network.id)
-    if may_be_exported or len({part.host for part in network.parts.values()}) > 1:
-        until = f"`entlink {kind} add` in the first folder"
-        print(f"The nodes have no {kind}s until {until}.", file=sys.stderr)
-        return
-    try:
-        add(layout)
-    except (NetworkError, OSError) as error:
-        print(f"The nodes have no {kind}s: {error}", file=sys.stderr)
+    is_spread = may_be_exported or len({part.host for part in network.parts.values()}) > 1
+    for kind, present, add in (
+        ("processor", network.processors, changes.add_processors),
+        ("recorder", network.recorders, changes.add_recorders),
+    ):
+        if not present and is_spread:
+            until = f"`entlink {kind} add` in the first folder"
+            print(f"The nodes have no {kind}s until {until}.", file=sys.stderr)
+        elif not present:
+            try:
+                add(layout)
+            except (NetworkError, OSError) as error:
+                print(f"The nodes have no {kind}s: {error}", file=sys.stderr)

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from entlink.lab.bench.hosts import Site, layouts_of
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import is_hardware, is_node
 
 SAMPLE_EVERY_S = 60
 MB = 1e6
@@ -29,7 +29,7 @@ class Footprint(Struct, frozen=True):
 def measure_footprint(supervisor: Site, nodes: Iterable[str]) -> Footprint:
     layouts = layouts_of(supervisor.layout)
     memory = supervisor.memory_mb_by_part()
-    nodes_mb = [mb for part, mb in memory.items() if not is_hardware(part)]
+    nodes_mb = [mb for part, mb in memory.items() if is_node(part)]
     disks_mb = [sum(_folder_mb(each.node_disk(node)) for each in layouts) for node in nodes]
     return Footprint(
         nodes_memory_mb=sum(nodes_mb),

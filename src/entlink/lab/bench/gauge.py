@@ -15,7 +15,7 @@ from entlink.lab.audit.records import HistoryRecord
 from entlink.lab.bench.hosts import Site
 from entlink.model.time import SECOND, US
 from entlink.runtime import linux
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import is_hardware, is_node
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
@@ -108,7 +108,7 @@ class Gauge:
                 yield from self._pauses_of(now.part, *spell)
             elif now.state == "R" or waited_ns >= STARVED * span_ns:
                 starved.add(now.part)
-        nodes = () if self._has_all_nodes else tuple(p for p in loads if not is_hardware(p))
+        nodes = () if self._has_all_nodes else tuple(filter(is_node, loads))
         if not (nodes or (self._has_all_nodes and loads)):
             return
         cores = len(self._cpus) - (after.idle_ns - before.idle_ns) / span_ns
@@ -126,7 +126,7 @@ class Gauge:
                 yield records.CpuLoad(*spell, round(load, 2), (node,))
 
     def _pauses_of(self, part: str, since: int, until: int) -> Iterator[records.Fault]:
-        if not is_hardware(part):
+        if is_node(part):
             yield records.Fault(since, until, "pause", part)
         for link, station in self._stations.items():
             if station == part:

@@ -23,7 +23,7 @@ from entlink.model.time import MS, NEVER, SECOND
 from entlink.runtime import linux
 from entlink.runtime.config import changes, files, incarnations, upkeep
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import is_hardware, is_node
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.loop import Loop
@@ -43,8 +43,8 @@ At a still lower priority, any other busy program on the machine would starve th
 """
 _THRONG_PER_CPU = 100
 """So many nodes would together starve their stations."""
-SIMULATED_PROCESSORS_NICENESS = 3
-"""It is added to that of the nodes, so that a heavy program takes no CPU from an order."""
+BACKGROUND_NICENESS = 3
+"""It is added to that of the nodes, so that a heavy program or query takes no CPU from an order."""
 STABLE_NS = 5 * SECOND
 """A part that ran this long restarts at once. Otherwise the pause doubles, within these bounds."""
 BACKOFF_NS = (20 * MS, 5 * SECOND)
@@ -142,8 +142,8 @@ class Fleet:
             self._affinity.review_at = NEVER
 
     def start_all(self) -> None:
-        """Stations start last, or they would greet absent nodes with the CPU that those need."""
-        for part in sorted(self.parts, key=is_hardware):
+        """Nodes start first, or the others would greet absent nodes with the CPU that those need."""
+        for part in sorted(self.parts, key=is_node, reverse=True):
             self.start(part)
 
     def start(self, target: str) -> None:
@@ -312,7 +312,7 @@ class Fleet:
 
     def _next_baton(self, part: str) -> Baton:
         """Without take-over, a node may have run by itself between two of these processes."""
-        if is_hardware(part) or not self._network.takeover:
+        if not (is_node(part) and self._network.takeover):
             return Baton()
         files.read_bytes(self._layout.secrets(part))  # A process that fails would drop the baton.
         return self._batons.next(part)
@@ -337,12 +337,12 @@ class Fleet:
         if is_hardware(part):
             os.setpgid(0, 0)  # so that a driver's workers can be ended with it
         linux.close_files_except(reports.fileno())
-        nodes = sum(not is_hardware(each) for each in self.parts)
+        nodes = sum(map(is_node, self.parts))
         machine = Machine(min(self._cpus / max(nodes, 1), 1.0), nodes, self._gauge)
         is_throng = nodes >= _THRONG_PER_CPU * self._cpus
         niceness = THRONG_NICENESS if is_throng else NODE_NICENESS
-        if part == self._network.simulated_processors:
-            linux.give_way(niceness * machine.is_crowded + SIMULATED_PROCESSORS_NICENESS)
+        if part in (self._network.simulated_processors, *self._network.recorders):
+            linux.give_way(niceness * machine.is_crowded + BACKGROUND_NICENESS)
         elif machine.is_crowded and not (is_hardware(part) or self._is_hub(part)):
             linux.give_way(niceness)
         run_part(self._layout, part, replace(self._options, machine=machine, baton=baton), reports)
@@ -436,7 +436,7 @@ class Fleet:
 
 
 def _workers(part: str, child: _Child) -> list[int]:
-    return [] if is_hardware(part) else linux.children(child.pid)
+    return linux.children(child.pid) if is_node(part) else []
 
 
 def _has_ended(ended: int, deadline_s: float) -> bool:
