@@ -85,7 +85,8 @@ def test_a_running_link_moves_to_the_driver_and_back_and_fulfils_the_sensing_ord
     assert use(cluster.layout, "simulator") == 0
     supervisor.reload()
     supervisor.wait_ready()
-    assert supervisor.pids().keys() == {"station.0", "station.2", "processor.0", "a", "b", "c"}
+    others = "processor.0", "recorder.0", "recorder.1"
+    assert supervisor.pids().keys() == {"station.0", "station.2", "a", "b", "c", *others}
     sense(cluster, 3)
 
 

@@ -142,7 +142,7 @@ class Fleet:
             self._affinity.review_at = NEVER
 
     def start_all(self) -> None:
-        """Nodes start first, or the others would greet absent nodes with the CPU that those need."""
+        """Nodes start first, or the rest would greet absent nodes with the CPU that those need."""
         for part in sorted(self.parts, key=is_node, reverse=True):
             self.start(part)
 
