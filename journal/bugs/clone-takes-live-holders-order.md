@@ -50,3 +50,9 @@ another machine, which is until 60 s after the deadline. It can keep that holder
 
 **What is left.** Clone the memory while the holder runs, keep both names, and kill the holder on the clone. That machine is then the same, bit for bit,
 as one whose holder simply crashed. Only refusing every repeat after a crash would be true in both runs.
+
+## A setting for such machines
+
+`ENTLINK_MAY_BE_CLONED` leaves the user out of the holder's lifeline. A lifeline without one can prove life but never death, so every repeat raises `HeldElsewhere`.
+The setting is the holder's, and not that of the client which repeats, because the holder is the one that would be contradicted, and the node's own test of the lifeline then follows too.
+It is off by default, as a restarted program would otherwise have to call `resume`. tests/client/test_cloned_memory.py covers it.

@@ -17,3 +17,16 @@ A program that was given up did happen once or not at all, and its own client wa
 The same reading found three more mistakes. A credential that was withdrawn during a program raised `Denied`, which says that nothing was done, and now raises `NodeUnreachable`. The releases were dropped if 1,024 calls were waiting. One thread could use its answer before another had passed on which qubits were spoilt, and now waits for that.
 
 **Test.** tests/virtual/test_random_programs.py runs the library's programs on the virtual cluster, and compares each answer with a density matrix of its own. It fails without the fix.
+
+## A qubit is its client's
+
+The argument above holds only while any client may use any qubit. Now a qubit belongs to the client that last named it, until that client passes it on. The node then need not know whether a program was lost.
+
+| Option | Verdict |
+|---|---|
+| Pass it to a named client. | It is the tightest, but a program cannot leave a qubit to its own next run. |
+| Pass it on, and make the taker claim it in a program of its own. | It costs a trip, and halves in a link would still be open to any client. |
+| **Pass it on to the next client that names it.** | Chosen. If that client's first program is lost, a third can take the qubit, but it then knows that nothing was done to it. |
+
+A `pass_on` must not overtake a program that is later given up, nor follow one that has spoilt its qubit through a CNOT. So the library waits for the answers to all its earlier programs, and sends a release in its place if anything in it counts as gone.
+tests/virtual/test_passing_qubits_on.py has those cases.

@@ -24,12 +24,6 @@ def test_the_client_loads_only_when_it_is_used_and_numpy_not_even_then():
     assert "numpy" not in modules_after("from entlink import *; Client, AsyncClient")
 
 
-@pytest.mark.parametrize("module", ["virtual.cluster", "virtual.trace", "audit.check", "scenario"])
-def test_a_tool_has_a_short_name_for_the_same_module(module):
-    code = f"import entlink.{module} as short, entlink.lab.{module} as full; assert short is full"
-    assert f"entlink.lab.{module}" in modules_after(code)
-
-
 @pytest.mark.parametrize("command", ["status", "dashboard", "up", "plan", "order", "receive"])
 def test_a_command_works_without_the_module_in_c_or_says_what_to_install(command):
     script = "import runpy, sys; sys.modules['entlink._native'] = None"

@@ -32,7 +32,7 @@ def test_a_cancel_that_crosses_the_refusal_succeeds(cluster, node, reason):
     assert answer == {"type": "ok", "ref": 1, "unknown": True, "asked": [PEER[node]]}
 
 
-@pytest.mark.parametrize(("id", "answer"), [("raw-1", "ok"), ("o", "busy")])
+@pytest.mark.parametrize(("id", "answer"), [("raw~1", "ok"), ("raw-1", "busy"), ("o", "busy")])
 def test_a_cancel_after_a_refusal_does_not_wait_for_a_silent_lead(cluster, id, answer):
     """Another client may have used an ID that does not start with this client's."""
     client = RawClient(cluster, "b", "raw")

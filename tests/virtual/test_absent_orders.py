@@ -102,7 +102,7 @@ def test_a_replaced_node_refuses_a_repeated_id_but_not_for_good(cluster, request
     answer = client.answer_to(repeat)
     assert answer["quote"]["reason"] == "link_down" and "final" not in answer
     assert client.answer_to(client.line("cancel", ref=1, order=order.name))["code"] == "busy"
-    assert client.answer_to(client.line("order", id="raw-1", terms=terms(), **asked))["final"]
+    assert client.answer_to(client.line("order", id="raw~1", terms=terms(), **asked))["final"]
     assert run_to_end(cluster, order) == ["fulfilled"]
 
 

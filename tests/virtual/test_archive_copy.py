@@ -184,10 +184,10 @@ def test_an_id_that_its_client_calls_new_waits_for_no_other_link():
     start_with_one_link_behind(cluster, "disk_slow", "a", 1, 200)
     client = RawClient(cluster, "b", "app")
     for number, new_id in enumerate([False, True]):
-        place = {"id": f"raw-{number}", "peer": "c", "receiver": "app", "terms": terms(pairs=1)}
+        place = {"id": f"raw~{number}", "peer": "c", "receiver": "app", "terms": terms(pairs=1)}
         client.send("order", **place, submitted=cluster.loop.now, new_id=new_id)
     cluster.run(0.05)
-    assert [each["order"] for each in client.of_type("acknowledged")] == ["b/app/raw-1"]
+    assert [each["order"] for each in client.of_type("acknowledged")] == ["b/app/raw~1"]
 
 
 @pytest.mark.parametrize("fault", ["pause", "kill", "disk_full"])

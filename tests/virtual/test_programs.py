@@ -243,6 +243,7 @@ def test_a_departed_clients_qubits_stay_until_their_room_is_needed():
     cluster = network(qubits_per_application=2)
     first, second = Programmer(cluster, "a"), Programmer(cluster, "a", client="second")
     first.run(op("new", "old"), op("new", "recent"), op("x", "recent"))
+    first.run(op("pass_on", "old"), op("pass_on", "recent"))
     assert second.run(op("new", "q"))["limit"] == "qubits_per_application"
     first.close()
     cluster.run(0.01)

@@ -20,7 +20,7 @@ from tests.support.virtual import link
 from tests.support.virtual_client import Call, VirtualClient, use_clock_of
 from tests.virtual.test_programs import TURNS, measured_in_link, network, stored
 
-REFUSALS = entlink.NodeBusy, entlink.OverLimit
+REFUSALS = entlink.NodeBusy, entlink.OverLimit, entlink.Denied
 NO_ANSWERS = entlink.NodeUnreachable, GeneratorExit
 
 
@@ -45,11 +45,12 @@ class Register:
             operations.append((kind, operands, rng.choice("xyz"), rng.uniform(0, 3)))
         return self.send(client, [*operations, ("state", names, None, None)])
 
-    def send(self, client, operations):
+    def send(self, client, operations, is_probe=False):
         """Each program has new handles, and moves the half if it needs it."""
         if any(self._pair.id in names for _, names, *_ in operations):
             operations = [("move", [self._pair.id], None, None), *operations]
         call = Call(client, lambda p: [self._add(p, *each) for each in operations])
+        call.is_probe = is_probe
         self._sent.append((operations, call))
         return call
 
@@ -69,6 +70,8 @@ class Register:
             named = {name for _, names, *_ in operations for name in names}
             if isinstance(call.error, NO_ANSWERS):
                 gone |= named
+            if isinstance(call.error, entlink.Denied):
+                assert call.is_probe and named - gone, "a qubit that counts as gone lives on"
             if isinstance(call.error, REFUSALS + NO_ANSWERS):
                 continue
             reported, done = {*(call.error.qubits if call.error else ())}, []
@@ -92,7 +95,7 @@ class Register:
             assert self._state.allows(result, *names), "the state is wrong"
         elif kind == "measure":
             self._state.found(*names, *result, turn("y", -angle))
-        elif kind != "move":
+        elif kind not in ("move", "pass_on"):
             self._state.apply(turn(axis, angle) if kind == "rotate" else GATES[kind], *names)
 
 
@@ -139,6 +142,12 @@ def play(seed, workers, monkeypatch):
         cluster.run(rng.choice((0, 0.005, 0.2, 1)))
     cluster.run_until(lambda: all(call.is_over for call in reversed(calls)))
     cluster.run(6)
+    for by, kind in (other, "state"), (client, "pass_on"):  # Either may have moved the half.
+        by.timeout_s = 30
+        for register in registers:
+            for name in register.names:
+                register.send(by, [(kind, [name], None, None)], is_probe=True)
+        cluster.run(3)
     for register in registers:
         for names in *zip(register.names), register.names:
             register.send(other, [("state", names, None, None)])

@@ -134,7 +134,7 @@ def test_a_namesake_reaches_none_of_their_orders_and_keeps_its_own(node, fault):
 def test_a_new_token_keeps_the_orders_and_the_qubits(node):
     cluster = Cluster([link()], ["app", "old"], seed=1, processor=PERFECT)
     order = cluster.app("a", "old").order("b", key(500, 60_000))
-    Programmer(cluster, node, "old").run(op("new", "q"), op("x", "q"))
+    Programmer(cluster, node, "old").run(op("new", "q"), op("x", "q"), op("pass_on", "q"))
     cluster.run(0.5)
     config = cluster.nodes[node].config
     apps = config.applications | {"old": replace(config.applications["old"], generation=2)}

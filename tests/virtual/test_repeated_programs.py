@@ -57,6 +57,7 @@ def test_a_program_that_may_have_been_done_is_never_refused():
 def test_a_refused_program_displaces_no_qubit_of_a_departed_client():
     cluster, names = network(), [f"q{n}" for n in range(20)]
     (first := Programmer(cluster, "a", client="first")).run(*(op("new", name) for name in names))
+    first.run(*(op("pass_on", name) for name in names))
     first.close()
     cluster.run(0.1)
     client = Programmer(cluster, "a")
@@ -75,7 +76,7 @@ def test_a_refusal_that_is_forgotten_is_not_done_after_its_successor():
 
 
 def test_a_program_that_a_removed_namesake_held_up_stays_refused():
-    Programmer(cluster := network(), "a").run(op("new", "old"))
+    Programmer(cluster := network(), "a").run(op("new", "old"), op("pass_on", "old"))
     cluster.inject("pause_processor", "*", 0.5)
     Programmer(cluster, "a", client="former").submit(op("x", "old"))
     for without in [], ["app"], []:

@@ -192,9 +192,9 @@ def test_an_id_that_is_called_new_is_refused_if_another_client_has_chosen_it(clu
 @fails_if("is_marked", "only that worker can tell whether it has the ID")
 def test_an_order_on_another_link_does_not_wait_for_it(cluster, is_marked):
     if is_marked:
-        worker(cluster, "a").node._marks.mark("m/raw/new-1")  # as other names do by chance
+        worker(cluster, "a").node._marks.mark("m/raw/new~1")  # as other names do by chance
     began = cluster.loop.now
-    assert how(order_with_a_new_id(cluster, "new-1")) == "acknowledged"
+    assert how(order_with_a_new_id(cluster, "new~1")) == "acknowledged"
     assert cluster.loop.now - began < 0.4e9
 
 

@@ -249,6 +249,7 @@ class LiveOrder(Delivery, eq=False, kw_only=True):
             if not self.cancelling:
                 self.fail_at = self._deadline - self.terms.verdict_margin_ns
             self._request, self.chance, self.opened = None, message.chance, message.opened
+            self.unchecked = message.unchecked
             self._move(RUNNING)
             self._out.events.append(events.OrderAcknowledged(now, self, message.chance))
             if self.stream.waiting:

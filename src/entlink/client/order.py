@@ -74,6 +74,8 @@ class ClientOrder(Struct, eq=False):
     submitted_ns: int | None = None
     chance: float | None = None
     """The link's stated chance, once the order is acknowledged."""
+    unchecked: tuple[str, ...] = ()
+    """The neighbours that may have another order of its ID, and could not be asked."""
     declined: Quote | wire.Status | None = None
     """The refusal, or what the node said of an order that is another client's."""
     outcome: Outcome | None = None

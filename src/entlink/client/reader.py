@@ -140,6 +140,11 @@ class BaseOrder(Generic[B]):
         return self._order.chance
 
     @property
+    def unchecked(self) -> tuple[str, ...]:
+        """The neighbours that may have another order of its ID, and could not be asked."""
+        return self._order.unchecked
+
+    @property
     def resumed(self) -> bool:
         """Whether it came from `resume` or a repeated ID, so that earlier pairs may be gone."""
         return self._order.resumed

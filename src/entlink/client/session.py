@@ -33,7 +33,7 @@ from entlink.client.stages import HEIR, READER
 from entlink.client.standing import StandingOrder
 from entlink.client.stream import Cursor
 from entlink.client.unrecorded import Reports, Unrecorded
-from entlink.model.names import order_name, origin_of
+from entlink.model.names import MADE_UP, order_name, origin_of
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.time import MAX_DRIFT, MAX_SLEW, MS, NEVER
@@ -246,6 +246,10 @@ class Session:
         order = self._orders.known.get(name)
         return order.peer if order and order.opened else None
 
+    def made_up_id(self, suffix: str) -> str:
+        """An ID that no other client can place."""
+        return f"{self.client_id}{MADE_UP}{suffix}"
+
     def place(
         self,
         peer: str,
@@ -258,20 +262,23 @@ class Session:
         submitted: int | None = None,
         may_repeat: bool = False,
         new_id: bool = False,
+        unique_id: bool = False,
     ) -> LiveOrder:
         """Order from `receiver` at the node `peer`. The deadline runs from `submitted`, or now.
 
         Say `may_repeat` if an earlier client may have used the `id`. No answer is then no failure.
-        Say `new_id` if the `id` starts with this client's own, and it has never used it.
+        Say `new_id` if the `id` is one that this client has made up, and it has never used it.
         """
         self.ensure_open()
         new_id |= id is None
         if id is None:
             self._last_order += 1
-            id = f"{self.client_id}-{self._last_order}"
+            id = f"{self.client_id}{MADE_UP}{self._last_order}"
         submitted = now if submitted is None else min(submitted, now)
         request = wire.Order(id, peer, receiver, terms, submitted, tuple(bases), now=now)
         request.lifeline, request.new_id = self._out.lifeline, new_id
+        if unique_id:
+            request.unique_id = True
         request = self._checker.check(request)
         name = self._own_prefix + id
         if (earlier := self._orders.known.get(name)) and earlier.declined is None:

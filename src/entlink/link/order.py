@@ -79,6 +79,8 @@ class LinkOrder(Struct, eq=False):
     """Whether a client's request to end the order is waiting until this end can answer it."""
     acknowledged: bool = False
     """Whether this process has told the holder that the order is admitted."""
+    unchecked: tuple[str, ...] = ()
+    """The neighbours that could not be asked whether they have another order of this name."""
     stated_deadline: int = 0
     """The deadline on the holder's clock, if the holder has told this process."""
     holder_left: bool = False

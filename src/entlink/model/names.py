@@ -8,7 +8,10 @@ NAME_PATTERN = r"^[A-Za-z0-9_-]{1,64}\Z"
 """Nodes and applications."""
 
 MAX_ORDER_ID = 64
-ORDER_ID_PATTERN = rf"^[A-Za-z0-9_.:-]{{1,{MAX_ORDER_ID}}}\Z"
+ORDER_ID_PATTERN = rf"^[A-Za-z0-9_.:~-]{{1,{MAX_ORDER_ID}}}\Z"
+CLIENT_PATTERN = rf"^[A-Za-z0-9_.:-]{{1,{MAX_ORDER_ID}}}\Z"
+MADE_UP = "~"
+"""In an order's ID, it follows the name of the one client that can place that order."""
 
 
 def link_name(a: str, b: str) -> str:

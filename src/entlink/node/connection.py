@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from entlink.model.limits import ACCEPTS_PER_S, MAX_BACKLOG_SENT, REQUESTS_PER_S
-from entlink.model.names import flow_of
+from entlink.model.names import MADE_UP, flow_of
 from entlink.model.slotted import Slotted
 from entlink.model.time import NEVER, SECOND
 from entlink.wire.client_clock import ClientClock
@@ -119,10 +119,10 @@ class ClientConnection(metaclass=Slotted):
     def is_first_with(self, name: str, submitted: int | None) -> bool:
         """Whether no node can have seen this order's ID before this connection brought it.
 
-        No other client uses an ID that starts with this one's.
+        No other client can place an ID that names this one.
         """
         is_first_sending = submitted is not None and submitted >= self.greeted_at
-        return is_first_sending and f"/{self.client}-" in name
+        return is_first_sending and f"/{self.client}{MADE_UP}" in name
 
     def ping(self, now: int) -> None:
         if not self.pinged:

@@ -37,6 +37,8 @@ class NodeLinks(metaclass=Slotted):
         self.channels = ChannelSet(self.stirred, self.budget, deliver, greeted)
         self.parking = Parking(clients.is_operator)
         self.copying = host.copying.links
+        self.unverified: dict[str, None] = {}
+        """Among these are all links whose disks the peers have yet to check."""
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
         self.inquiries = Inquiries(host, self.parking, self._by_name, self.use)
@@ -77,6 +79,18 @@ class NodeLinks(metaclass=Slotted):
     def asked_on(self, name: str) -> ServedLink | None:
         """The link whose lead has yet to answer for an order of this name."""
         return self._by_name.get(self._host.link_of_request.get(name, ""))
+
+    def still_unverified(self) -> dict[str, None]:
+        for name in list(self.unverified):
+            replica = self._by_name[name].end.replica
+            if replica.caught_up or replica.has_had_history:
+                del self.unverified[name]
+        return self.unverified
+
+    def peers_that_may_have(self, name: str) -> set[str]:
+        """Those with which this node may have had an order of that name, and have lost it."""
+        ends = (self._by_name[link].end for link in self.still_unverified() | self.copying)
+        return {e.config.peer for e in ends if e.link in self.unverified or e.book.may_lack(name)}
 
     def tell_condition(self, links: Iterable[ServedLink], now: int) -> None:
         """Something that all links share has changed."""
@@ -147,7 +161,7 @@ class NodeLinks(metaclass=Slotted):
         link = ServedLink(self._host, config, self._clients, self.parking)
         self._by_name[link.end.link] = self.by_peer[config.peer] = link
         if not config.is_removed:
-            self.copying[link.end.link] = None
+            self.copying[link.end.link] = self.unverified[link.end.link] = None
         for channel in link.end.channels:
             self.by_channel[channel.id], channel.tells_replaced = (link, channel), True
             channel.budget = self.budget

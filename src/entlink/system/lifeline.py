@@ -17,6 +17,12 @@ from weakref import WeakSet
 
 from entlink.system import births
 
+MAY_BE_CLONED = "ENTLINK_MAY_BE_CLONED"
+"""With this variable, a lifeline names no user, and so never proves a death.
+
+That is the only safe answer on a machine whose memory is cloned. It is off because a restarted
+program must then call `resume`. See journal/bugs/clone-takes-live-holders-order.md.
+"""
 _FORM = re.compile(r"([0-9a-f]*)\.([0-9a-f]+)\.([0-9]+)\.([0-9a-f]{16})\.?([0-9]*)")
 _lifelines: WeakSet["Lifeline"] = WeakSet()
 
@@ -32,7 +38,8 @@ class Lifeline:
             self._socket.bind(_address(name))
             self._socket.shutdown(socket.SHUT_RD)
             births.note(bytes.fromhex(name))
-            self.text = ".".join([*place, name, str(os.geteuid())])
+            user = [] if os.environ.get(MAY_BE_CLONED) else [str(os.geteuid())]
+            self.text = ".".join([*place, name, *user])
             _lifelines.add(self)
 
     def cut(self) -> None:

@@ -1,14 +1,14 @@
 """The operations of a program, in the client protocol.
 
 A qubit's name is its application's own: the ID of the pair that it came from, or the name that
-`new` gave it.
+`new` gave it. The qubit is its client's, until that client passes it on.
 """
 
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from entlink.model.names import ORDER_ID_PATTERN
+from entlink.model.names import CLIENT_PATTERN
 from entlink.model.physics import Basis, Z
 
 QubitName = Annotated[str, Meta(max_length=200)]
@@ -30,7 +30,7 @@ class MoveQubit(_Operation, tag="move"):
 class NewQubit(_Operation, tag="new"):
     """Allocate a qubit in the state |0>."""
 
-    qubit: Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
+    qubit: Annotated[str, Meta(pattern=CLIENT_PATTERN)]
 
 
 class ApplyGate(_Operation, tag="gate"):
@@ -64,6 +64,12 @@ class ReleaseQubit(_Operation, tag="release"):
     qubit: QubitName
 
 
+class PassOn(_Operation, tag="pass_on"):
+    """The qubit goes to whichever client of this application next names it in a program."""
+
+    qubit: QubitName
+
+
 class ReadState(_Operation, tag="state"):
     """Give the qubits' density matrix, if the operator allows that."""
 
@@ -74,7 +80,7 @@ class ReadState(_Operation, tag="state"):
 
 Operation = (
     MoveQubit | NewQubit | ApplyGate | RotateQubit | Cnot | Cz | MeasureQubit | ReleaseQubit
-    | ReadState
+    | ReadState | PassOn
 )  # fmt: skip
 
 

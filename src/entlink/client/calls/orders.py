@@ -64,6 +64,7 @@ def create_keep(
     fresh: bool = False,
     confidence: float = 0.95,
     id: str | None = None,
+    unique_id: bool = False,
 ) -> Steps[Reader[StoredBlock]]:
     """Order stored pairs with the application `receiver` at the neighbouring node `peer`.
 
@@ -73,7 +74,7 @@ def create_keep(
     """
     holding = together, hold_ms, confidence, use_within_ms
     terms = Terms("keep", pairs, min_fidelity, deadline_ms, *holding, fresh=fresh)
-    return create(client, peer, receiver, terms, id=id, start_ns=start_ns)
+    return create(client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns)
 
 
 def create_standing(
@@ -91,6 +92,7 @@ def create_standing(
     start_ns: int | None = None,
     confidence: float = 0.95,
     id: str | None = None,
+    unique_id: bool = False,
 ) -> Steps[Reader[StoredBlock]]:
     """Order a set of stored pairs in each of `periods` periods, from `start_ns` or from soon.
 
@@ -105,7 +107,7 @@ def create_standing(
         )
     except (TypeError, OverflowError):
         raise InvalidRequest("`period_ms`, `periods` and `use_within_ms` must be numbers") from None
-    return create(client, peer, receiver, terms, id=id, start_ns=start_ns)
+    return create(client, peer, receiver, terms, id=id, unique_id=unique_id, start_ns=start_ns)
 
 
 def create_measure(
@@ -120,6 +122,7 @@ def create_measure(
     bases: Sequence[Basis] = wire.DEFAULT_BASES,
     confidence: float = 0.95,
     id: str | None = None,
+    unique_id: bool = False,
     auto_ack: bool = True,
 ) -> Steps[Reader[MeasuredBlock]]:
     """Order pairs that are measured at once, at this end in a basis drawn from `bases`.
@@ -127,7 +130,9 @@ def create_measure(
     With `auto_ack`, asking for the next block acknowledges the last: save it first.
     """
     terms = Terms("measure", pairs, min_fidelity, deadline_ms, confidence=confidence)
-    return create(client, peer, receiver, terms, bases=bases, id=id, auto_ack=auto_ack)
+    return create(
+        client, peer, receiver, terms, bases=bases, id=id, unique_id=unique_id, auto_ack=auto_ack
+    )
 
 
 def create(
@@ -139,12 +144,14 @@ def create(
     *,
     bases: Sequence[Basis] = wire.DEFAULT_BASES,
     id: str | None = None,
+    unique_id: bool = False,
     auto_ack: bool = True,
     start_ns: int | None = None,
 ) -> Steps[Reader[Any]]:
     """Place an order on ready-made terms, such as a counter-offer's.
 
     If an earlier client of this application placed this `id`, the result is that order.
+    With `unique_id`, it is refused while a neighbour that may have that order cannot be asked.
     """
     session = client.session
     session.show_life()
@@ -152,7 +159,15 @@ def create(
     if start_ns is not None:
         terms, submitted = _starting_at(start_ns, terms, now)
     order = session.place(
-        peer, receiver, terms, now, id=id, bases=bases, submitted=submitted, may_repeat=may_repeat
+        peer,
+        receiver,
+        terms,
+        now,
+        id=id,
+        bases=bases,
+        submitted=submitted,
+        may_repeat=may_repeat,
+        unique_id=unique_id,
     )
     try:
         reader: Reader[Block] = Reader(session, order, auto_ack=auto_ack)

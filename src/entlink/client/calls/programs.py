@@ -29,7 +29,7 @@ from entlink.wire.program_messages import Operation, qubits_of
 
 
 class Qubit:
-    """A handle to a qubit in the node's processor. Any client of its application can use it."""
+    """A handle to a qubit in the node's processor. It is one client's, until that passes it on."""
 
     __slots__ = ("_is_in_doubt", "name")
 
@@ -113,6 +113,14 @@ class BaseProgram(Generic[T]):
         for qubit in qubits:
             self._add(operations.ReleaseQubit(self._name(qubit)))
 
+    def pass_on(self, *qubits: Qubit) -> None:
+        """Let another client of this application take these qubits, as `Qubit(name)`.
+
+        The program first waits for the answers to this client's earlier ones.
+        """
+        for qubit in qubits:
+            self._add(operations.PassOn(self._name(qubit)))
+
     def state(self, *qubits: Qubit, whole: bool = False) -> list[list[complex]]:
         """The list gets the rows of their density matrix when the block ends.
 
@@ -155,9 +163,20 @@ class BaseProgram(Generic[T]):
         if len(listed) > MAX_OPERATIONS:  # It might not even fit in a line.
             raise OverLimit(f"a program has at most {MAX_OPERATIONS} operations", "operations")
         names = {qubit.name for qubit in self._handles}
+        passed = {each.qubit for each in listed if type(each) is operations.PassOn}
+        earlier = {*client._given_up.by_program} if passed else set()
+        while not earlier.isdisjoint(client._given_up.by_program):
+            yield None, now_ns() + MS  # Any of those may yet be given up.
         in_doubt = client._given_up.among(names)
         in_doubt.update(qubit.name for qubit in self._handles if qubit._is_in_doubt)
-        ref = client.session.ask(wire.RunProgram, now_ns(), operations=listed)
+        sent = listed
+        if passed and in_doubt:  # No other client could tell that they count as gone.
+            in_doubt |= passed
+            sent = [
+                operations.ReleaseQubit(each.qubit) if type(each) is operations.PassOn else each
+                for each in listed
+            ]
+        ref = client.session.ask(wire.RunProgram, now_ns(), operations=sent)
         client._given_up.by_program[ref] = in_doubt
         legs = legs_of(client, self._moved)
         try:

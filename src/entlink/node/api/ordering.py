@@ -3,7 +3,7 @@
 from entlink.link import troubles
 from entlink.link.history import deadlines
 from entlink.link.order import LinkOrder
-from entlink.model.names import order_name
+from entlink.model.names import MADE_UP, order_name
 from entlink.model.orders import Reason, Terms
 from entlink.model.physics import Basis
 from entlink.model.refusals import refusal
@@ -31,50 +31,64 @@ class Ordering:
         connection: ClientConnection,
         request: client.Order,
         now: int,
+        unchecked: tuple[str, ...] = (),
     ) -> None:
+        """`unchecked` has the other workers' neighbours that may have an order of this name."""
         if link is None:
             connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
             return
-        ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
-        submitted = request.submitted
-        deadline = min(submitted, request.now) + request.terms.deadline_ns
-        is_new, clock = name not in link.placing.asked, connection.clock
-        used_on = self._links.asked_on(name) or self._links.of_order(name)
+        links, end, terms, submitted = self._links, link.end, request.terms, request.submitted
+        ticket = self._ticket(name, connection, terms, request.receiver, request.bases)
+        deadline = min(submitted, request.now) + terms.deadline_ns
+        used_on, clock = links.asked_on(name) or links.of_order(name), connection.clock
+        is_made_up = MADE_UP in request.id
+        if (links.unverified or links.copying) and not (is_made_up and request.new_id):
+            peers = links.peers_that_may_have(name).union(unchecked)
+            unchecked = tuple(sorted(peers - {request.peer}))
         if withheld := request.withheld or 0:
             link.tally.count_withheld(connection.app, withheld)
-        if used_on and link.end.replica.caught_up and (order := link.end.book.find(name)):
-            _place_again(link, order, connection, ticket, request.submitted, deadline, now)
+        if used_on and end.replica.caught_up and (order := end.book.find(name)):
+            link.placing.note_unchecked(order, unchecked)
+            _place_again(link, order, connection, ticket, submitted, deadline, now)
         elif used_on is not None and used_on is not link:
             connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
-        elif refused := link.tally.earlier_refusal(ticket, connection.client, request.submitted):
+        elif refused := link.tally.earlier_refusal(ticket, connection.client, submitted):
             connection.send(refused)
-        elif is_new and _may_have_been_forgotten(link, connection, request.submitted):
+        elif name in link.placing.asked:
+            if link.placing.is_asking_for_another(ticket, connection.client, submitted):
+                links.parking.park(name, end, connection, request, now)
+            else:
+                asking = _request(link, connection, ticket, deadline, request, now)
+                link.placing.ask(asking, connection, None, deadline, now)
+        elif submitted < connection.greeted_at and (
+            clock.expected_at(submitted) < end.replica.cold_at
+        ):
+            # Two lost disks may have had the first try, so any answer could contradict them.
             connection.send(client.Ended(name, "failed", Reason.NODE_UNREACHABLE))
-        elif is_new and (now if clock.is_shared else clock.at_least(now)) >= deadline:
+        elif (now if clock.is_shared else clock.at_least(now)) >= deadline:
             link.tally.refuse(connection, ticket, refusal(Reason.DEADLINE), now, submitted)
-        elif is_new and link.end.is_removed and connection.is_first_with(name, submitted):
+        elif end.is_removed and connection.is_first_with(name, submitted):
             link.tally.refuse(connection, ticket, refusal(Reason.NO_SUCH_LINK), now, submitted)
-        elif is_new and link.end.book.lacks.uncopied and link.end.book.may_lack(name):
+        elif end.book.lacks.uncopied and end.book.may_lack(name):
             # The peer could not be asked whether this is a repeat.
             link.tally.refuse(connection, ticket, refusal(Reason.LINK_DOWN), now, submitted)
-        elif is_new and (quote := troubles.objection(link.end, ticket.terms, now)):
+        elif quote := troubles.objection(end, terms, now):
             # A drain hides that the link is down, and the peer may have admitted an earlier try.
             is_cut = (
-                quote.reason is Reason.DRAINING
-                and troubles.of_link(link.end, now) is Reason.LINK_DOWN
+                quote.reason is Reason.DRAINING and troubles.of_link(end, now) is Reason.LINK_DOWN
             )
             is_unsure = is_cut and not connection.is_first_with(name, submitted)
             link.tally.refuse(connection, ticket, quote, now, submitted, is_given_up=is_unsure)
-        elif is_new and (quote := link.end.ration.objection(ticket, now, withheld)):
-            stands_ns = link.end.ration.refuses_for_ns(quote, now)
+        elif is_made_up and not request.id.startswith(connection.client + MADE_UP):
+            connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+        elif unchecked and request.unique_id:
+            link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
+        elif quote := end.ration.objection(ticket, now, withheld):
+            stands_ns = end.ration.refuses_for_ns(quote, now)
             link.tally.refuse(connection, ticket, quote, now, submitted, stands_ns=stands_ns)
-        elif not is_new and link.placing.is_asking_for_another(
-            ticket, connection.client, submitted
-        ):
-            self._links.parking.park(name, link.end, connection, request, now)
         else:
             asking = _request(link, connection, ticket, deadline, request, now)
-            link.placing.ask(asking, connection, None, deadline, now)
+            link.placing.ask(asking, connection, None, deadline, now, unchecked)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.to(request.peer)
@@ -105,14 +119,6 @@ class Ordering:
         app = self._clients.config.applications[connection.app]
         bases = bases if terms.mode == "measure" else ()
         return Ticket(name, receiver, terms, bases, app.usable_weight, app.generation)
-
-
-def _may_have_been_forgotten(
-    link: ServedLink, connection: ClientConnection, submitted: int
-) -> bool:
-    """Whether two lost disks may have had this order, so any answer could contradict them."""
-    is_retry = submitted < connection.greeted_at
-    return is_retry and connection.clock.expected_at(submitted) < link.end.replica.cold_at
 
 
 def _place_again(

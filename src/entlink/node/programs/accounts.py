@@ -15,6 +15,8 @@ class ProcessorQubit:
     client: str = ""
     used_at: int = 0
     """Both are those of the last program that named it."""
+    is_passed_on: bool = False
+    """Only then can another client use it, as its own may have given up a program that was lost."""
     forgotten_refs: ForgottenRefs = field(default_factory=dict)
 
 

@@ -12,6 +12,7 @@ from entlink.wire.program_messages import (
     MoveQubit,
     NewQubit,
     Operation,
+    PassOn,
     ReadState,
     RotateQubit,
     frees,
@@ -44,13 +45,13 @@ def objection(program: ProgramRun) -> client.Error | None:
         if len(qubits) > 1 and len({*qubits}) < len(qubits):
             why = "names one qubit twice"
         elif freed and not freed.isdisjoint(qubits):
-            why = "names a qubit that the program has measured or released"
+            why = "names a qubit that the program has measured, released or passed on"
         elif (kind is MoveQubit or kind is NewQubit) and qubits[0] in named:
             why = "brings in a qubit that the program has already named"
         if why:
             return client.Error("invalid", f"operation {number} {why}", ref)
         named.update(qubits)
-        if kind not in _GATES and frees(operation):
+        if kind not in _GATES and (kind is PassOn or frees(operation)):
             freed.update(qubits)
     return None
 

@@ -26,7 +26,14 @@ from entlink.node.programs.accounts import Account, ProcessorQubit, ProgramRun
 from entlink.node.programs.halves import Halves
 from entlink.node.programs.steps import steps_of
 from entlink.wire import client_messages as client
-from entlink.wire.program_messages import MoveQubit, NewQubit, ReadState, ReleaseQubit, frees
+from entlink.wire.program_messages import (
+    MoveQubit,
+    NewQubit,
+    PassOn,
+    ReadState,
+    ReleaseQubit,
+    frees,
+)
 
 MAX_WAITING = 128
 MAX_STARTED = 16
@@ -232,6 +239,17 @@ class Programs:
         ref, held = program.ref, self._accounts[program.app].qubits
         if error := checks.objection(program):
             return error
+        if others := {
+            name
+            for name in program.names.keys() & held.keys()
+            if held[name].client != program.client and not held[name].is_passed_on
+        }:
+            for number, names in enumerate(program.operands):
+                if type(program.operations[number]) is not ReleaseQubit and not others.isdisjoint(
+                    names
+                ):
+                    why = f"operation {number} names a qubit that another client has yet to pass on"
+                    return client.Error("denied", why, ref)
         for operation in program.operations:
             if type(operation) is NewQubit and operation.qubit in held:
                 return client.Error("invalid", f"there already is a qubit {operation.qubit!r}", ref)
@@ -383,7 +401,7 @@ class Programs:
         else:
             answers: list[Result] = []
             for operation, names in zip(program.operations, program.operands, strict=True):
-                if type(operation) is MoveQubit:
+                if type(operation) is MoveQubit or type(operation) is PassOn:
                     answers.append(0 if operation.qubit in account.qubits else None)
                     continue
                 answers.append(result := next(results))
@@ -398,6 +416,9 @@ class Programs:
 
     def _finish(self, program: ProgramRun, results: list[Result], now: int) -> None:
         self._end(program, now)
+        passed = {each.qubit for each in program.operations if type(each) is PassOn}
+        for name, qubit in program.qubits.items():
+            qubit.is_passed_on = name in passed
         program.asked.finish(client.ProgramResults(program.ref, results))
 
     def _withdraw(self, program: ProgramRun, error: client.Error, now: int) -> None:

@@ -40,6 +40,7 @@ class _Asked:
     """The deadline is on the client's clock."""
     removals: int
     """How often the link had been removed when the request first came."""
+    unchecked: tuple[str, ...]
     refusal: Quote = _LINK_DOWN
     """What the client was told for want of an answer."""
     is_in_line: bool = False
@@ -68,9 +69,10 @@ class Placing:
         ref: int | None,
         deadline: int,
         now: int,
+        unchecked: tuple[str, ...] = (),
     ) -> None:
         end, ticket = self._end, request.ticket
-        asked = _Asked(request, connection, ref, deadline, end.config.removals)
+        asked = _Asked(request, connection, ref, deadline, end.config.removals, unchecked)
         earlier, flow = self.asked.get(ticket.name), flow_of(ticket.name)
         if earlier and not is_same_order(earlier.request.ticket, ticket):
             self._tell(asked, refusal(Reason.ID_IN_USE), now)
@@ -88,6 +90,7 @@ class Placing:
             end.host.link_of_request[ticket.name] = end.link
             if earlier:
                 asked.is_in_line, asked.removals = earlier.is_in_line, earlier.removals
+                asked.unchecked = earlier.unchecked
             elif ticket.terms.start_ms is not None and self._has_stale_clock(now):
                 asked.is_in_line = True
                 self._read_clock(request, now)
@@ -155,6 +158,10 @@ class Placing:
             asked.connection = connection
         self._readers.attach(order, connection, now)
 
+    def note_unchecked(self, order: LinkOrder, peers: tuple[str, ...]) -> None:
+        """The order is placed again, and this process may not have been the one to admit it."""
+        order.unchecked = order.unchecked or peers
+
     def answered(self, name: str, quote: Quote, now: int) -> None:
         if name in self.asked:
             self._tell(self._close(name), quote, now)
@@ -184,6 +191,7 @@ class Placing:
         if self._parking.orders:
             self._parking.answered(end, order.name)
         order.note_stated_deadline(asked.deadline)
+        order.unchecked = asked.unchecked
         if order.standing and connection and (terms := asked.request.ticket.terms).start_ms:
             starts = asked.deadline - terms.deadline_ns + terms.start_ns
             self.phases.follow(order, connection.clock.expected_at(starts), now)

@@ -317,7 +317,9 @@ class Readers(metaclass=Slotted):
         if order.side == REQUESTER:
             order.acknowledged = True
             self._tally.counters["acknowledged"] += 1
-            connection.send(client.Acknowledged(order.name, record.chance, record.opened))
+            connection.send(
+                client.Acknowledged(order.name, record.chance, record.opened, order.unchecked)
+            )
         else:
             offer = client.Incoming(
                 order.name, self._end.config.peer, record.ticket.terms, order.bases

@@ -35,7 +35,7 @@ class Board:
         self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]
         self.moduli, self.rounds = _shared_numbers(workers), _shared_numbers(workers)
         self.copying = _shared_numbers(workers)
-        """Whether each worker has archives to copy, whose names it has yet to mark."""
+        """Whether each worker may lack some of its orders, and so their marks."""
         self.takings = [_shared_numbers(TAKING_CELLS) for _ in range(workers)]
         """The cells of each worker's `Takings`."""
         self.unread_accepts = [_shared_numbers(workers) for _ in range(workers)]

@@ -93,6 +93,7 @@ class CheckName(_Message):
 class NameChecked(_Message):
     name: str
     is_taken: bool
+    unchecked: set[str]
 
 
 class FindHalves(_Message):

@@ -6,12 +6,12 @@ worker's wins.
 """
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from entlink.link.host import Host
 from entlink.model.counts import count_down
-from entlink.model.names import flow_of
+from entlink.model.names import MADE_UP, flow_of
 from entlink.model.orders import Reason
 from entlink.model.refusals import refusal
 from entlink.node.api.ordering import Ordering
@@ -33,6 +33,7 @@ class _Claim:
     link: ServedLink
     unanswered: int
     is_taken: bool = False
+    unchecked: set[str] = field(default_factory=set)
 
 
 class ClaimingOrdering(Ordering):
@@ -59,6 +60,7 @@ class ClaimingOrdering(Ordering):
         connection: ClientConnection,
         request: Order,
         now: int,
+        unchecked: tuple[str, ...] = (),
     ) -> None:
         claim = self._claims.get(name)
         if link and not claim and (others := self._whom_to_ask(name, connection, request)):
@@ -75,7 +77,9 @@ class ClaimingOrdering(Ordering):
         elif claim and claim.is_taken and not claim.link.end.book.has(name):
             connection.send(Refused(name, refusal(Reason.ID_IN_USE)))
         else:
-            super().place(name, link, connection, request, now)
+            if claim and not (request.new_id and MADE_UP in request.id):
+                unchecked = tuple(sorted(claim.unchecked))
+            super().place(name, link, connection, request, now, unchecked)
 
     def check(self, asker: int, question: CheckName, now: int) -> None:
         answer = partial(self._answer, asker, question)
@@ -87,11 +91,13 @@ class ClaimingOrdering(Ordering):
         gives_way = rival is not None and asker < self._worker and not self._links.of_order(name)
         if rival and gives_way:
             rival.is_taken = True
-        self._tell(asker, NameChecked(name, self._has(name) and not gives_way))
+        is_taken = self._has(name) and not gives_way
+        self._tell(asker, NameChecked(name, is_taken, self._links.peers_that_may_have(name)))
 
     def checked(self, _worker: int, answer: NameChecked, now: int) -> None:
         claim = self._claims[name := answer.name]
         claim.is_taken |= answer.is_taken
+        claim.unchecked |= answer.unchecked
         claim.unanswered -= 1
         if not claim.unanswered:
             del self._link_of_request[name]

@@ -179,7 +179,9 @@ class Worker(Node):
 
     def advance(self, now: int) -> Output:
         output = super().advance(now)
-        self._share.board.copying[self._share.worker] = len(self._links.copying)
+        links = self._links
+        unsure = links.copying or (links.unverified and links.still_unverified())
+        self._share.board.copying[self._share.worker] = len(unsure)
         while self._reserving:
             self._reserving.pop().publish()
         self._has_new_input = False

@@ -59,6 +59,8 @@ class Acknowledged(BaseEvent):
     chance: float
     opened: int = 0
     """A number that tells it from earlier and later orders of its name."""
+    unchecked: tuple[str, ...] = ()
+    """The neighbours that may have another order of its ID, and could not be asked."""
 
 
 class Refused(BaseEvent):

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
-from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN
+from entlink.model.names import CLIENT_PATTERN, NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Reason, Terms
 from entlink.model.physics import Basis, X, Z
 from entlink.wire.program_messages import Operation
@@ -15,12 +15,13 @@ DEFAULT_BASES = (Z, X)
 
 Name = Annotated[str, Meta(pattern=NAME_PATTERN)]
 OrderId = Annotated[str, Meta(pattern=ORDER_ID_PATTERN)]
+ClientId = Annotated[str, Meta(pattern=CLIENT_PATTERN)]
 OrderName = Annotated[str, Meta(max_length=200)]
 """`node/application/id`, the same at both ends."""
 Count = Annotated[int, Meta(ge=0, le=1 << 61)]
 Pattern = Annotated[
     str,
-    Meta(pattern=r"^([A-Za-z0-9_/*-]{1,130}|([A-Za-z0-9_*-]{1,64}/){2}[A-Za-z0-9_.:-]{1,64})\Z"),
+    Meta(pattern=r"^([A-Za-z0-9_/*-]{1,130}|([A-Za-z0-9_*-]{1,64}/){2}[A-Za-z0-9_.:~-]{1,64})\Z"),
 ]
 Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
 """A position, and the ID of its pair."""
@@ -50,7 +51,7 @@ class Hello(_Request):
     version: int
     app: Name
     token: Annotated[str, Meta(max_length=256)]
-    client: OrderId
+    client: ClientId
     steady: bool = False
     """No time daemon slews the client's clock."""
     patient: bool = False
@@ -109,7 +110,9 @@ class Order(_Request, omit_defaults=True):
     withheld: Annotated[int, Meta(ge=0, le=MAX_WITHHELD)] | UnsetType = UNSET
     """How many orders for this peer the client has not sent since the last, for `stands_ms`."""
     new_id: bool = False
-    """The ID starts with the client's own, and the client has used it for no other order."""
+    """The ID starts with the client's own and `~`, and the client has used it for no other."""
+    unique_id: bool = False
+    """Refuse the order as `catching_up`, if its acknowledgement would list `unchecked` peers."""
 
 
 class GetQuote(_Question):
@@ -216,7 +219,7 @@ class Verdict(_Request, omit_defaults=True):
     """Of an `order` that was not acknowledged. If another request made the order, it is ignored."""
     opened: Count = 0
     """As in `resume`."""
-    client: OrderId | None = None
+    client: ClientId | None = None
     """A client that has closed, if this one only hands in its verdict."""
     said_at: Count = 0
     """With `client`: the `now` of that client's own `verdict`."""
