@@ -216,8 +216,9 @@ class Setbacks(Struct):
     cause: Cause | None
     count: int
     last_hour: int
+    """Without `recent`, it may be only the first hour of the last day."""
     recent: list[Refusal] = []
-    """The newest first. Failed orders have rows instead."""
+    """The newest first. A failed order has the time and the chance of its admission."""
 
 
 class RefusalsAnswer(_Message):
@@ -321,6 +322,7 @@ class Failure(_Message):
 
     message: str
     is_bad_question: bool = False
+    is_damage: bool = False
 
 
 Question = (

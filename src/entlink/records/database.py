@@ -1,0 +1,104 @@
+"""The little that the store needs of a database. Only this differs between the two that it has."""
+
+import re
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import Any, NamedTuple
+
+Values = Sequence[Any]
+
+
+class StoreError(Exception):
+    """The store cannot be used for now. The message names its place, without any password."""
+
+    def __init__(self, place: str, problem: object, *, is_damage: bool = False) -> None:
+        state = "is damaged" if is_damage else "cannot be used"
+        super().__init__(f"the record store {place} {state}: {problem}")
+        self.is_damage = is_damage
+
+
+class Table(NamedTuple):
+    name: str
+    columns: dict[str, str]
+    """With their types: `int8`, `text` or `bytea`."""
+    key_length: int
+    """The first so many columns are the primary key."""
+
+    def names(self, count: int | None = None) -> str:
+        return ", ".join(list(self.columns)[:count])
+
+    def on_conflict(self, *, replaces: bool) -> str:
+        rest = ", ".join(f"{c} = excluded.{c}" for c in list(self.columns)[self.key_length :])
+        action = f"UPDATE SET {rest}" if replaces else "NOTHING"
+        return f"ON CONFLICT ({self.names(self.key_length)}) DO {action}"
+
+
+class Database(ABC):
+    place: str
+    default_max_bytes: int
+
+    @contextmanager
+    def transaction(self, *, writes: bool) -> Iterator[None]:
+        """Writers take turns, so changes are numbered in their order. A reader sees one moment."""
+        with self.named_errors():
+            try:
+                self._begin(writes=writes)
+                yield
+                self.run("COMMIT")
+            except BaseException:
+                with suppress(Exception):  # The failure may have ended the transaction.
+                    self.run("ROLLBACK")
+                raise
+
+    @contextmanager
+    def named_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            if named := self._named(error):
+                raise named from None
+            raise
+
+    def one(self, sql: str, *values: object) -> Any:
+        rows = self.run(sql, *values)
+        return rows[0][0] if rows else None
+
+    @abstractmethod
+    def run(self, sql: str, *values: object) -> list[Any]:
+        """Each `?` stands for a value."""
+
+    @abstractmethod
+    def has(self, table: Table) -> bool: ...
+
+    @abstractmethod
+    def create(self, table: Table) -> None: ...
+
+    @abstractmethod
+    def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
+        """The rows whose primary keys begin with any of these, which have one length."""
+
+    @abstractmethod
+    def put(self, table: Table, rows: Sequence[Values], *, replaces: bool = True) -> None: ...
+
+    @abstractmethod
+    def space(self, orders: int) -> tuple[int, int]:
+        """The bytes in use with so many orders, and the most that the disk can spare for all."""
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    @abstractmethod
+    def _begin(self, *, writes: bool) -> None: ...
+
+    @abstractmethod
+    def _named(self, error: Exception) -> StoreError | None:
+        """None if the error is a bug."""
+
+
+def marks(count: int) -> str:
+    return f"({', '.join('?' * count) or 'NULL'})"
+
+
+def without_password(url: str) -> str:
+    return re.sub(r"(://[^:/]*):.*@", r"\1@", re.sub(r"(?i)(password=)[^&]*", r"\1...", url))

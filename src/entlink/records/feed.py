@@ -1,0 +1,70 @@
+"""A store's changes in their order, for its twin and for whoever follows its rows.
+
+A cursor names a change and the *run* that it was made in. Each writer that opens the store begins a
+run, so a store can tell how much of a cursor's past it shares, even after it has been restored.
+"""
+
+import re
+
+from msgspec import msgpack
+
+from entlink.records import tables
+from entlink.records.rows import Row
+from entlink.records.store import Store, Writer, decode_known
+from entlink.records.tables import KNOWN, Note
+from entlink.wire.queries import Changes, GetChanges
+
+_PAGE_BYTES = 2 << 20
+_decode_changes = msgpack.Decoder(tuple[list[Row], list[Note], list[Note]]).decode
+
+
+class BadQuestion(Exception):
+    pass
+
+
+def cursor(store: Store, *changes: int) -> str:
+    run = store.db.one("SELECT run FROM runs ORDER BY first_change DESC LIMIT 1")
+    return "-".join(map(str, (run or 0, *changes)))
+
+
+def position(store: Store, cursor: str, length: int = 1) -> list[int]:
+    """The changes through which the cursor's holder is sure to have this store's."""
+    if not cursor:
+        return [0] * length
+    if not re.fullmatch(rf"[0-9]{{1,19}}(-[0-9]{{1,19}}){{{length}}}", cursor):
+        raise BadQuestion(f"{cursor!r} is no cursor of a feed")
+    run, *changes = map(int, cursor.split("-"))
+    shared = store.counts()["changes"]
+    for first_change, each in store.db.run("SELECT * FROM runs ORDER BY first_change DESC"):
+        if each == run:
+            return [min(change, shared) for change in changes]
+        shared = first_change - 1
+    return [0] * length
+
+
+def changes(store: Store, question: GetChanges) -> Changes:
+    """Spans come only on the last page, as the rows that they vouch for may have changed since."""
+    db, (after, spans_after) = store.db, position(store, question.after, 2)
+    later = f"change > ? ORDER BY change LIMIT {question.limit + 1}"
+    rows = db.run(f"SELECT * FROM orders WHERE {later}", after)
+    notes = db.run(f"SELECT * FROM notes WHERE kind <> {KNOWN} AND {later}", after)
+    through, size, spans = store.counts()["changes"], 0, []
+    for count, each in enumerate(sorted(rows + notes, key=lambda each: each[-1])):
+        if has_more := count == question.limit or size > _PAGE_BYTES:
+            through = each[-1] - 1
+            break
+        size += len(each[-2])
+    else:
+        spans = db.run(f"SELECT * FROM notes WHERE kind = {KNOWN} AND change > ?", spans_after)
+        has_more, spans_after = False, through
+    page = [[each for each in found if each[-1] <= through] for found in (rows, notes, spans)]
+    return Changes(tables.encode(page), cursor(store, through, spans_after), has_more)
+
+
+def take(writer: Writer, twins: Changes) -> None:
+    rows, notes, spans = _decode_changes(twins.data)
+    writer.add_rows(rows)
+    writer.add_notes([(note[:4], tables.entries_of(note.data)) for note in notes])
+    known = writer.known(note.link for note in spans)
+    for note in spans:
+        known[note.link].join(decode_known(note.data))

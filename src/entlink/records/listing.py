@@ -1,0 +1,142 @@
+"""Lists, follows and finds orders' rows. Each page takes a bounded amount of work."""
+
+from collections.abc import Iterator
+from typing import Annotated, cast
+
+from msgspec import Meta, msgpack
+
+from entlink.model.names import flow_of, origin_of
+from entlink.model.orders import Quote, Reason
+from entlink.records import feed, tables
+from entlink.records.coverage import HOUR_MS
+from entlink.records.database import marks
+from entlink.records.rows import NO_HOUR, NOBODY, Row
+from entlink.records.selecting import bookmark, is_in, links_in, narrowing, place_of
+from entlink.records.store import RECENT_REFUSALS, Store
+from entlink.wire import queries
+from entlink.wire.queries import OrderRow, OrdersAnswer, Refusal, Selection
+from entlink.wire.recording import RefusedOrder
+from entlink.wire.usage import HOURS_A_DAY
+
+_LINK_HOURS_A_PAGE = 600
+_CHANGES_A_PAGE = 200_000
+_Place = tuple[queries.Hour, str, Annotated[int, Meta(ge=0, le=(1 << 63) - 1)], str]
+"""An hour, a link, `opened` and a name. With no link, nothing of the hour has been listed."""
+
+_decode_refused = msgpack.Decoder(RefusedOrder).decode
+
+
+def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
+    db, of, is_reversed = store.db, question.of, question.newest_first
+    links, (condition, values) = links_in(of, store.known()), narrowing(of, question.outcomes)
+    way, past, step = ("DESC", "<", -1) if is_reversed else ("ASC", ">", 1)
+    hour, *last = place_of(question.after, _Place) or ((of.since, of.until - 1)[is_reversed], "")
+    answer = OrdersAnswer([], feed.cursor(store, store.counts()["changes"]))
+    nearest = f"SELECT hour FROM orders WHERE hour {past}= ? ORDER BY hour {way} LIMIT 1"
+    read = 0
+    for _ in range(1 + _LINK_HOURS_A_PAGE // (1 + len(links))):
+        if (found_hour := db.one(nearest, hour)) is None or not of.since <= found_hour < of.until:
+            return answer
+        last = last if found_hour == hour and last[0] else []
+        left = [link for link in links if not last or (link <= last[0], link >= last[0])[step > 0]]
+        sql = f"SELECT * FROM orders WHERE hour = ? AND link IN {marks(len(left))} AND {condition}"
+        sql += f" AND (link, opened, name) {past} (?, ?, ?)" if last else ""
+        sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {question.limit - read}"
+        rows = list(map(Row._make, db.run(sql, found_hour, *left, *values, *last)))
+        answer.rows += [_shown(row) for row in rows if is_in(of, row[4:9])]
+        if (read := read + len(rows)) == question.limit:
+            answer.next = bookmark(found_hour, rows[-1].link, rows[-1].opened, rows[-1].name)
+            return answer
+        hour, last = found_hour + step, [""]
+    if of.since <= hour < of.until:
+        answer.next = bookmark(hour, "", 0, "")
+    return answer
+
+
+def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
+    of, (after,) = question.of, feed.position(store, question.after)
+    head, (condition, values) = store.counts()["changes"], narrowing(of, question.outcomes)
+    through = min(head, after + _CHANGES_A_PAGE)
+    later = "SELECT * FROM orders WHERE change > ? AND change <= ? ORDER BY change LIMIT ?"
+    sql = f"SELECT * FROM ({later}) later WHERE {condition} ORDER BY change LIMIT {question.limit}"
+    rows = list(map(Row._make, store.db.run(sql, after, through, _CHANGES_A_PAGE, *values)))
+    through = rows[-1].change if len(rows) == question.limit else through
+    links, cursor = set(links_in(of, {row.link for row in rows})), feed.cursor(store, through)
+    shown = [_shown(row) for row in rows if row.link in links and is_in(of, row[4:9])]
+    return OrdersAnswer(shown, cursor, cursor if through < head else None)
+
+
+def found(store: Store, question: queries.FindOrder) -> OrdersAnswer:
+    name, of = question.name, Selection(nodes=(origin_of(question.name),), party=question.party)
+    links = links_in(of, store.known())
+    rows = [_shown(row) for row in store.named(name, links) if is_in(of, row[4:9])]
+    refusals = (one for _, one in refused(store, of, links, flow_of(name)) if one.order == name)
+    latest = max(refusals, key=lambda one: one.at_ms, default=None)
+    return OrdersAnswer(rows[:100], feed.cursor(store, store.counts()["changes"]), None, latest)
+
+
+def refused(
+    store: Store, of: Selection, links: list[str], requester: str | None = None
+) -> Iterator[tuple[str, Refusal]]:
+    """The refused orders that are kept, each with its label."""
+    days = [d * HOURS_A_DAY for d in store.days() if of.since // HOURS_A_DAY <= d]
+    source = () if requester is None else (requester,)
+    keys = [(tables.REFUSED, day, link, *source) for day in days for link in links]
+    for _, _, link, flow, data, _ in store.db.find(tables.NOTES, keys):
+        node, _, app = flow.partition("/")
+        for (app_id, label, at_ms, _), packed in tables.entries_of(data).items():
+            if of.since <= at_ms // HOUR_MS < of.until and is_in(
+                of, (node, app, app_id, "", NOBODY)
+            ):
+                one = _decode_refused(packed)
+                names = one.name, shown_link(link), one.receiver
+                yield label, Refusal(*names, at_ms, one.terms, one.quote)
+
+
+def failed(store: Store, of: Selection, link: str, group: queries.Setbacks) -> list[Refusal]:
+    """The group's latest orders, from the last hour that has any. Each has its admission's time."""
+    flow, day = f"{group.node}/{group.app}", group.last_hour // HOURS_A_DAY
+    own = "SELECT * FROM orders WHERE hour = ? AND link = ? AND name > ? AND name < ?"
+    kind = "outcome IN ('failed', 'failed_or_refused') AND reason = ? AND superseded = 0"
+    sql = f"{own} AND {kind} ORDER BY opened DESC LIMIT {RECENT_REFUSALS}"
+    for hour in reversed(range(group.last_hour, min(of.until, (day + 1) * HOURS_A_DAY))):
+        rows = store.db.run(sql, hour, link, f"{flow}/", f"{flow}0", str(group.reason or ""))
+        if shown := [_shown(Row._make(row)) for row in rows if is_in(of, row[4:9])]:
+            return [
+                Refusal(o.order, link, o.receiver, at_ms, o.terms, Quote(o.chance, o.reason))
+                for o in shown
+                for at_ms in [o.admitted_ms or hour * HOUR_MS]
+            ]
+    return []
+
+
+def shown_link(link: str) -> str:
+    return "" if link.endswith(":") else link
+
+
+def _shown(row: Row) -> OrderRow:
+    chance, terms = row.chance_and_terms
+    return OrderRow(
+        row.name,
+        row.link,
+        row.opened,
+        None if row.hour == NO_HOUR else row.hour,
+        row.admitted_ms or None,
+        row.node,
+        row.app,
+        row.receiver,
+        terms,
+        chance,
+        cast(queries.Outcome, row.outcome),
+        Reason(row.reason) if row.reason else None,
+        row.wait_us / 1000 or None,
+        row.pairs,
+        row.pairs_in_doubt,
+        row.pairs_lost,
+        row.booked_us / 1e6,
+        row.periods_due,
+        row.periods_served,
+        bool(row.doubted),
+        not (row.superseded or row.outcome == "refused" or row.hour == NO_HOUR),
+        bool(row.two_outcomes),
+    )

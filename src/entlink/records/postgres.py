@@ -1,0 +1,100 @@
+"""A store in a PostgreSQL database, to which several recorders may write."""
+
+import zlib
+from collections.abc import Sequence
+from typing import Any
+
+import psycopg
+from msgspec import DecodeError
+from psycopg.conninfo import conninfo_to_dict
+
+from entlink.records.database import Database, StoreError, Table, Values, without_password
+
+_WRITERS_LOCK = int.from_bytes(b"entlink")
+_BYTES_AN_ORDER = 500
+"""With its indexes. A table's own size says little, as it stays the same after pruning."""
+_PATIENCE: dict[str, Any] = {
+    "connect_timeout": 5,
+    "tcp_user_timeout": 30_000,
+    "keepalives_idle": 10,
+}
+_SETTINGS = (
+    "idle_in_transaction_session_timeout = '30s'",  # A paused recorder must not stop the others.
+    "lock_timeout = '60s'",
+    "jit = off",
+)
+
+
+class Postgres(Database):
+    default_max_bytes = 100 * 10**9
+
+    def __init__(self, url: str) -> None:
+        self.place = without_password(url)
+        try:
+            if not url.startswith(("postgresql://", "postgres://")):
+                raise StoreError(self.place, "a database's URL must begin with postgresql://")
+            given: dict[str, Any] = conninfo_to_dict(url)
+        except psycopg.Error:  # Its message may quote the password.
+            raise StoreError(self.place, "the URL is malformed") from None
+        if "@" in f"{given.get('host')}{given.get('port')}{given.get('dbname')}":
+            raise StoreError(self.place, "write `@` as %40 and `/` as %2F in the URL's password")
+        with self.named_errors():
+            self._db = psycopg.connect(autocommit=True, **(_PATIENCE | given))
+            for setting in _SETTINGS:
+                self.run(f"SET {setting}")
+            if self.one("SHOW synchronous_commit") == "off":  # Nodes delete what is confirmed.
+                self.run("SET synchronous_commit = on")
+
+    def run(self, sql: str, *values: object) -> list[Any]:
+        cursor = self._db.execute(sql.replace("?", "%b"), values, binary=True, prepare=False)
+        return cursor.fetchall() if cursor.description else []
+
+    def has(self, table: Table) -> bool:
+        tables = "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = ?"
+        return bool(self.run(tables, table.name))
+
+    def create(self, table: Table) -> None:
+        columns = ", ".join(f"{c} {t}" for c, t in table.columns.items())
+        columns = columns.replace(" text", ' text COLLATE "C"')
+        key = f"PRIMARY KEY ({table.names(table.key_length)})"
+        self.run(f"CREATE TABLE {table.name} ({columns}, {key})")
+
+    def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
+        if not keys:
+            return []
+        length = len(keys[0])
+        arrays = ", ".join(f"?::{kind}[]" for kind in list(table.columns.values())[:length])
+        columns = ", ".join(f"k{n}" for n in range(length))
+        same = f"({table.names(length)}) = ({columns})"
+        each = f"SELECT * FROM {table.name} WHERE {same} OFFSET 0"  # so that it uses the index
+        sql = f"SELECT t.* FROM unnest({arrays}) k({columns}), LATERAL ({each}) t"
+        return self.run(sql, *map(list, zip(*keys, strict=True)))
+
+    def put(self, table: Table, rows: Sequence[Values], *, replaces: bool = True) -> None:
+        if not rows:
+            return
+        new = f"new_{table.name}"
+        self.run(f"CREATE TEMP TABLE IF NOT EXISTS {new} (LIKE {table.name})")
+        with self._db.cursor().copy(f"COPY {new} FROM STDIN (FORMAT BINARY)") as copy:
+            copy.set_types(list(table.columns.values()))
+            for row in rows:
+                copy.write_row(row)
+        conflict = table.on_conflict(replaces=replaces)
+        self.run(f"INSERT INTO {table.name} SELECT * FROM {new} {conflict}")
+        self.run(f"TRUNCATE {new}")
+
+    def space(self, orders: int) -> tuple[int, int]:
+        return orders * _BYTES_AN_ORDER, 1 << 62
+
+    def close(self) -> None:
+        self._db.close()
+
+    def _begin(self, *, writes: bool) -> None:
+        self.run(f"BEGIN ISOLATION LEVEL {'READ COMMITTED' if writes else 'REPEATABLE READ'}")
+        if writes:
+            self.run("SELECT 1 FROM pg_advisory_xact_lock(?)", _WRITERS_LOCK)
+
+    def _named(self, error: Exception) -> StoreError | None:
+        if isinstance(error, psycopg.Error | DecodeError | zlib.error):
+            return StoreError(self.place, " ".join(str(error).split()))
+        return None

@@ -1,0 +1,205 @@
+"""Reads usage, service levels and refusals from the sums."""
+
+from calendar import monthrange
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+from itertools import accumulate, groupby
+from typing import Any, Literal, get_args
+
+from entlink.model.orders import Cause, Reason
+from entlink.records import listing, sums
+from entlink.records.coverage import HOUR_MS, Known, certainty
+from entlink.records.rows import NO_HOUR
+from entlink.records.selecting import bookmark, is_in, links_in, place_of
+from entlink.records.store import RECENT_REFUSALS, Store
+from entlink.records.sums import LONGEST_WAIT, Sums
+from entlink.wire import queries
+from entlink.wire.client_messages import WAIT_BUCKETS
+from entlink.wire.queries import END_HOUR, FIRST_HOUR, Certainty, Coverage, Per, Selection
+from entlink.wire.usage import DAY_S, HOUR_S, HOURS_A_DAY, Amount
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_BEST_FIRST: tuple[Certainty, ...] = get_args(Certainty)
+
+
+class Reading:
+    def __init__(self, store: Store, of: Selection, now_s: int, heard_since_s: int) -> None:
+        self._store, self._of, self._now_s, self._heard_since_s = store, of, now_s, heard_since_s
+        self._known = store.known()
+        self._links = links_in(of, {*self._known, *of.links})
+        self._stale = sums.stale_hours(store.db, range(of.since, of.until))
+
+    def usage(self, question: queries.GetUsage) -> queries.UsageAnswer:
+        answer, of = queries.UsageAnswer([], []), self._of
+        last_link, resume = place_of(question.after, tuple[str, queries.Hour]) or ("", FIRST_HOUR)
+        days = self._store.days()
+        for link in (
+            link for link in self._links if link >= last_link and listing.shown_link(link)
+        ):
+            coverage = self._coverage(link)
+            if link != last_link:
+                coverage.misdated_days = self._misdated(coverage, days)
+                answer.links.append(coverage)
+            since = max(of.since, resume) if link == last_link else of.since
+            for (name, start, end), parts in self._periods(link, "usage", question.per, since):
+                amounts: dict[sums.Account, list[Amount]] = defaultdict(list)
+                for each in parts:
+                    for account, amount in each.usage:
+                        amounts[account].append(amount)
+                named: dict[tuple[str, str, str], list[Amount]] = defaultdict(list)
+                for account in (account for account in amounts if is_in(of, account)):
+                    named[account[0], account[1], account[3]] += amounts[account]
+                state = certainty(coverage, start * HOUR_S, end * HOUR_S)
+                for names in sorted(named):
+                    *counts, booked_us, held_us, untimed = total = sums.added(named[names])
+                    if max(total) > 0:  # An end can time qubits before the row has their pairs.
+                        figures: tuple[Any, ...]
+                        figures = *counts, booked_us / 1e6, held_us / 1e6, max(untimed, 0)
+                        answer.rows.append(queries.UsageRow(name, link, *names, state, *figures))
+                if len(answer.rows) >= question.limit:
+                    answer.next = bookmark(link, end)
+                    return answer
+        return answer
+
+    def levels(self, question: queries.GetLevels) -> queries.LevelsAnswer:
+        """A level is as certain as the least certain link that it could have orders of."""
+        counts: dict[tuple[tuple[str, int, int], str, str, str], Counter[str]] = defaultdict(
+            Counter
+        )
+        for link in self._links:
+            shown = listing.shown_link(link) if question.by_link else ""
+            for period, parts in self._periods(link, "levels", question.per, self._of.since):
+                for account, more in (line for each in parts for line in each.levels):
+                    if is_in(self._of, account):
+                        node, app = account[:2] if question.by_app else ("", "")
+                        sums.add_counts(counts[period, shown, node, app], more)
+        after = place_of(question.after, tuple[tuple[str, int, int], str, str, str])
+        keys = sorted(key for key in counts if not after or key > after)
+        coverages = [self._coverage(link) for link in self._links if listing.shown_link(link)]
+        doubtful = [each for each in coverages if each.state != "complete"]
+        answer = queries.LevelsAnswer([])
+        for key in keys[: question.limit]:
+            (name, start, end), link, node, app = key
+            near = Selection(links=(link,) if link else (), nodes=(node,) if node else ())
+            own = (each for each in doubtful if links_in(near, [each.link]))
+            states = (certainty(each, start * HOUR_S, end * HOUR_S) for each in own)
+            state = max(states, key=_BEST_FIRST.index, default=_BEST_FIRST[0])
+            answer.levels.append(_level((name, link, node, app), state, counts[key]))
+        if len(keys) > question.limit:
+            answer.next = bookmark(*keys[question.limit - 1])
+        return answer
+
+    def refusals(self, question: queries.GetRefusals) -> queries.RefusalsAnswer:
+        answer, (after,) = queries.RefusalsAnswer([]), place_of(question.after, tuple[str]) or ("",)
+        for link in (link for link in self._links if link > after):
+            groups: dict[tuple[str, str, str], queries.Setbacks] = {}
+            for hour, each in self._read(link, "levels", self._of.since, is_hourly=False):
+                for account, counts in (line for line in each.levels if is_in(self._of, line[0])):
+                    for label in (label for label in counts if label.startswith(("fail", "refus"))):
+                        if (key := (account[0], account[1], label)) not in groups:
+                            groups[key] = _setbacks(listing.shown_link(link), *key)
+                        groups[key].count += counts[label]
+                        groups[key].last_hour = hour
+            kept = listing.refused(self._store, self._of, [link]) if groups else ()
+            for label, one in sorted(kept, key=lambda each: -each[1].at_ms):
+                node, app, _ = one.order.split("/", 2)
+                if (group := groups.get((node, app, label))) and len(
+                    group.recent
+                ) < RECENT_REFUSALS:
+                    group.recent.append(one)
+            for group in groups.values():
+                if group.outcome == "failed":
+                    group.recent += listing.failed(self._store, self._of, link, group)
+                    group.recent.sort(key=lambda one: -one.at_ms)
+                if group.recent:
+                    group.last_hour = max(group.last_hour, group.recent[0].at_ms // HOUR_MS)
+            answer.groups += [groups[key] for key in sorted(groups)]
+            if len(answer.groups) >= question.limit:
+                answer.next = bookmark(link)
+                break
+        return answer
+
+    def _coverage(self, link: str) -> Coverage:
+        known = self._known.get(link) or Known()
+        return known.coverage(link, self._of, self._now_s, self._heard_since_s)
+
+    def _misdated(self, coverage: Coverage, days: list[int]) -> list[int]:
+        of, link = self._of, coverage.link
+        possible = range((coverage.since_s or 0) // DAY_S, (self._now_s + HOUR_S) // DAY_S + 1)
+        asked = range(of.since // HOURS_A_DAY, -(-of.until // HOURS_A_DAY))
+        odd = [d * HOURS_A_DAY for d in days if d not in possible and d not in asked]
+        sql = "SELECT 1 FROM {} WHERE link = ? AND hour >= ? AND hour < ? LIMIT 1"
+        tables = "stale", "(SELECT * FROM sums WHERE hours = 1) hourly"
+        return [
+            hour // HOURS_A_DAY
+            for hour in odd
+            if hour != NO_HOUR
+            and any(
+                self._store.db.run(sql.format(t), link, hour, hour + HOURS_A_DAY) for t in tables
+            )
+        ]
+
+    def _read(
+        self, link: str, part: sums.Part, since: int, *, is_hourly: bool
+    ) -> Iterator[tuple[int, Sums]]:
+        hours, stale = range(since, self._of.until), self._stale.get(link, [])
+        return sums.read(self._store.db, link, hours, part, stale, is_hourly=is_hourly)
+
+    def _periods(
+        self, link: str, part: sums.Part, per: Per, since: int
+    ) -> Iterator[tuple[tuple[str, int, int], list[Sums]]]:
+        every = self._read(link, part, max(since, NO_HOUR + HOURS_A_DAY), is_hourly=per == "hour")
+        for period, parts in groupby(every, lambda each: _period(each[0], per)):
+            yield period, [each for _, each in parts]
+
+
+@lru_cache(maxsize=4096)
+def _period(hour: int, per: Per) -> tuple[str, int, int]:
+    """The name of the hour's period, its first hour, and the first after it."""
+    if per == "total":
+        return per, FIRST_HOUR, END_HOUR
+    time, day = _EPOCH + timedelta(hours=hour), hour - hour % HOURS_A_DAY
+    if per == "hour":
+        return time.strftime("%Y-%m-%dT%H:00:00Z"), hour, hour + 1
+    if per == "day":
+        return time.strftime("%Y-%m-%d"), day, day + HOURS_A_DAY
+    first = day - (time.day - 1) * HOURS_A_DAY
+    return time.strftime("%Y-%m"), first, first + monthrange(time.year, time.month)[1] * HOURS_A_DAY
+
+
+def _setbacks(link: str, node: str, app: str, label: str) -> queries.Setbacks:
+    outcome, reason, cause = (*label.split(":"), "")[:3]
+    why = Reason(reason) if reason else None, Cause(cause) if cause else None
+    kind: Literal["refused", "failed"] = "failed" if outcome == "failed" else "refused"
+    return queries.Setbacks(link, node, app, kind, *why, 0, 0, [])
+
+
+def _level(
+    names: tuple[str, str, str, str], state: Certainty, counts: Counter[str]
+) -> queries.ServiceLevel:
+    refused_by, failed_by, waits = (
+        {label.removeprefix(kind): n for label, n in counts.items() if label.startswith(kind)}
+        for kind in ("refused:", "failed:", "wait:")
+    )
+    refused, failed = sum(refused_by.values()), sum(failed_by.values())
+    outcomes = refused, counts["fulfilled"], failed, counts["unconfirmed"], counts["running"]
+    periods = counts["periods_due"], counts["periods_served"]
+    timed = _waits(waits, counts["waited_us"], counts[LONGEST_WAIT] / 1000) if waits else None
+    return queries.ServiceLevel(
+        *names, state, sum(outcomes), *outcomes, refused_by, failed_by, *periods, timed
+    )
+
+
+def _waits(counts: dict[str, int], sum_us: int, longest_ms: float) -> queries.Waits:
+    buckets = {edge: counts[edge] for edge in WAIT_BUCKETS if edge in counts}
+    total, so_far = (
+        sum(buckets.values()),
+        list(zip(buckets, accumulate(buckets.values()), strict=True)),
+    )
+    p50, p90, p99 = (
+        min(longest_ms, next(float(edge) for edge, n in so_far if 100 * n >= percent * total))
+        for percent in (50, 90, 99)
+    )
+    return queries.Waits(total, sum_us / total / 1000, p50, p90, p99, longest_ms, buckets)

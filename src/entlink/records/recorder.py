@@ -1,0 +1,217 @@
+"""The recorder's core: what nodes send goes into the store, and their questions get answers.
+
+It has no sockets and reads no clock. After a `StoreError` its host must end every connection, as
+the nodes then send again whatever was not confirmed.
+"""
+
+import logging
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+
+from entlink.model.names import ends_of, origin_of
+from entlink.model.orders import MAX_DEADLINE_MS, Reason
+from entlink.records import feed, rows, tables, upkeep
+from entlink.records.coverage import HOUR_MS
+from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
+from entlink.records.store import Store, Writer
+from entlink.records.tables import HOLDS, REFUSALS, REFUSED, SHEET, Entries, NoteKey
+from entlink.wire import recording
+from entlink.wire.queries import Changes, GetChanges
+from entlink.wire.recording import AskName, AskOpen, Copies, Copy, Hello, Hurry, OldUsage, Stored
+from entlink.wire.records import Record
+from entlink.wire.usage import HOURS_A_DAY
+
+Batch = recording.Batch[Record, recording.Note]
+FULL_BACKLOG = 20_000
+"""With so many records waiting, it is time to commit."""
+_TWIN = "", 0
+"""The twin's place among the cursors of nodes and their workers."""
+
+_log = logging.getLogger("entlink.records")
+
+
+class Recorder:
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.backlog = 0
+        self.is_urgent = False
+        """Whether somebody waits for the next `commit`, or the backlog is full."""
+        self._batches: dict[str, list[Batch]] = defaultdict(list)
+        self._questions: dict[str, list[AskOpen | AskName]] = defaultdict(list)
+        self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
+        self._hurries = 0
+        self._answered: dict[tuple[str, str], int] = {}  # the last hurry, by link and node
+        self._warned: set[str] = set()
+
+    # Nodes
+
+    def hello(self, node: str, recorder: str, token: str) -> Hello:
+        """The first line of a new connection."""
+        self.forget(node)
+        cursors, self._links[node] = self._cursors(node), {}
+        return Hello(recorder, token, cursors)
+
+    def forget(self, node: str) -> None:
+        """The node's connection has ended. Its batches must not be confirmed on the next."""
+        for by_node in self._batches, self._questions, self._links:
+            by_node.pop(node, None)
+
+    def links(self, node: str) -> list[str]:
+        """Those that the connected node has named, with the removed ones."""
+        return [link for links in self._links.get(node, {}).values() for link in links]
+
+    def receive(self, node: str, message: Batch | AskOpen | AskName) -> None:
+        if isinstance(message, AskOpen | AskName):
+            self._questions[node].append(message)
+            self.is_urgent = True
+            return
+        self._batches[node].append(message)
+        if message.links is not None:
+            own = [link for link in message.links if self._is_own(node, link)]
+            self._links.setdefault(node, {})[message.worker] = own
+        self.backlog += 1 + len(message.finished) + len(message.open) + len(message.notes)
+        self.is_urgent |= bool(message.hurried) or self.backlog >= FULL_BACKLOG
+
+    def commit(self, now_s: int) -> list[tuple[str, Stored | Copies]]:
+        """Store all that has been received in one transaction. Returns what to send to whom."""
+        batches = [(node, batch) for node, each in self._batches.items() for batch in each]
+        questions, self._questions = self._questions, defaultdict(list)
+        self._batches.clear()
+        self.backlog, self.is_urgent = 0, False
+        last = {(node, batch.worker): batch for node, batch in batches}
+        if batches:
+            copies = [row for node, batch in batches for row in self._rows(node, batch)]
+            notes = [note for node, batch in batches for note in self._notes(node, batch)]
+            with self.store.writing(now_s) as writer:
+                writer.add_rows(copies)
+                writer.add_notes(notes)
+                self._add_spans(writer, batches, now_s)
+                writer.db.put(tables.CURSORS, [(*key, each.cursor) for key, each in last.items()])
+        for node, batch in batches:
+            for each in (each for each in batch.hurried if self._is_own(node, each.link)):
+                for end in ends_of(each.link) if each.has_span else (node,):
+                    key = each.link, end
+                    self._answered[key] = max(each.ref, self._answered.get(key, 0))
+        replies: list[tuple[str, Stored | Copies]]
+        replies = [(node, Stored(worker, each.number)) for (node, worker), each in last.items()]
+        for node, asked in questions.items():
+            with self.store.db.transaction(writes=False):
+                replies += [(node, self._copies(node, each, now_s)) for each in asked]
+        return replies
+
+    def hurry(self, links: Collection[str] | None = None) -> tuple[int, list[tuple[str, Hurry]]]:
+        """Ask the ends of these links, or of all, for everything so far. The number is a ref."""
+        self._hurries += 1
+        asked = ((node, self._among(node, links)) for node in self._links)
+        return self._hurries, [(node, Hurry(self._hurries, own)) for node, own in asked if own]
+
+    def awaited(self, ref: int, links: Collection[str] | None = None) -> set[str]:
+        """Those for which a connected end may yet bring a span in answer to that request."""
+        ends = ((link, node) for node in self._links for link in self._among(node, links))
+        return {end[0] for end in ends if self._answered.get(end, 0) < ref}
+
+    def _among(self, node: str, links: Collection[str] | None) -> list[str]:
+        return [link for link in self.links(node) if links is None or link in links]
+
+    # The twin, and upkeep
+
+    def ask_twin(self) -> GetChanges:
+        return GetChanges(b"".join(self._cursors(_TWIN[0])).decode())
+
+    def take_from_twin(self, changes: Changes, now_s: int) -> None:
+        """The cursor is stored with the rows, so a restored store asks again for what it lost."""
+        with self.store.writing(now_s) as writer:
+            feed.take(writer, changes)
+            writer.db.put(tables.CURSORS, [(*_TWIN, changes.feed.encode())])
+
+    def keep_house(self, now_s: int) -> bool:
+        """Call it every few seconds, and again soon if it returns true."""
+        return upkeep.keep_house(self.store, now_s)
+
+    def _cursors(self, node: str) -> list[bytes]:
+        with self.store.db.transaction(writes=False):
+            return [data for *_, data in sorted(self.store.db.find(tables.CURSORS, [(node,)]))]
+
+    # What a batch says
+
+    def _is_own(self, node: str, link: str) -> bool:
+        if not (is_own := node in ends_of(link)) and node not in self._warned:
+            self._warned.add(node)
+            _log.warning("%s speaks of %r, which is not its link. That is ignored", node, link)
+        return is_own
+
+    def _rows(self, node: str, batch: Batch) -> Iterator[Row]:
+        for phase, copies in (FINISHED, batch.finished), (OPEN, batch.open):
+            for link, record in copies:
+                if self._is_own(node, link):
+                    yield rows.row_of(link, record, phase)
+
+    def _notes(self, node: str, batch: Batch) -> Iterator[tuple[NoteKey, Entries]]:
+        for note in batch.notes:
+            said = _sheet(note) if isinstance(note, OldUsage) else _totals(node, note)
+            yield from (each for each in said if self._is_own(node, each[0][2]))
+
+    def _add_spans(self, writer: Writer, batches: list[tuple[str, Batch]], now_s: int) -> None:
+        said = [
+            each
+            for node, batch in batches
+            for each in (*batch.notes, *batch.spans)
+            if not isinstance(each, recording.Totals) and self._is_own(node, each.link)
+        ]
+        known = writer.known(each.link for each in said)
+        for each in said:
+            if isinstance(each, OldUsage):
+                known[each.link].add_old(each)
+            else:
+                known[each.link].add_span(each, now_s)
+
+    # What an end asks
+
+    def _copies(self, node: str, question: AskOpen | AskName, now_s: int) -> Copies:
+        answer = Copies(question.ref, [], [])
+        if isinstance(question, AskName):
+            since_ms = now_s * 1000 - question.within_ms
+            links = [link for link in question.links if self._is_own(node, link)]
+            named = self.store.named(question.name, links, (since_ms - MAX_DEADLINE_MS) // HOUR_MS)
+            last = {row.link: row for row in reversed(named)}.values()
+            answer.found += [_copy(row) for row in last if _may_have_run(row, since_ms)]
+        elif self._is_own(node, question.link):
+            for order in question.orders:
+                hour = NO_HOUR if order.hour is None else order.hour
+                for row in self.store.named(order.name, [question.link], hour - 1):
+                    if (row.hour, row.opened) == (hour, order.opened):
+                        answer.found.append(_copy(row))
+                    elif row.opened > order.opened and row.submitted == order.submitted is not None:
+                        answer.readmitted.append(order.name)
+        return answer
+
+
+def _copy(row: Row) -> Copy:
+    return Copy(row.link, rows.record_of(row), row.phase != FINISHED)
+
+
+def _may_have_run(row: Row, since_ms: int) -> bool:
+    record = rows.record_of(row)
+    lasted_ms = record.decided_after_us / 1000 or record.ticket.terms.deadline_ms
+    admitted_ms = row.admitted_ms or (row.hour + 1) * HOUR_MS
+    return row.phase == OPEN or row.hour == NO_HOUR or admitted_ms + lasted_ms >= since_ms
+
+
+def _sheet(old: OldUsage) -> Iterator[tuple[NoteKey, Entries]]:
+    for (hour, *key), (version, amount) in old.rows:
+        yield (SHEET, hour, old.link, ""), {tuple(key): [version, list(amount)]}
+
+
+def _totals(node: str, totals: recording.Totals) -> Iterator[tuple[NoteKey, Entries]]:
+    run = f"{totals.run:x}"
+    for hold in totals.holds:
+        account = *hold.requester.split("/"), hold.requester_id, hold.receiver, hold.receiver_id
+        yield (HOLDS, hold.hour, hold.link, run), {account: [hold.qubits, hold.held_us]}
+    for each in (each for each in totals.refusals if origin_of(each.requester) == node):
+        link, day = each.link or f"{node}:", each.hour - each.hour % HOURS_A_DAY
+        outcome = "failed" if each.reason is Reason.DEADLINE else "refused"
+        label = ":".join(filter(None, (outcome, each.reason, each.cause)))
+        key = *each.requester.split("/"), each.requester_id, label
+        yield (REFUSALS, each.hour, link, run), {key: each.count}
+        if latest := {(*key[2:], one.at_ms, one.name): tables.encode(one) for one in each.latest}:
+            yield (REFUSED, day, link, each.requester), latest

@@ -1,0 +1,59 @@
+"""What a question's `Selection` and cursor mean."""
+
+from base64 import urlsafe_b64decode, urlsafe_b64encode
+from collections.abc import Iterable
+from typing import Any
+
+from msgspec import DecodeError, msgpack
+
+from entlink.model.names import ends_of
+from entlink.records.database import marks
+from entlink.records.feed import BadQuestion
+from entlink.records.sums import Account
+from entlink.wire.queries import Selection
+
+
+def links_in(of: Selection, links: Iterable[str]) -> list[str]:
+    return sorted(
+        link
+        for link in links
+        if (not of.links or link in of.links)
+        and (not of.nodes or any(end in of.nodes for end in ends_of(link)))
+        and (not of.party or of.party.node in ends_of(link))
+    )
+
+
+def is_in(of: Selection, account: Account) -> bool:
+    """The account must be of one of the selection's links."""
+    node, app, app_id, receiver, receiver_id = account
+    if party := of.party:
+        name, number = (app, app_id) if node == party.node else (receiver, receiver_id)
+        if name != party.app or not party.ids[0] <= number <= party.ids[1]:
+            return False
+    is_placer = not of.apps or app in of.apps or f"{node}/{app}" in of.apps
+    return is_placer and (not of.receivers or receiver in of.receivers)
+
+
+def narrowing(of: Selection, outcomes: tuple[str, ...]) -> tuple[str, list[object]]:
+    """A condition in SQL that spares `is_in` most of the other rows, and its values."""
+    apps = [app.rpartition("/")[2] for app in of.apps]
+    sql, values = ["hour >= ? AND hour < ?"], list[object]((of.since, of.until))
+    for column, names in ("app", apps), ("receiver", of.receivers), ("outcome", outcomes):
+        if names:
+            sql.append(f"{column} IN {marks(len(names))}")
+            values += names
+    if of.party:
+        sql.append("? IN (app, receiver)")
+        values.append(of.party.app)
+    return " AND ".join(sql), values
+
+
+def bookmark(*place: object) -> str:
+    return urlsafe_b64encode(msgpack.encode(place)).decode()
+
+
+def place_of(cursor: str, kind: Any) -> Any:
+    try:
+        return msgpack.decode(urlsafe_b64decode(cursor), type=kind) if cursor else None
+    except (ValueError, DecodeError):
+        raise BadQuestion(f"{cursor!r} is no cursor of this question") from None

@@ -1,0 +1,112 @@
+"""A store in one file, or in memory."""
+
+import os
+import shutil
+import sqlite3
+import zlib
+from collections.abc import Sequence
+from contextlib import closing
+from itertools import chain
+from typing import Any
+
+from msgspec import DecodeError
+
+from entlink.records.database import Database, StoreError, Table, Values, marks
+
+IN_MEMORY = ":memory:"
+_PAGE = 4096
+_MAX_RESERVE = 2 << 30
+"""A twentieth of the disk is left to the nodes, or this much if that is less."""
+_LEAST_PAGES = 256
+_KEYS_AT_ONCE = 64
+_SETTINGS = (
+    f"page_size = {_PAGE}",
+    "journal_mode = WAL",
+    "synchronous = FULL",
+    "cache_size = -65536",
+    "wal_autocheckpoint = 8000",
+    f"journal_size_limit = {64 << 20}",
+)
+_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
+
+
+class Sqlite(Database):
+    def __init__(self, path: str) -> None:
+        self.place = path
+        with self.named_errors():
+            if path != IN_MEMORY and not os.path.exists(path):
+                os.close(os.open(path, os.O_CREAT, 0o600))
+            self._db = sqlite3.connect(path, 30, isolation_level=None, check_same_thread=False)
+            try:
+                for setting in _SETTINGS:
+                    self.run(f"PRAGMA {setting}")
+            except sqlite3.Error:
+                self.close()
+                raise
+            self.default_max_bytes = self._disk()[0] // 10
+
+    def run(self, sql: str, *values: object) -> list[Any]:
+        return self._db.execute(sql, values).fetchall()
+
+    def has(self, table: Table) -> bool:
+        return bool(self.run("SELECT 1 FROM sqlite_master WHERE name = ?", table.name))
+
+    def create(self, table: Table) -> None:
+        columns = ", ".join(f"{c} {t.replace('bytea', 'blob')}" for c, t in table.columns.items())
+        key = f"PRIMARY KEY ({table.names(table.key_length)})"
+        self.run(f"CREATE TABLE {table.name} ({columns}, {key}) WITHOUT ROWID")
+
+    def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
+        found = []
+        for start in range(0, len(keys), _KEYS_AT_ONCE):
+            some, length = keys[start : start + _KEYS_AT_ONCE], len(keys[0])
+            wanted = f"(VALUES {', '.join([marks(length)] * len(some))})"
+            columns = ", ".join(f"column{n + 1}" for n in range(length))
+            same = f"({table.names(length)}) = ({columns})"
+            sql = f"SELECT t.* FROM {wanted} CROSS JOIN {table.name} t WHERE {same}"
+            found += self.run(sql, *chain.from_iterable(some))
+        return found
+
+    def put(self, table: Table, rows: Sequence[Values], *, replaces: bool = True) -> None:
+        values, conflict = marks(len(table.columns)), table.on_conflict(replaces=replaces)
+        self._db.executemany(f"INSERT INTO {table.name} VALUES {values} {conflict}", rows)
+
+    def space(self, orders: int) -> tuple[int, int]:
+        """A file never shrinks, but it uses its free pages again."""
+        pages, (total, free) = self.one("PRAGMA page_count"), self._disk()
+        spare = max(0, free - min(total // 20, _MAX_RESERVE))
+        used = pages - self.one("PRAGMA freelist_count")
+        return used * _PAGE, max(pages * _PAGE + spare, _LEAST_PAGES * _PAGE)
+
+    def copy_to(self, path: str) -> None:
+        """Copy one moment of the store, while others go on writing to it."""
+        with closing(Sqlite(path)) as copy, self.named_errors():
+            self._db.backup(copy._db)
+
+    def check(self) -> None:
+        with self.transaction(writes=False):
+            if (problem := self.one("PRAGMA quick_check(1)")) != "ok":
+                raise StoreError(self.place, " ".join(problem.split()), is_damage=True)
+
+    def close(self) -> None:
+        self._db.close()
+
+    def _disk(self) -> tuple[int, int]:
+        """Its size, and its free bytes."""
+        if self.place == IN_MEMORY:
+            return 1 << 40, 1 << 40
+        disk = shutil.disk_usage(self.place)
+        return disk.total, disk.free
+
+    def _begin(self, *, writes: bool) -> None:
+        self.run("BEGIN IMMEDIATE" if writes else "BEGIN")
+        if writes:
+            self.run(f"PRAGMA max_page_count = {min(self.space(0)[1] // _PAGE, 1 << 30)}")
+
+    def _named(self, error: Exception) -> StoreError | None:
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if code == sqlite3.SQLITE_FULL:
+            return StoreError(self.place, "its disk is full, but for what the nodes need")
+        if code in _DAMAGE or isinstance(error, DecodeError | zlib.error):
+            return StoreError(self.place, error, is_damage=True)
+        return StoreError(self.place, error) if isinstance(error, sqlite3.Error | OSError) else None

@@ -1,0 +1,159 @@
+"""A link's sums for an hour or a day. They are computed from the rows, and never added to."""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from typing import Literal, NamedTuple
+
+from msgspec import msgpack
+
+from entlink.records import tables
+from entlink.records.database import Database, marks
+from entlink.records.rows import NO_HOUR, NOBODY, OUTCOMES
+from entlink.records.tables import FROZEN, HOLDS, REFUSALS, SHEET
+from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS
+from entlink.wire.usage import HOURS_A_DAY, NOTHING, Amount, Figures
+
+Account = tuple[str, str, int, str, int]
+"""A node, its application and that one's ID, and the receiver and its ID."""
+Part = Literal["usage", "levels"]
+LONGEST_WAIT = "longest_us"
+"""Of the counts for service levels, only this one is not added up."""
+
+_BUCKET = "CASE WHEN wait_us = 0 THEN '' {} ELSE '{}' END".format(
+    " ".join(f"WHEN wait_us <= {edge * 1000} THEN '{edge}'" for edge in WAIT_EDGES_MS),
+    WAIT_BUCKETS[-1],
+)
+_SUMMED = "pairs pairs_in_doubt pairs_lost booked_us qubits periods_due periods_served wait_us"
+_GROUPS = f"""
+    SELECT node, app, app_id, receiver, receiver_id, outcome, reason, counted, {_BUCKET},
+        count(*), max(wait_us), {", ".join(f"CAST(sum({c}) AS int8)" for c in _SUMMED.split())}
+    FROM orders WHERE hour = ? AND link = ? AND superseded = 0 AND outcome <> 'refused'
+    GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9
+"""
+
+
+class Sums(NamedTuple):
+    usage: list[tuple[Account, Amount]]
+    levels: list[tuple[Account, dict[str, int]]]
+    """Counts by outcome, `failed:REASON`, `refused:REASON:CAUSE`, `wait:BUCKET` and so on."""
+
+    def packed(self) -> tuple[bytes, bytes]:
+        return zlib.compress(tables.encode(self.usage)), zlib.compress(tables.encode(self.levels))
+
+
+_decode_usage = msgpack.Decoder(list[tuple[Account, Amount]]).decode
+_decode_levels = msgpack.Decoder(list[tuple[Account, dict[str, int]]]).decode
+
+
+def _unpacked(usage: bytes | None, levels: bytes | None) -> Sums:
+    return Sums(
+        _decode_usage(zlib.decompress(usage)) if usage else [],
+        _decode_levels(zlib.decompress(levels)) if levels else [],
+    )
+
+
+def added(amounts: list[Amount]) -> Amount:
+    return tuple(map(sum, zip(*amounts, strict=True)))
+
+
+def add_counts(total: Counter[str], counts: dict[str, int]) -> None:
+    for label, count in counts.items():
+        total[label] = max(total[label], count) if label == LONGEST_WAIT else total[label] + count
+
+
+def together(parts: Iterable[Sums]) -> Sums:
+    usage: dict[Account, list[Amount]] = defaultdict(list)
+    levels: dict[Account, Counter[str]] = defaultdict(Counter)
+    for sums in parts:
+        for account, amount in sums.usage:
+            usage[account].append(amount)
+        for account, counts in sums.levels:
+            add_counts(levels[account], counts)
+    return Sums(
+        [(account, added(usage[account])) for account in sorted(usage)],
+        [(account, dict(sorted((+levels[account]).items()))) for account in sorted(levels)],
+    )
+
+
+def of_rows(db: Database, hour: int, link: str) -> tuple[list[int], Sums]:
+    """How far on the rows are, and their sums. The first number counts the orders."""
+    sums, progress = Sums([], []), [0, 0, 0]
+    for group in db.run(_GROUPS, hour, link) if hour != NO_HOUR else ():
+        account, (outcome, reason, counted, bucket, count, longest_us) = group[:5], group[5:11]
+        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[11:]
+        orders = (count * (outcome == each) for each in OUTCOMES[:5])
+        sums.usage.append((account, (*orders, pairs, in_doubt, lost, booked_us, 0, qubits)))
+        if counted:  # The old sheet has this much, and names no IDs.
+            amount = tuple(-count * each for each in msgpack.decode(counted))
+            sums.usage.append(((account[0], account[1], NOBODY, account[3], NOBODY), amount))
+        label = f"failed:{reason}" if outcome.startswith("failed") else outcome
+        counts = {label: count, "periods_due": due, "periods_served": served}
+        if bucket:
+            counts |= {f"wait:{bucket}": count, "waited_us": wait_us, LONGEST_WAIT: longest_us}
+        sums.levels.append((account, counts))
+        progress = list(added([tuple(progress), (count, count * (outcome != "running"), pairs)]))
+    return progress, sums
+
+
+def of_hour(db: Database, hour: int, link: str) -> tuple[int, Sums]:
+    """How many orders were read, and the sums with all notes."""
+    (progress, orders), noted = of_rows(db, hour, link), Sums([], [])
+    keys = [(kind, hour, link) for kind in (HOLDS, REFUSALS, SHEET, FROZEN)]
+    for kind, *_, data, _ in db.find(tables.NOTES, keys):
+        for key, value in tables.entries_of(data).items():
+            if kind == HOLDS:
+                noted.usage.append((key, Figures(held_us=value[1], qubits_untimed=-value[0])))
+            elif kind == REFUSALS:
+                node, app, app_id, label = key
+                noted.levels.append(((node, app, app_id, "", NOBODY), {label: value}))
+            elif kind == SHEET and tuple(value[1]) != NOTHING:
+                node, _, app = key[0].partition("/")
+                noted.usage.append(((node, app, NOBODY, key[1], NOBODY), tuple(value[1])))
+            elif kind == FROZEN and value[0] > progress:  # Rows that came later may be among them.
+                orders = _unpacked(*value[1:])
+    return progress[0], together([orders, noted])
+
+
+def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:
+    """By link: those of which the stored sums may lack something."""
+    stale = defaultdict(list)
+    sql = "SELECT hour, link FROM stale WHERE hour >= ? AND hour < ?"
+    for hour, link in db.run(sql, hours.start, hours.stop):
+        stale[link].append(hour)
+    return stale
+
+
+def read(
+    db: Database, link: str, hours: range, part: Part, stale: list[int], *, is_hourly: bool
+) -> Iterator[tuple[int, Sums]]:
+    """The link's sums in the order of their first hours. A whole day may come as one."""
+    columns = ", ".join(each if each == part else "NULL" for each in Sums._fields)
+    sql = (
+        f"SELECT hour, {columns} FROM sums WHERE link = ? AND hours = ? AND hour >= ? AND hour < ?"
+    )
+    start = -(-hours.start // HOURS_A_DAY) * HOURS_A_DAY
+    stop = hours.stop // HOURS_A_DAY * HOURS_A_DAY
+    if is_hourly or start >= stop:
+        found = db.run(sql, link, 1, hours.start, hours.stop)
+    else:
+        days = {hour - hour % HOURS_A_DAY for hour in stale if start <= hour < stop}
+        found = [day for day in db.run(sql, link, HOURS_A_DAY, start, stop) if day[0] not in days]
+        edges = (hours.start, start), (stop, hours.stop)
+        for first, end in *edges, *((day, day + HOURS_A_DAY) for day in days):
+            found += db.run(sql, link, 1, first, end) if first < end else []
+    packed = {each[0]: each[1:] for each in found} | {h: None for h in stale if h in hours}
+    for hour, data in sorted(packed.items()):
+        yield hour, _unpacked(*data) if data else of_hour(db, hour, link)[1]
+
+
+def refresh(db: Database, link: str, hours: list[int]) -> int:
+    """Store the sums of these hours and of their days. Returns how many orders were read."""
+    computed = {hour: of_hour(db, hour, link) for hour in hours}
+    db.put(tables.SUMS, [(link, 1, hour, *sums.packed()) for hour, (_, sums) in computed.items()])
+    sql = "SELECT usage, levels FROM sums WHERE link = ? AND hours = 1 AND hour >= ? AND hour < ?"
+    for day in sorted({hour - hour % HOURS_A_DAY for hour in hours}):
+        sums = together(_unpacked(*each) for each in db.run(sql, link, day, day + HOURS_A_DAY))
+        db.put(tables.SUMS, [(link, HOURS_A_DAY, day, *sums.packed())])
+    db.run(f"DELETE FROM stale WHERE link = ? AND hour IN {marks(len(hours))}", link, *hours)
+    return sum(orders for orders, _ in computed.values())

@@ -1,0 +1,69 @@
+"""The store's tables. docs/records.md says what each is for."""
+
+from typing import Any, NamedTuple
+
+from msgspec import msgpack
+
+from entlink.records.database import Table
+from entlink.records.rows import FINISHED, Row
+
+VERSION = 1
+
+KNOWN, HOLDS, REFUSALS, REFUSED, SHEET, FROZEN = range(6)
+"""The kinds of note. Each but the first maps keys to values, of which the greater is right.
+
+    KNOWN     a link's `Known`, with no hour
+    HOLDS     by process: (account) -> (qubits, microseconds)
+    REFUSALS  by process: (requester's account, label) -> count
+    REFUSED   by day and requester: (ID, label, time, name) -> a `RefusedOrder`, only the newest
+    SHEET     an old release's usage: (requester, receiver, part) -> (version, amount)
+    FROZEN    the sums of pruned rows: () -> (how far on they were, `Sums`)
+"""
+
+
+class Note(NamedTuple):
+    """Something other than an order that the store has been told of a link's hour."""
+
+    kind: int
+    hour: int
+    link: str
+    source: str
+    data: bytes
+    change: int = 0
+
+
+NoteKey = tuple[int, int, str, str]
+Entries = dict[Any, Any]
+encode = msgpack.Encoder().encode
+_decode_pairs = msgpack.Decoder(list[tuple[tuple[Any, ...], Any]]).decode
+
+
+def packed(entries: Entries) -> bytes:
+    return encode(sorted(entries.items()))
+
+
+def entries_of(data: bytes) -> Entries:
+    return dict(_decode_pairs(data))
+
+
+def _table(name: str, key_length: int, /, **columns: type) -> Table:
+    types = {int: "int8", str: "text", bytes: "bytea"}
+    return Table(name, {column: types[kind] for column, kind in columns.items()}, key_length)
+
+
+ORDERS = _table("orders", 4, **Row.__annotations__)
+NOTES = _table("notes", 4, **Note.__annotations__)
+SUMS = _table("sums", 3, link=str, hours=int, hour=int, usage=bytes, levels=bytes)
+STALE = _table("stale", 2, hour=int, link=str, due_s=int)
+DAYS = _table("days", 1, day=int, first_seen_s=int)
+CURSORS = _table("cursors", 2, node=str, worker=int, data=bytes)
+RUNS = _table("runs", 1, first_change=int, run=int)
+COUNTS = _table("entlink_counts", 1, what=str, number=int)
+TABLES = ORDERS, NOTES, SUMS, STALE, DAYS, CURSORS, RUNS, COUNTS
+
+UNFINISHED = f"phase < {FINISHED}"
+INDEXES = (
+    "CREATE INDEX orders_by_change ON orders (change)",
+    f"CREATE INDEX unfinished_orders ON orders (link, phase, admitted_ms) WHERE {UNFINISHED}",
+    f"CREATE INDEX notes_by_change ON notes (change) WHERE kind <> {KNOWN}",
+)

@@ -1,0 +1,111 @@
+"""Rows go before sums, no wrong clock prunes a good day, and the nodes keep their disk."""
+
+import os
+import shutil
+
+import pytest
+
+from entlink.records.database import StoreError
+from entlink.wire import queries
+from tests.support.recording import HOUR, HOUR_MS, MEASURED, START_MS, order, span
+
+DAY_MS = 24 * HOUR_MS
+
+
+def live(host, days, first=0):
+    for day in range(first, first + days):
+        at_ms = START_MS + day * DAY_MS
+        host.now_s = at_ms // 1000 + 7200
+        host.send(order(day, at_ms=at_ms), spans=[span(START_MS, host.now_s * 1000)])
+        host.keep_house()
+
+
+def test_rows_last_35_days_and_sums_128(host, open_host):
+    live(host, 100)
+    assert [row.hour for row in host.rows()] == [HOUR + 24 * day for day in range(63, 100)]
+    assert [(row.fulfilled, row.state) for row in host.usage("day")] == [(1, "complete")] * 100
+    live(host, 35, 100)
+    assert [(row.fulfilled, row.state) for row in host.usage()] == [(130, "complete")]
+    assert host.coverage().since_s == (START_MS + 5 * DAY_MS) // 1000
+    assert host.coverage(since=HOUR).gaps == [(START_MS // 1000, host.coverage().since_s)]
+    twin = open_host(now_s=host.now_s)
+    twin.fill_from(host)
+    assert twin.ask(queries.GetUsage()) == host.ask(queries.GetUsage())
+    assert twin.ask(queries.GetLevels()) == host.ask(queries.GetLevels())
+
+
+def test_a_row_that_comes_again_after_pruning_is_not_billed_again(host, open_host):
+    twin = open_host()
+    live(twin, 3)
+    live(host, 40)
+    host.fill_from(twin)
+    twin.now_s = host.now_s
+    twin.fill_from(host)
+    for each in host, twin:
+        assert [row.fulfilled for row in each.usage("day")] == [1] * 40
+
+
+def test_wrong_clocks_prune_no_good_day(host):
+    live(host, 3)
+    far_days = [*range(1000, 1200), -9000]
+    host.send(*(order(10_000 + day, at_ms=START_MS + day * DAY_MS) for day in far_days))
+    host.keep_house()
+    assert len(host.rows()) == 3 + len(far_days)
+
+
+def test_a_recorder_whose_clock_jumps_ahead_prunes_nothing(host):
+    live(host, 30)
+    host.now_s += 10**9
+    host.keep_house()
+    assert len(host.rows()) == 30
+
+
+def fill(host, hours, each=400):
+    for hour in range(hours):
+        at_ms = START_MS + hour * HOUR_MS
+        host.now_s = at_ms // 1000 + 1800
+        host.send(*(order(hour * each + n, at_ms=at_ms + n) for n in range(1, each + 1)))
+        yield hour
+
+
+def test_a_full_store_prunes_its_oldest_finished_rows_and_says_so(open_host, new_place, caplog):
+    host, running = open_host(new_place(), 600_000), order(0, "running", terms=MEASURED)
+    host.send(open=[running])
+    for _ in fill(host, 20):
+        host.vouch(open=[running])
+        host.keep_house()
+        assert host.ask(queries.GetState()).size_bytes < 600_000
+    hours = sorted({row.hour - HOUR for row in host.rows()})
+    assert hours == [0, *range(hours[1], 20)]
+    assert host.ask(queries.GetState()).pruned_early == HOUR + hours[1] - 1 > HOUR
+    assert "pruning rows" in caplog.text
+    assert [(r.fulfilled, r.running, r.state) for r in host.usage()] == [(8000, 1, "complete")]
+
+
+def test_time_that_was_pruned_before_a_span_covered_it_stays_a_gap(open_host, new_place):
+    host = open_host(new_place(), 1)
+    list(fill(host, 2, each=1))
+    host.keep_house()
+    host.send(order(5))
+    host.vouch()
+    assert [row.state for row in host.usage("hour")] == ["incomplete", "complete"]
+
+
+def test_a_store_leaves_the_nodes_their_part_of_the_disk(open_host, tmp_path, monkeypatch):
+    host, total, others = open_host(tmp_path / "records.db"), 100 << 20, 93 << 20
+    usage = type(shutil.disk_usage(tmp_path))
+
+    def disk_usage(path):
+        used = others + os.path.getsize(path)
+        return usage(total, used, total - used)
+
+    monkeypatch.setattr(shutil, "disk_usage", disk_usage)
+    host.store.db.run("PRAGMA wal_autocheckpoint = 1")
+    with pytest.raises(StoreError, match=r"records\.db cannot be used: its disk is full"):
+        for _ in fill(host, 100):
+            host.vouch()
+    assert disk_usage(host.place).free >= total // 20
+    stored = host.usage()[0].fulfilled
+    host.keep_house()
+    host.send(*(order(10**6 + n, at_ms=host.now_s * 1000) for n in range(400)))
+    assert host.usage()[0].fulfilled == stored + 400

@@ -1,0 +1,102 @@
+"""A store that cannot be used says so by its name, and confirms nothing."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from entlink.records.database import StoreError
+from entlink.wire import queries
+from tests.support.postgres import LocalPostgres, need_postgres
+from tests.support.recording import MEASURED, order
+
+
+def test_a_file_that_is_no_store_is_named_and_left_alone(open_host, tmp_path):
+    (path := tmp_path / "records.db").write_text(text := "no database\n" * 1000)
+    with pytest.raises(StoreError, match=f"{path} is damaged") as raised:
+        open_host(path)
+    assert raised.value.is_damage
+    assert path.read_text() == text
+    with pytest.raises(StoreError, match=r"absent/records.db cannot be used: .*No such file"):
+        open_host(tmp_path / "absent" / "records.db")
+
+
+def test_a_later_format_is_refused(host):
+    host.store.db.run("UPDATE entlink_counts SET number = 99")
+    host.close()
+    with pytest.raises(StoreError, match="it has format 99"):
+        host.open()
+
+
+def test_any_wiped_page_is_found_and_none_gives_a_wrong_bill(open_host, tmp_path):
+    whole = open_host(tmp_path / "whole.db")
+    whole.send(*(order(n * 30) for n in range(200)))
+    whole.keep_house()
+    usage = whole.ask(queries.GetUsage())
+    whole.close()
+    for page in range(Path(whole.place).stat().st_size // 4096):
+        with open(shutil.copy(whole.place, tmp_path / f"{page}.db"), "r+b") as file:
+            file.seek(page * 4096)
+            file.write(Random(page).randbytes(4096) if page % 2 else bytes(4096))
+        with pytest.raises(StoreError, match=f"{page}.db is damaged"):
+            host = open_host(file.name)
+            answer = host.ask(queries.GetUsage())
+            assert answer == usage or answer.is_damage
+            host.store.check()
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "postgresql://me:s3cret@/records?host={}",
+        "postgresql:///records?host={}&password=s3cret",
+        "postgresql://me:s3cret%zz@/records?host={}",
+        "postgresql://me:x@s3cret@/records?host={}",
+        "postgresql://me:s3cret/x@/records?host={}",
+        "postgresql://me:x?s3cret@/records?host={}",
+        "postgresql://me:s3cret@/records?host={}&colour=red",
+        "mysql://me:s3cret@/records?host={}",
+    ],
+)
+def test_a_bad_url_is_named_without_its_password(open_host, tmp_path, url):
+    with pytest.raises(StoreError) as raised:
+        open_host(url.format(tmp_path))
+    assert f"/records?host={tmp_path}" in str(raised.value)
+    assert "s3cret" not in str(raised.value)
+
+
+def test_a_database_that_crashes_keeps_what_was_confirmed(open_host):
+    need_postgres()
+    with LocalPostgres("synchronous_commit=off", "fsync=off") as server:
+        host = open_host(server.new_database())
+        host.send(order(1))
+        server.crash()
+        with pytest.raises(StoreError, match=r"records0.* cannot be used"):
+            host.send(order(2))
+        assert "cannot be used" in host.ask(queries.GetUsage()).message
+        server.start()
+        host.open()
+        assert [row.order for row in host.rows()] == ["a/alice/order-1"]
+
+
+def test_several_recorders_write_at_once_and_a_follower_misses_nothing(open_host, new_place):
+    place = new_place()
+    follower, followed, cursor = open_host(place), {}, ""
+
+    def record(seed):
+        host, rng = open_host(place), Random(seed)
+        for first in range(0, 200, 10):
+            numbers = rng.sample(range(first, first + 10), 10)
+            host.send(*(order(n, "unconfirmed", terms=MEASURED, pairs=seed) for n in numbers))
+            host.keep_house()
+
+    with ThreadPoolExecutor() as pool:
+        writers, is_done = [pool.submit(record, seed) for seed in (1, 2, 3)], False
+        while not is_done:
+            is_done = all(each.done() and not each.result() for each in writers)
+            page = follower.ask(queries.FollowOrders(after=cursor))
+            followed, cursor = followed | {row.order: row.pairs for row in page.rows}, page.feed
+    assert list(followed.values()) == [3] * 200
+    assert [(row.unconfirmed, row.pairs) for row in follower.usage()] == [(200, 600)]
