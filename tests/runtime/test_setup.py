@@ -231,7 +231,6 @@ def test_a_host_gets_its_own_secrets_and_no_others(tmp_path):
     layout = create_network(tmp_path / "net", CHAIN, APPS, hosts=HOSTS)
     exported = export_host(layout, HOSTS[1], tmp_path / "out").directory
     assert {str(p.relative_to(exported)) for p in exported.rglob("*.json")} == {
-        "generations.json",
         "network.json",
         "secrets/b.json",
         "secrets/station.1.json",

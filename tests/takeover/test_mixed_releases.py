@@ -4,14 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.monitor.hosts import survey_hosts
-from entlink.runtime.config import changes, files, generations
+from entlink.runtime.config import application_ids, changes, files
 from entlink.runtime.config.board import Board, HostReport, Version
 from entlink.runtime.config.export import export_host
 from entlink.runtime.config.hosts_keys import RetiredSeal, read_keys
+from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.network import Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.rotation import Phase, rotate
-from entlink.runtime.config.secret_marks import load_usable_keyring
+from entlink.runtime.config.secret_marks import usable_keyring
 from entlink.runtime.config.vault import load_rotation
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, create_network
@@ -69,18 +70,21 @@ def test_a_host_ends_a_removed_applications_orders_before_its_namesakes_export(
     def export():
         return export_host(first, load_network(first).nodes["a"].host, tmp_path / "host")
 
-    def span_at(host):
-        read, network = generations.load_for(host, "a"), board_of(first).latest().network
-        usable = load_usable_keyring(host, network, "a")
-        return generations.take_on(host, network, "a", usable, read, None).spans["carol"]
+    def ids_at(host):
+        held, network = load_keyring(host, "a"), board_of(first).latest().network
+        ids, usable = application_ids.load(host, "a", held), usable_keyring(network, "a", held)
+        return application_ids.in_version(ids, network, "a", held, usable).by_name["carol"]
 
     changes.add_application(first, "carol")
-    former = span_at(host := export())
+    former = ids_at(host := export())
+    changes.renew_application(first, "carol")
+    assert ids_at(host) == former
     changes.remove_application(first, "carol")
     if exports_removal:
         export()
     changes.add_application(first, "carol")
-    assert span_at(host).first > former.generation
+    awaited = ids_at(host)
+    assert former.last < awaited.first <= ids_at(export()).last
 
 
 @pytest.fixture

@@ -1,34 +1,32 @@
-"""List a network's applications, add one to its files, or remove one.
+"""List a network's applications, add or remove one, or replace its tokens.
 
 entlink app list
 entlink app add key n0001 n0002 --weight 3
+entlink app renew key
 entlink app remove key
 
-`entlink reload` then applies a change.
+`entlink reload` then applies a change. An application that is removed and added again is a new
+one, and has none of the former's orders. One that is renewed keeps them.
 """
 
 import argparse
-from functools import partial
 
 from entlink.cli import numbers
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.monitor.columns import columns
-from entlink.monitor.probe import DEFAULT_TIMEOUT_S
-from entlink.monitor.sweep import sweep
 from entlink.runtime.config import changes
-from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.wire.client_messages.reports import Edits, Report
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(dest="action", required=True)
     add_directory(actions.add_parser("list", help="show where each runs, and its weight"))
     add = actions.add_parser("add", help="write its credentials, or change its weight")
-    remove = actions.add_parser("remove", help="revoke its credentials")
-    for action in (add, remove):
+    remove = actions.add_parser("remove", help="revoke its credentials, and cancel its orders")
+    renew = actions.add_parser("renew", help="replace its tokens, and keep its orders")
+    for action in (add, remove, renew):
         action.add_argument("name", metavar="NAME")
         action.add_argument("nodes", nargs="*", metavar="NODE", help="default: all")
         add_directory(action)
@@ -42,16 +40,11 @@ def run(args: argparse.Namespace) -> int:
     if args.action == "list":
         print(*_listing(load_network(layout)), sep="\n")
     elif args.action == "add":
-        ask = partial(_ask_for_edits, layout)
-        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight, ask))
+        announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight))
     else:
-        announce(layout, changes.remove_application(layout, args.name, args.nodes))
+        edit = changes.renew_application if args.action == "renew" else changes.remove_application
+        announce(layout, edit(layout, args.name, args.nodes))
     return 0
-
-
-def _ask_for_edits(layout: Layout, nodes: list[str]) -> dict[str, Edits | None]:
-    readings = sweep(layout, nodes, DEFAULT_TIMEOUT_S) if nodes else {}
-    return {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
 
 
 def _listing(network: Network) -> list[str]:

@@ -15,7 +15,7 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
 from entlink.monitor.hosts import running_hosts, views
 from entlink.runtime import linux
-from entlink.runtime.config import changes, generations, publishing, upkeep
+from entlink.runtime.config import changes, publishing, upkeep
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
@@ -23,7 +23,6 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError, listed
 from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import DeskAnswer, Question
-from entlink.system.paths import exists
 
 MAX_NAMED = 8
 TIMEOUT_S = 30
@@ -58,11 +57,6 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
     network, problems = load_network(layout), []
     running, moved = locks.running(layout), []
     try:
-        if running:
-            generations.note_reload(layout, _own_nodes(layout, network, {*running}))
-    except (NetworkError, OSError) as error:
-        problems.append(f"cannot record which applications are removed: {error}")
-    try:
         moved = changes.follow_addresses(layout)
     except (NetworkError, OSError) as error:
         if not running:
@@ -92,19 +86,6 @@ def reload_here(layout: Layout, timeout_s: float = TIMEOUT_S) -> bool:
         raise CommandError(f"not every part has taken the files on. {listed(problems)}")
     print(f"Reloaded {len(answers)} processes.")
     return True
-
-
-def _own_nodes(layout: Layout, network: Network, running: set[str]) -> list[str]:
-    """Those that run from this folder, or are stopped in it. The first has other hosts' too."""
-    if layout.is_exported:
-        return [name for name, node in network.nodes.items() if layout.is_for(node.host)]
-    hosts = {part.host for name, part in network.parts.items() if name in running}
-    return [
-        name
-        for name, node in network.nodes.items()
-        if running & {name, locks.supervisor_name(node.host), locks.supervisor_name(None)}
-        or (node.host in hosts and exists(layout.node_disk(name)))
-    ]
 
 
 def _ask_all(

@@ -148,7 +148,7 @@ def create_network(
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
         former = layout.rotation_file, layout.given_id, layout.generations, layout.usage_beginnings
-        files.remove([*former, *layout.removal_marks(), *layout.versions()])  # a former network's
+        files.remove([*former, *layout.versions()])  # a former network's
         incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})
         save_credentials(layout, network, vault)

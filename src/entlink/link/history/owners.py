@@ -9,7 +9,7 @@ from entlink.wire.records import REQUESTER
 
 
 class Owners:
-    """An application is a name and a span of generations. An order's record has one of those."""
+    """An application is a name and an ID. One from before 0.6.0 can have a range of IDs."""
 
     def __init__(self) -> None:
         self._applications: Mapping[str, ApplicationConfig] = {}

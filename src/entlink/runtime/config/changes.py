@@ -9,7 +9,7 @@ one has left, so a secret that was revoked is never taken up again.
 import contextlib
 import copy
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from typing import Any, NamedTuple
 
 import msgspec
@@ -20,7 +20,6 @@ from entlink.runtime import setup
 from entlink.runtime.config import (
     addresses,
     files,
-    generations,
     incarnations,
     publishing,
     recorders,
@@ -49,7 +48,6 @@ from entlink.runtime.config.vault import (
 )
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
-from entlink.wire.client_messages.reports import Edits
 
 
 class Drivers(NamedTuple):
@@ -206,24 +204,20 @@ def remove_node(layout: Layout, node: str) -> list[str]:
 
 
 def add_application(
-    layout: Layout,
-    app: str,
-    nodes: Iterable[str] = (),
-    weight: float | None = None,
-    ask: Callable[[list[str]], Mapping[str, Edits | None]] = lambda _: {},
+    layout: Layout, app: str, nodes: Iterable[str] = (), weight: float | None = None
 ) -> list[str]:
-    """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too.
-
-    `ask` gives what each of these nodes has taken on, and leaves out the silent ones.
-    """
+    """At `nodes`, or at every node. Without a `weight` it keeps its own, at new nodes too."""
     with _editing(layout) as (network, left):
-        nodes = list(nodes or network.nodes)
-        new = [node for node in nodes if app not in network.node(node).applications]
-        topology.add_application(network, app, nodes, weight)
-        check_network(network)
-        if new and not network.takeover:  # With etcd, every removal has taken effect.
-            generations.hear_nodes(layout, network, app, new, ask(sorted(network.nodes)))
+        topology.add_application(network, app, nodes or network.nodes, weight)
         return _save(layout, network, left)
+
+
+def renew_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
+    """Replace its tokens at `nodes`, or wherever it is. It keeps its orders."""
+    with _editing(layout) as (network, left):
+        renewed = {(node, app) for node in network.nodes_with(app, nodes)}
+        upkeep.purge(layout, network, renewed)
+        return _save(layout, network, left, renewed)
 
 
 def remove_application(layout: Layout, app: str, nodes: Iterable[str] = ()) -> list[str]:
@@ -406,13 +400,18 @@ def _tidy(layout: Layout, network: Network) -> upkeep.Purged:
     return left
 
 
-def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
+def _save(
+    layout: Layout,
+    network: Network,
+    left: upkeep.Purged,
+    renewed: Set[tuple[str, str]] = frozenset(),
+) -> list[str]:
     used = {network.simulated_processors, *(each.processor_part for each in network.nodes.values())}
     network.processors = {part: at for part, at in network.processors.items() if part in used}
     check_network(network)
     before = load_network(layout)
     incarnations.note_founders(network, before)
-    changed = left.changed + _save_secrets(layout, network, before)
+    changed = left.changed + _save_secrets(layout, network, before, renewed)
     if network != before:
         network.id = network.id or _given_id(layout)
         save_network(layout, network)
@@ -420,11 +419,12 @@ def _save(layout: Layout, network: Network, left: upkeep.Purged) -> list[str]:
     return list(dict.fromkeys(changed + upkeep.purge(layout, network).changed))
 
 
-def _save_secrets(layout: Layout, network: Network, before: Network) -> list[str]:
+def _save_secrets(
+    layout: Layout, network: Network, before: Network, renewed: Set[tuple[str, str]] = frozenset()
+) -> list[str]:
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
-    vault = issue_secrets(network, os.urandom, old)
-    generations.note_tokens(layout, network, old, vault.tokens, network.nodes)
+    vault = issue_secrets(network, os.urandom, old, renewed)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)
@@ -438,4 +438,9 @@ def _given_id(layout: Layout) -> str:
 
 
 def _joined(old: Keyring, new: Keyring) -> Keyring:
-    return Keyring(old.shared | new.shared, old.token_digests | new.token_digests, new.identities)
+    return msgspec.structs.replace(
+        new,
+        shared=old.shared | new.shared,
+        token_digests=old.token_digests | new.token_digests,
+        application_ids=old.application_ids | new.application_ids,
+    )

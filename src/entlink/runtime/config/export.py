@@ -6,12 +6,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from entlink.runtime.config import files, generations, incarnations, publishing, upkeep
+from entlink.runtime.config import files, incarnations, publishing, upkeep
 from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
 
@@ -34,8 +33,6 @@ def export_hosts(layout: Layout, directories: Mapping[str, Path]) -> None:
         else:
             upkeep.follow_addresses(layout, network)
         _check_secrets(layout, network)
-        if not layout.is_exported:  # An application may have been removed by hand.
-            generations.note_tokens(layout, network, readable_keyrings(layout, network.nodes), {})
         for host, directory in directories.items():
             _export_secrets(layout, network, host, directory)
             data = published or layout.network_file.read_bytes()
@@ -67,16 +64,13 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
         network.placed_on(host)
     parts = network.parts_held_by(host)
     incarnations.note_export(layout, network, parts)
-    private = [*filter(exists, (layout.hosts_key, *layout.etcd_tls_files))]
+    private = [*filter(exists, (layout.generations, layout.hosts_key, *layout.etcd_tls_files))]
     if any(network.recorders[name].database for name in network.recorders.keys() & parts):
         private.append(layout.database_url)
     for node in network.nodes.keys() & parts:
         credentials = (layout.credential(node, app) for app in network.nodes[node].applications)
         private += filter(exists, credentials)
-    copies = {target.generations: files.encode(generations.load(layout))}  # before any new token
-    copies |= {
-        directory / path.relative_to(layout.directory): path.read_bytes() for path in private
-    }
+    copies = {directory / path.relative_to(layout.directory): path.read_bytes() for path in private}
     copies |= {target.secrets(part): _secrets_of(layout, network, part) for part in parts}
     directory.mkdir(0o700, parents=True, exist_ok=True)
     files.flush([directory.absolute().parent])

@@ -47,6 +47,10 @@ class Keyring(files.Versioned):
     identities: tuple[Identity, ...] = ()
     exported_with: int | UnsetType = UNSET
     """With take-over, it is the version of the network file that these secrets belong to."""
+    application_ids: dict[str, int] = {}  # noqa: RUF012
+    """See application_ids.py. An application from before 0.6.0 is not listed."""
+    last_application_id: int = 0
+    """The highest that the node has had."""
 
     @property
     def exported_at(self) -> int:

@@ -100,21 +100,16 @@ class Layout:
 
     @property
     def generations(self) -> Path:
-        """The numbers that tell applications from removed ones of the same name."""
+        """With this and its marks, 0.5.0 told applications from removed ones of the same name."""
         return self.directory / "generations.json"
 
-    def removal_mark(self, node: str, app: str, first: int) -> Path:
-        """It exists once the generations before `first` are known to be removed for good."""
-        return self.directory / "removals" / node / f"{app}.{first}"
-
-    def removal_marks(self, node: str = "") -> list[Path]:
-        """Those of one node, or of all."""
-        found = matching(self.directory / "removals" / node, "*" if node else "*/*")
+    def removal_marks(self, node: str) -> list[Path]:
+        found = matching(self.directory / "removals" / node, "*")
         return [path for path in found if path.suffix[1:].isdecimal()]
 
     def drafts(self) -> list[Path]:
         """The files that are being written, or whose writers have crashed."""
-        folders = "secrets credentials/* takeover versions holds replaced removals/* run"
+        folders = "secrets credentials/* takeover versions holds replaced run"
         patterns = ".*.draft", *(f"{folder}/.*.draft" for folder in folders.split())
         return [path for pattern in patterns for path in matching(self.directory, pattern)]
 

@@ -257,6 +257,15 @@ class Network(NetworkSettings, kw_only=True):
             raise NetworkError(f"the network has no node {name!r}")
         return self.nodes[name]
 
+    def nodes_with(self, app: str, named: Iterable[str] = ()) -> list[str]:
+        """The `named` nodes, which must have the application, or else all that have it."""
+        for node in (named := [*dict.fromkeys(named)]):
+            if app not in self.node(node).applications:
+                raise NetworkError(f"{node} has no application {app!r}")
+        if found := named or [name for name, at in self.nodes.items() if app in at.applications]:
+            return found
+        raise NetworkError(f"no node has the application {app!r}")
+
     def link_named(self, link: str) -> str:
         """Its name, given its ends as `a:b` in either order."""
         if (name := link_name(*ends_of(link))) not in self.links:

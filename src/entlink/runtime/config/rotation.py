@@ -98,10 +98,11 @@ def _merged(keyring: Keyring, fresh: Keyring, phase: Phase) -> Keyring:
     ) -> dict[str, tuple[T, ...]]:
         return {key: merge(values, new.get(key, ())) for key, values in current.items()}
 
-    return Keyring(
-        merge_all(keyring.shared, fresh.shared),
-        merge_all(keyring.token_digests, fresh.token_digests),
-        merge(keyring.identities, fresh.identities),
+    return replace(
+        keyring,
+        shared=merge_all(keyring.shared, fresh.shared),
+        token_digests=merge_all(keyring.token_digests, fresh.token_digests),
+        identities=merge(keyring.identities, fresh.identities),
     )
 
 

@@ -85,12 +85,15 @@ def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str
 
 
 def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:
+    return usable_keyring(network, part, load_keyring(layout, part))
+
+
+def usable_keyring(network: Network, part: str, keyring: Keyring) -> Keyring:
     """The secrets that a part may run with.
 
     One that is withdrawn, or not here yet, gives way to one that nobody has. Its link or its
     application is then out of reach until the export comes, but does not count as removed.
     """
-    keyring = load_keyring(layout, part)
     if not network.takeover:
         return keyring
     usable, exported = needed(network, {part: keyring})[part], keyring.exported_at

@@ -4,17 +4,19 @@ Each step looks only at the folder as it is now, and so finishes whatever was in
 caller holds the folder's lock.
 """
 
+from collections.abc import Set
 from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from entlink.runtime.config import files, generations, incarnations
+from entlink.runtime.config import application_ids, files, incarnations
 from entlink.runtime.config.certificates import names_host, self_signed
 from entlink.runtime.config.keyring import (
     Identity,
     Keyring,
     derived_for_removal,
+    load_keyring,
     removed_key,
     shared_keys,
 )
@@ -41,16 +43,20 @@ class Purged(NamedTuple):
     """Each with its node first."""
 
 
-def purge(layout: Layout, network: Network) -> Purged:
-    """Remove every copy of each secret that `network` has no use for."""
+def purge(layout: Layout, network: Network, renewed: Set[tuple[str, str]] = frozenset()) -> Purged:
+    """Remove every copy of each secret that `network` has no use for.
+
+    The `renewed` applications leave a rotation, which would bring a revoked token back.
+    """
     keys = {(part, key) for key, *parts in shared_keys(network) for part in parts}
     apps = {(name, app) for name, node in network.nodes.items() for app in node.applications}
     old = load_keyrings(layout, network)
     kept = {
-        part: Keyring(
-            {key: each for key, each in keyring.shared.items() if (part, key) in keys},
-            {app: each for app, each in keyring.token_digests.items() if (part, app) in apps},
-            keyring.identities,
+        part: replace(
+            keyring,
+            shared={key: each for key, each in keyring.shared.items() if (part, key) in keys},
+            token_digests={a: d for a, d in keyring.token_digests.items() if (part, a) in apps},
+            application_ids={a: n for a, n in keyring.application_ids.items() if (part, a) in apps},
         )
         for part, keyring in old.items()
     }
@@ -59,9 +65,7 @@ def purge(layout: Layout, network: Network) -> Purged:
     credentials = {(each.node, each.app) for each in load_credentials(layout)} - apps
     digests = {(part, app) for part, keyring in old.items() for app in keyring.token_digests}
 
-    generations.note_tokens(layout, network, old, {})
-    generations.note_purge(layout, network, readable_keyrings(layout, parts))
-    _purge_rotation(layout, network, {key for _, key in keys}, apps)
+    _purge_rotation(layout, network, {key for _, key in keys}, apps - renewed)
     changed = save_keyrings(layout, kept, old)
     files.remove(layout.credential(*each) for each in credentials)
     files.remove(layout.hold(part, state) for part in parts for state in HOLDS)
@@ -110,8 +114,8 @@ def life_of(layout: Layout, network: Network, node: str) -> bytes:
         apps = network.nodes[node].applications if node in network.nodes else {}
         birth = apps[OPERATOR].since if OPERATOR in apps else 0
     else:
-        spans = generations.load_for(layout, node).spans
-        birth = spans[OPERATOR].generation if OPERATOR in spans else 0
+        ids = application_ids.load(layout, node, load_keyring(layout, node)).by_name
+        birth = ids[OPERATOR].last if OPERATOR in ids else 0
     return f"{network.incarnation(node).number} {birth}".encode()
 
 

@@ -3,7 +3,7 @@
 import base64
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from enum import StrEnum
 
@@ -12,7 +12,7 @@ from msgspec import Struct
 from entlink.client.credential import Credential
 from entlink.client.errors import CredentialError
 from entlink.model.names import ends_of
-from entlink.runtime.config import files
+from entlink.runtime.config import application_ids, files
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.keyring import (
     Identity,
@@ -57,10 +57,14 @@ def load_rotation(layout: Layout) -> SecretRotation | None:
 
 
 def issue_secrets(
-    network: Network, random_bytes: Callable[[int], bytes], old: dict[str, Keyring] | None = None
+    network: Network,
+    random_bytes: Callable[[int], bytes],
+    old: dict[str, Keyring] | None = None,
+    renewed: Container[tuple[str, str]] = (),
 ) -> Vault:
     """Exactly the secrets that `network` needs: those of `old`, and new ones for the rest.
 
+    The `renewed` applications, each with its node first, get new tokens and keep their IDs.
     This does no I/O, and without TLS it draws only on `random_bytes`.
     """
     had = defaultdict(Keyring, old or {})
@@ -76,15 +80,20 @@ def issue_secrets(
         secrets = kept or derived.get(key) or (random_bytes(SECRET_BYTES),)
         vault.keyrings[end].shared[key] = vault.keyrings[other].shared[key] = secrets
 
+    new_id = application_ids.new_id(old.values(), random_bytes) if old else 0
     for name, node in network.nodes.items():
-        keyring = vault.keyrings[name]
+        keyring, ids = vault.keyrings[name], had[name].application_ids
         for app in node.applications:
             digests = had[name].token_digests.get(app)
-            if not digests:
+            if not digests or app in ids:
+                keyring.application_ids[app] = ids[app] if digests else new_id
+            if not digests or (name, app) in renewed:
                 token = base64.urlsafe_b64encode(random_bytes(SECRET_BYTES)).rstrip(b"=")
                 vault.tokens[name][app] = token.decode()
                 digests = (hashlib.sha256(token).digest(),)
             keyring.token_digests[app] = digests
+        last = had[name].last_application_id
+        keyring.last_application_id = max([last, *keyring.application_ids.values()])
         if node.tls:
             keyring.identities = had[name].identities or (
                 Identity(*self_signed(name, node.host, standby=node.standby)),

@@ -7,15 +7,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from entlink.model.config import NodeConfig, Start
-from entlink.runtime.config import generations, upkeep
+from entlink.runtime.config import application_ids, upkeep
 from entlink.runtime.config.addresses import Endpoint, is_loopback
 from entlink.runtime.config.incarnations import check_is_current
-from entlink.runtime.config.keyring import Keyring, Locate, node_config
+from entlink.runtime.config.keyring import Keyring, Locate, load_keyring, node_config
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_neighbourhood
 from entlink.runtime.config.recorders import recorder_configs, recorder_key
-from entlink.runtime.config.secret_marks import load_usable_keyring
+from entlink.runtime.config.secret_marks import usable_keyring
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.io.listener import max_clients
 from entlink.runtime.io.tls import answer_recorders, server_context
@@ -23,15 +23,12 @@ from entlink.runtime.parts.control import Baton
 from entlink.system.clock import clock_name
 from entlink.system.paths import exists
 
-_EVERY_EDIT = 1 << 31
-"""With etcd, a host hears of an edit without waiting for an export."""
-
 
 class NodeSettings(NamedTuple):
     name: str
     network: Network
     keyring: Keyring
-    generations: generations.AtNode
+    ids: application_ids.ApplicationIds
     address: Endpoint
     """Where it listens, which changes only with a restart."""
     tls: ssl.SSLContext | None
@@ -45,19 +42,13 @@ class NodeSettings(NamedTuple):
 
     def config(self, locate: Locate) -> NodeConfig:
         config = node_config(self.network, self.name, self.keyring, locate, self.baton.unused_since)
-        for app in config.applications.keys() & self.generations.spans:
-            span = self.generations.spans[app]
-            config.applications[app] = replace(
-                config.applications[app], generation=span.generation, first_generation=span.first
-            )
+        for name, app in config.applications.items():
+            first, last = self.ids.by_name[name]
+            config.applications[name] = replace(app, generation=last, first_generation=first)
         return replace(
             config,
             start=self.start,
-            last_generation=_EVERY_EDIT if self.network.takeover else self.generations.last,
-            last_reloaded=self.generations.last_reloaded,
-            first_generations=tuple(
-                (app, s.first) for app, s in self.generations.spans.items() if s.first
-            ),
+            last_generation=self.ids.known_through,
             max_clients=max_clients(),
             starts_drained=self.starts_drained,
             starts_moving=self.starts_moving,
@@ -73,7 +64,6 @@ class NodeSettings(NamedTuple):
 
 def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = None) -> NodeSettings:
     """`old` is what the process runs with already."""
-    read = generations.load_for(layout, name)
     network = load_neighbourhood(layout, name)
     entry = network.node(name)
     if old and old.network.id and network.id not in ("", old.network.id):
@@ -82,15 +72,17 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
             f"the same network, write the `id` {old.network.id} in its first folder, and export"
         )
     check_is_current(layout, network, name, old.network if old else None)
-    keyring = load_usable_keyring(layout, network, name)
+    held = load_keyring(layout, name)
+    keyring = usable_keyring(network, name, held)
     address = old.address if old else Endpoint(entry.host, entry.port)
     if not entry.tls and not is_loopback(address.host):
         raise NetworkError(f"a node listens beyond loopback, on {address.host}, only with TLS")
     if entry.tls and not keyring.identities:
         raise NetworkError(f"the secrets of {name} have no TLS certificate")
     node_config(network, name, keyring)  # raises if a secret is missing
-    before = old.generations if old else None
-    numbers = generations.take_on(layout, network, name, keyring, read, before)
+    ids = application_ids.in_version(
+        application_ids.load(layout, name, held), network, name, held, keyring
+    )
     if old is None:
         with suppress(OSError):  # Only the monitor reads it.
             layout.last_host(name).write_text(entry.host)
@@ -102,4 +94,4 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     drained = exists(layout.hold(name, "drained"))
     moving = exists(layout.move_note(name, upkeep.life_of(layout, network, name)))
     at_start = (old.cpus, old.workers, old.baton, old.start) if old else ()
-    return NodeSettings(name, network, keyring, numbers, address, tls, drained, moving, *at_start)
+    return NodeSettings(name, network, keyring, ids, address, tls, drained, moving, *at_start)
