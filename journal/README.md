@@ -26,6 +26,8 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [A version names its secrets](named-secrets.md)
 - [An application is its name and its generation](application-generations.md)
+- [An application's ID goes with its token](application-ids.md)
+- [Versions in etcd as pieces, and edits that are taken back](versions-in-pieces.md)
 - [Named states for the client's order](client-stages.md)
 - [A leaner client, at both sides of the socket](lean-client.md)
 - [What wakes an application, and what that costs](client-wake-ups.md)

@@ -1,5 +1,7 @@
 # An application is its name and its generation
 
+[IDs](application-ids.md) have since replaced this design.
+
 **The problem.** A new application [read the outcomes of a removed one](bugs/new-application-reads-removed-ones-outcomes.md) with the
 same name, and a removal [could be missed altogether](bugs/removed-applications-order-runs-on.md).
 
