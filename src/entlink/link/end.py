@@ -31,6 +31,7 @@ from entlink.link.peer_word import PeerWord
 from entlink.link.ration import Ration
 from entlink.link.role import Handler, Role
 from entlink.link.usage.calendar import Calendar
+from entlink.link.usage.coverage import Coverage
 from entlink.link.usage.holds import HoldTimes
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
@@ -90,6 +91,7 @@ class End(metaclass=Slotted):
         self.calendar = Calendar(lambda: host.wall_ns(), self.peer, leads=self.leads)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
+        self.coverage = Coverage(self.replica, self.peer, host.audience, self._time_ms)
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
         self.ration = Ration(host.load, self.peer)
@@ -168,6 +170,8 @@ class End(metaclass=Slotted):
             peer.DiskState: self.disks.peer_says,
             UsageRows: self.hold_times.peer_says,
             WallTime: self.calendar.peer_says,
+            peer.Marked: self.coverage.peer_says,
+            peer.WantMark: self.coverage.peer_asks,
             peer.Strain: self.ration.peer_says,
             peer.QubitsHeld: self.far_holds.peer_says,
             records.Drains: self.drain.hear_peer,
@@ -270,6 +274,7 @@ class End(metaclass=Slotted):
             if strays := self.book.strays:
                 self.peer.send(records.StrayVerdicts(strays))
             self.replica.restart(now)
+            self.coverage.new_session()
             self.disks.new_session()
             if not self.leads:
                 self.calendar.tell(now)
@@ -309,6 +314,8 @@ class End(metaclass=Slotted):
                             self.cancel(order, Reason.CANCELLED, now)
                     elif record.failure and self.leads:
                         self.old_disks.bear_witness(order, now)
+                    if self.host.audience.is_expected and record.ticket.terms.is_resumable:
+                        self.coverage.review(order)
                     self.applications.report(order, now)
                     self.role.advance(order, now)
                     if not self._next_rounds:
@@ -419,7 +426,10 @@ class End(metaclass=Slotted):
             self.changed(order, now)
 
     def _on_freed(self, hold: Hold, now: int) -> None:
+        timed = hold.timed
         self.hold_times.freed(hold, now)
+        hold.timed = timed
+        self.host.totals.freed(self.link, hold, now)
         if not hold.halves:
             self.applications.freed(hold, now)
             if not hold.herald.is_urgent:
@@ -432,6 +442,10 @@ class End(metaclass=Slotted):
         self.role.tell(peer.Overstay(hold.order.name, first, count, for_ns), now)
 
     # The peer
+
+    def _time_ms(self, now: int) -> int:
+        link_now = self.clock.at_least(now) if self.clock.known else self.host.wall_ns()
+        return self.calendar.time_ms(link_now, now)
 
     def _on_drain(self, now: int) -> None:
         self.far_holds.ask_again()

@@ -11,6 +11,8 @@ from entlink.link.history.log import SharedLog
 from entlink.link.line import Line
 from entlink.link.load import Load
 from entlink.link.order import LinkOrder
+from entlink.link.usage.coverage import Audience
+from entlink.link.usage.totals import RunningTotals
 from entlink.model.delays import Lag
 from entlink.model.orders import Quote, Reason
 from entlink.wire.records import Ticket
@@ -48,15 +50,22 @@ class Host:
     is_alive: Callable[[str], bool | None] = lambda _: None
     """Whether the client with this lifeline runs, if that can be told."""
     wall_ns: Callable[[], int] = int
-    """The time of day, which may be wrong. It only names the hours of the links' usage."""
+    """The time of day, which may be wrong. It only dates the records."""
     line: Line = field(init=False)
     copying: Copying = field(init=False)
+    totals: RunningTotals = field(init=False)
+    audience: Audience = field(default_factory=Audience)
     link_of_request: dict[str, str] = field(default_factory=dict)
     """The link of every order that was placed here, and that its lead has yet to answer."""
 
     def __post_init__(self) -> None:
         self.line = Line(self.node, self.load, self.link_of_order)
         self.copying = Copying(self.log, self.link_of_order)
+        self.totals = RunningTotals(self.new_run)
+
+    def new_run(self) -> int:
+        """A random number for the record stores, which is not 0."""
+        return int.from_bytes(self.random_bytes(7)) + 1
 
 
 class Applications(Protocol):

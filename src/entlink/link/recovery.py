@@ -60,6 +60,8 @@ def begin_epoch(end: End, epoch: Epoch, now: int) -> None:
     if end.hardware.generation and not epoch.rests:
         end.grants.begin(epoch, end.qubits.held())
         end.readout.begin(measuring_nonce(epoch.nonce))
+    if is_new_session:
+        end.coverage.begin_session(now)
     end.role.new_epoch(now)
     if is_new_session:
         end.archive_copy.begin_session(now)

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from entlink.link import stages
 from entlink.link.end import End
 from entlink.link.history import deadlines
-from entlink.link.history.entries import Untold
+from entlink.link.history.entries import forgetting
 from entlink.link.order import LinkOrder
 from entlink.model.limits import ANSWER_PATIENCE_NS, HOUSEKEEPING_NS
 from entlink.model.orders import Reason
@@ -28,7 +28,6 @@ from entlink.model.time import MS, SECOND
 from entlink.wire.records import (
     RECEIVER,
     REQUESTER,
-    Forgotten,
     Noted,
     Notes,
     OrderOpened,
@@ -100,7 +99,7 @@ class Removal:
             self._note_removal()
         for order in [order for order in end.book.open.values() if order.record.notes.removed]:
             if self._was_never_acknowledged(order):  # so its client has had a refusal, or nothing
-                end.replica.decide(order, _REFUSED)
+                end.replica.decide(order, _REFUSED, now)
             self.review(order, now)
 
     def review(self, order: LinkOrder, now: int) -> None:
@@ -232,7 +231,7 @@ class Removal:
 
     def _speak_for_holder(self, order: LinkOrder, now: int) -> None:
         if verdict := stages.verdict_without_holder(order, now):
-            self._end.replica.decide(order, verdict)
+            self._end.replica.decide(order, verdict, now)
 
     def _forget(self, order: LinkOrder, now: int) -> None:
         """Drop the order for good. If the other node ever returns, its copy is dropped too.
@@ -245,8 +244,8 @@ class Removal:
         end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
         end.replica.save(replace(was, through=through, lineage=lineage))
-        end.replica.save(Untold(order.record))
         if use := end.book.meter.set_aside(order.record):
             end.replica.save(use)
-        end.replica.save(Forgotten(order.name))
+        for entry in forgetting(order.record):
+            end.replica.save(entry)
         end.changed(order, now)

@@ -29,7 +29,6 @@ from entlink.wire.records import (
     Fact,
     Noted,
     OrderArchived,
-    RecordedVerdict,
 )
 
 
@@ -76,9 +75,9 @@ class Steps:
             if end.leads and order.record.commits:  # The second one leaves the lead nothing to do.
                 end.role.advance(order, now)
 
-    def decide(self, order: LinkOrder, verdict: RecordedVerdict, now: int) -> None:
+    def decide(self, order: LinkOrder, decided: Decided, now: int) -> None:
         """Publish the verdict of the order's holder."""
-        decided, replica = Decided(order.name, verdict), self._replica
+        replica = self._replica
         self._decided(replica.publish(decided, replica.with_sync()) or order, now)
 
     def _on_news(self, fact: Fact, now: int) -> None:
@@ -138,6 +137,8 @@ class Steps:
                     end.changed(order, now)
             if stamp in end.grants.queue:
                 self._arm(stamp, now)
+        if end.coverage.unsafe:
+            end.coverage.take_safe()
         if replica.awaits_peer:
             end.watch.expect_sync(2 * end.host.load.syncs.delay.slow_ns, now)
         if end.epoch_is_due:

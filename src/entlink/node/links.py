@@ -15,6 +15,7 @@ from entlink.node.api.inquiries import Inquiries
 from entlink.node.api.parking import Parking
 from entlink.node.clients import Clients
 from entlink.node.link import ServedLink
+from entlink.node.recording.service import Recording
 from entlink.wire.channel import Channel
 from entlink.wire.client_messages import Error
 
@@ -42,7 +43,8 @@ class NodeLinks(metaclass=Slotted):
         self.by_peer: dict[str, ServedLink] = {}
         self._by_name: dict[str, ServedLink] = {}
         self.inquiries = Inquiries(host, self.parking, self._by_name, self.use)
-        self.log = host.log
+        self.recording = Recording(host, clients, self._by_name, self.use)
+        self.log, self.totals = host.log, host.totals
         self._host = host
         self._clients = clients
         self.get = self._by_name.get
@@ -139,6 +141,7 @@ class NodeLinks(metaclass=Slotted):
         for link in self:
             link.end.book.follow_applications(config)
             link.removal.follow(now)
+        self.recording.configure(config)
         self.stirred |= dict.fromkeys(self)
 
     def _take_on(self, config: NodeConfig, now: int) -> None:

@@ -25,6 +25,7 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.node.programs.service import Programs
+from entlink.node.recording.service import RECORDERS
 from entlink.node.rounds import NewsRounds
 from entlink.storage.interface import DiskError, Ledger
 from entlink.wire import client_messages as client
@@ -69,6 +70,7 @@ class Node(metaclass=Slotted):
         self._host.draining = config.starts_drained or config.starts_moving
         self._host.pauses = config.starts_moving
         self._links = NodeLinks(self._host, clients, self._deliver, self._greeted)
+        self._recording, self._audience = self._links.recording, self._host.audience
         self.channels = self._links.channels
         self.datagram_received = self.channels.receive
         """It returns any answer for the sender. `Replaced` means that this node must stop."""
@@ -88,11 +90,13 @@ class Node(metaclass=Slotted):
 
     def client_connected(self, connection: int, made_at: int, now: int) -> None:
         self._clients.open(connection, made_at, now)
+        self._recording.unread.add(connection)
 
     def client_data(self, connection: int, data: bytes, now: int) -> None:
         if self._heralded:
             self._note_herald(self._heralded, now)
-        if sender := self._clients.connections.get(connection):
+        sender = self._clients.connections.get(connection)
+        if sender and (sender.app or not self._recording.takes(sender, data, now)):
             sender.read(data, self._requests.handlers, now)
 
     def client_closed(self, connection: int, now: int) -> None:
@@ -101,6 +105,8 @@ class Node(metaclass=Slotted):
 
     def application_of(self, connection: int) -> str:
         """The connection's application, or "" if it has yet to say `hello`."""
+        if self._recording.has(connection):
+            return RECORDERS
         known = self._clients.connections.get(connection)
         return known.app if known else ""
 
@@ -135,7 +141,12 @@ class Node(metaclass=Slotted):
             wake_at = self._use_the_disk(output, now)
         if self._processor.channel:
             wake_at = min(wake_at, self._processor.transmit(output.commands, now))
-        own = self._clients.wake_at, self._rounds.wake_at, self.load.probe_at
+        own = (
+            self._clients.wake_at,
+            self._rounds.wake_at,
+            self.load.probe_at,
+            self._audience.wake_at,
+        )
         for at in (*own, *links.wake_at.values()):
             if at < wake_at:
                 wake_at = at
@@ -226,6 +237,8 @@ class Node(metaclass=Slotted):
             if self._host.draining:
                 link.end.peer.send(Draining(True, True, stays_away), Pace.TWICE)
                 self._links.stirred[link] = None
+        self._recording.stop()
+        self._timers_at = 0
         self._log.prepare_to_stop()
 
     @property
@@ -332,6 +345,8 @@ class Node(metaclass=Slotted):
                 links.stirred[link] = None
         if now >= self._housekeeping_at:
             self._keep_house(now)
+        if now >= self._audience.wake_at:
+            self._recording.advance(now)
         if now >= self._clients.wake_at:
             self._clients.advance(now)
         if now >= self._processor.tick_at:
@@ -357,6 +372,7 @@ class Node(metaclass=Slotted):
         self._log.keep_house(now)  # first, as what it can read again makes links catch up
         self._programs.keep_house(retention_ns, now)
         self._clients.ask_for_new_tokens(now)
+        self._recording.keep_house(now)
         for link in self._links:
             if link.end.peer.greet_if_unheard(now):
                 self._links.stirred[link] = None
@@ -376,4 +392,5 @@ class Node(metaclass=Slotted):
         if self._heralded:
             self._note_herald(self._heralded, now)
         self._clients.forget(connection)
+        self._recording.forget(connection.number)
         self._requests.hang_up(connection, now)

@@ -25,6 +25,9 @@ from entlink.storage.segments import Segments, scan
 
 _USUAL_ENTRY_BYTES = 200
 _RECHECKED_AT_ONCE = 1024
+MAX_KEPT_BYTES = 256 << 20
+"""So much is kept for an absent record store after it has expired, which is a million orders."""
+_MAX_WRITERS = 32
 
 _log = logging.getLogger("entlink.storage")
 
@@ -43,6 +46,16 @@ class Extent(Struct, array_like=True):
     """Damaged spans of unknown entries, which a start has already made up for in `lacking`."""
     highest: dict[str, int] = {}
     """Each link's highest position, for a start that cannot read every file."""
+    kept_bytes: int = 0
+    """So much before `floor` is kept for the record stores."""
+    forgotten_ns: int = -NEVER
+    """The entries before `floor` had been filed by this running time."""
+    dropped_ns: int = -NEVER
+    """The same for those that are no longer kept."""
+    unwritten_ns: int = -NEVER
+    """The same for those that were forgotten before any file had them."""
+    writers: list[tuple[int, int]] = []
+    """The random numbers of the last processes that wrote, each with the place where it began."""
 
 
 class Archive:
@@ -54,7 +67,14 @@ class Archive:
         self._disk = disk
         self._secret, self._floor, self._forgotten = extent.secret, extent.floor, extent.forgotten
         self._highest = extent.highest
+        self.kept = extent.floor - extent.kept_bytes
+        """The place of the oldest entry that a record store can still get."""
+        self.wanted = NEVER
+        """A record store lacks the entries from this place on."""
+        self._forgotten_ns, self.dropped_ns = extent.forgotten_ns, extent.dropped_ns
+        self.unwritten_ns, self._writers = extent.unwritten_ns, extent.writers
         self._segments = Segments(disk, extent.end)
+        self.rows_from, self.end_of_file = self._segments.rows_from, self._segments.end_of_file
         self.names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
         self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
         self._batches: deque[IndexBatch] = deque()
@@ -77,7 +97,28 @@ class Archive:
         highest = {link: self.last_position(link) for link in forgotten}
         for link in self._highest if self._unread else ():
             highest[link] = max(highest[link], self._highest[link])
-        return Extent(self._secret, *span, forgotten, self.lacking, self._holes, highest)
+        extent = Extent(self._secret, *span, forgotten, self.lacking, self._holes, highest)
+        extent.kept_bytes, extent.writers = self._floor - self.kept, self._writers
+        extent.forgotten_ns, extent.dropped_ns = self._forgotten_ns, self.dropped_ns
+        extent.unwritten_ns = self.unwritten_ns
+        return extent
+
+    @property
+    def end(self) -> int:
+        return self._segments.end
+
+    @property
+    def keeps_too_much(self) -> bool:
+        return self.kept < self._first_needed()
+
+    def name_writer(self, run: int) -> None:
+        earlier = [writer for writer in self._writers if writer[1] < self.end]
+        self._writers = [*earlier, (run, self.end if earlier else 0)][-_MAX_WRITERS:]
+
+    def ends_of_writers(self) -> dict[int, int]:
+        """By writer, oldest first, the place up to which it wrote."""
+        ends = [*(place for _, place in self._writers[1:]), self.end]
+        return {run: end for (run, _), end in zip(self._writers, ends, strict=False)}
 
     @property
     def has_unreadable_entries(self) -> bool:
@@ -182,11 +223,13 @@ class Archive:
         """Forget entries that were filed before this time, in about `limit` steps at most."""
         batches, forgotten, links = self._batches, self._forgotten, list[str]()
         while batches and batches[0].filed_ns < before_ns and len(links) < limit:
+            self._forgotten_ns = max(self._forgotten_ns, batches[0].filed_ns)
             for link, opened in batches.popleft().highest_opened.items():
                 forgotten[link] = max(opened, forgotten.get(link, 0))
                 links.append(link)
             self._floor = batches[0].place if batches else self._segments.end
         self._last_found = None
+        self._keep_only(self._first_needed())
         self.names.sweep(self._floor)
         for link in set(links):
             self._links[link].forget(self._floor)
@@ -194,14 +237,29 @@ class Archive:
         self._keep_unread([span for span in self._unread if span[1] > self._floor])
         self._damaged = {at: link for at, link in self._damaged.items() if at >= self._floor}
 
-    def forget_unarchived(self, entry: ArchivedOrder) -> None:
-        self._forgotten[entry.link] = max(entry.opened, self.forgotten_through(entry.link))
+    def forget_unarchived(self, entry: ArchivedOrder, filed_ns: int) -> None:
+        self.unwritten_ns = max(self.unwritten_ns, filed_ns)
+        if not entry.is_note:
+            self._forgotten[entry.link] = max(entry.opened, self.forgotten_through(entry.link))
+
+    def keep_nothing(self) -> None:
+        self._keep_only(self._floor)
 
     def drop_forgotten(self) -> None:
         """`tidy` then removes their files. A start with an earlier `extent` calls that damage."""
-        if self._floor == self._segments.end:
+        if self.kept == self._segments.end:
             self._end_file()
-        self._segments.drop_before(self._floor)
+        self._segments.drop_before(self.kept)
+
+    def _first_needed(self) -> int:
+        """The bound goes by whole files, as a place within one may be within an entry."""
+        if self.wanted >= (bound := self._floor - MAX_KEPT_BYTES):
+            return min(self.wanted, self._floor)
+        return min(self.end_of_file(bound - 1), self._floor)
+
+    def _keep_only(self, place: int) -> None:
+        if place > self.kept:
+            self.kept, self.dropped_ns = place, max(self.dropped_ns, self._forgotten_ns)
 
     def _check_and_index(self, known_holes: list[tuple[int, int]], running_ns: int) -> None:
         spans = self._segments.spans(self._floor)

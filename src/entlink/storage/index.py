@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
-from entlink.storage.interface import ArchivedOrder
+from entlink.storage.interface import NOTE, ArchivedOrder
 
 Row = tuple[int, ArchivedOrder]
 """An entry, after the node's running time at its filing."""
@@ -189,11 +189,13 @@ class Listing(Struct, array_like=True):
         batches: list[tuple[int, int, dict[str, int]]] = []
         batch_ns = batch_end = -1
         for place, (filed_ns, (name, link, position, opened, _)) in rows:
-            names += _NAMED.pack(key(name), place)
-            links[link].add(position, place)
             if filed_ns != batch_ns or place >= batch_end:
                 batch_ns, batch_end, highest = filed_ns, place + _BATCH_BYTES, dict[str, int]()
                 batches.append((filed_ns, place, highest))
+            if name[0] == NOTE:
+                continue
+            names += _NAMED.pack(key(name), place)
+            links[link].add(position, place)
             if opened >= highest.get(link, 0):
                 highest[link] = opened
         return cls(

@@ -1,7 +1,11 @@
 """What a node asks of its disk: a log of recent records, and an archive of finished orders."""
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from hashlib import blake2b
 from typing import NamedTuple, Protocol
+
+NOTE = "#"
+"""No order's name begins so."""
 
 
 class DiskError(Exception):
@@ -25,6 +29,35 @@ class ArchivedOrder(NamedTuple):
     """Its place in the link's archive. Filing the name again on that link replaces the entry."""
     opened: int
     body: bytes
+
+    @classmethod
+    def note(cls, link: str, body: bytes) -> "ArchivedOrder":
+        """An entry that is only for the record stores. No index has it."""
+        return cls(NOTE + blake2b(body, digest_size=12).hexdigest(), link, 0, 0, body)
+
+    @property
+    def is_note(self) -> bool:
+        return self.name[0] == NOTE
+
+
+class Spool(Protocol):
+    """All that a ledger has filed and still keeps, even if it has expired, for one record store."""
+
+    place: int
+    """How far the archive's files have been read."""
+    is_at_end: bool
+    """Whether the last `read` left nothing that had been filed by then."""
+
+    @property
+    def cursor(self) -> bytes:
+        """With this a later spool goes on from `place`, even after a restart or on an old disk."""
+
+    @property
+    def whole_for_ns(self) -> int:
+        """No entry that was filed within this much running time has been skipped, or `NEVER`."""
+
+    def read(self, size: int) -> list[ArchivedOrder]:
+        """The next entries, of about so many bytes. It raises no error."""
 
 
 class Shelf(Protocol):
@@ -142,3 +175,15 @@ class Ledger(Protocol):
 
     def forgotten_through(self, link: str) -> int:
         """The highest `opened` among the link's forgotten entries, or 0."""
+
+    def name_writer(self, run: int) -> None:
+        """Give this process a random number, before its first spool."""
+
+    def spool(self, cursors: Iterable[bytes]) -> Spool:
+        """It goes on from the furthest of these cursors that is about this ledger."""
+
+    def keep_from(self, place: int) -> None:
+        """Keep the files from this place on, even once their entries are forgotten.
+
+        There is a bound on that, and a checkpoint that fails deletes them all the same.
+        """

@@ -31,6 +31,7 @@ from entlink.storage.jobs import Job, Jobs, run
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
 from entlink.storage.shelf import FileShelf, Stock
+from entlink.storage.spool import ArchiveSpool
 
 CHECKPOINT_BYTES = 256 << 10
 """The log is replaced once it has grown by this much, and by the size of its checkpoint."""
@@ -173,7 +174,8 @@ class DiskLedger(metaclass=Slotted):
 
     @property
     def has_expired_entries(self) -> bool:
-        return self._archive.has_entries_before(self._running_ns - self._retention_ns)
+        archive, expiry_ns = self._archive, self._running_ns - self._retention_ns
+        return archive.has_entries_before(expiry_ns) or archive.keeps_too_much
 
     @property
     def has_unreadable_entries(self) -> bool:
@@ -231,7 +233,8 @@ class DiskLedger(metaclass=Slotted):
 
     def filed_after(self, link: str, position: int, limit: int) -> list[ArchivedOrder]:
         recent, archived = self._unarchived, self._archive.filed_after(link, position)
-        entries = [e for e in self._waiting() if e.link == link and e.position > position]
+        later = (e for e in self._waiting() if e.link == link and e.position > position)
+        entries = [entry for entry in later if not entry.is_note]
         entries += islice((e for e in archived if link not in recent.get(e.name, ())), limit)
         return sorted(entries, key=lambda entry: (entry.position, entry.name))[:limit]
 
@@ -250,6 +253,20 @@ class DiskLedger(metaclass=Slotted):
 
     def forgotten_through(self, link: str) -> int:
         return self._archive.forgotten_through(link)
+
+    def name_writer(self, run: int) -> None:
+        self._archive.name_writer(run)
+
+    def spool(self, cursors: Iterable[bytes]) -> ArchiveSpool:
+        return ArchiveSpool(self._archive, self._waiting, lambda: self._running_ns, cursors)
+
+    def keep_from(self, place: int) -> None:
+        self._archive.wanted = place
+
+    def note_missed(self, whole_for_ns: int) -> None:
+        """Its entries are from another ledger, whose spool was whole for only so long."""
+        missed_ns = self._running_ns - whole_for_ns
+        self._archive.unwritten_ns = max(self._archive.unwritten_ns, missed_ns)
 
     def _sync_and_note(self, sync: Job) -> None:
         sync()
@@ -292,6 +309,7 @@ class DiskLedger(metaclass=Slotted):
             yield from self._replace_log(snapshot)
         except DiskError:
             archive.forget(expiry_ns, NEVER)
+            archive.keep_nothing()
             self._carried = {e: self._carried.get(e, self._running_ns) for e in entries}
             if entries:  # The idle log has space of its own, and the other may be large.
                 with suppress(DiskError):
@@ -324,9 +342,9 @@ class DiskLedger(metaclass=Slotted):
 
     def _forget_carried(self, before_ns: int) -> None:
         for entry in [entry for entry, since in self._carried.items() if since < before_ns]:
-            del self._carried[entry]
+            since = self._carried.pop(entry)
             if self._stop_waiting(entry):
-                self._archive.forget_unarchived(entry)
+                self._archive.forget_unarchived(entry, since)
 
     def _replace_log(self, snapshot: Snapshot) -> Jobs:
         """Move to the next generation, which starts with the snapshot."""

@@ -74,9 +74,20 @@ class Segments:
         following = bisect_right(self._starts, place)
         if not following:
             return b""
-        start = self._starts[following - 1]
-        end = self._starts[following] if following < len(self._starts) else self.end
-        return read_patiently(self._disk, _name(start), place - start, min(size, end - place))
+        start, size = self._starts[following - 1], min(size, self.end_of_file(place) - place)
+        return read_patiently(self._disk, _name(start), place - start, size)
+
+    def end_of_file(self, place: int) -> int:
+        following = bisect_right(self._starts, place)
+        return self._starts[following] if following < len(self._starts) else self.end
+
+    def rows_from(self, place: int, size: int) -> tuple[list[tuple[int, int, Row]], int]:
+        """As `scan`, with the place that it has reached. Raises `DiskError`."""
+        if rows := list(scan(self.read(place, size), place)):
+            return rows, rows[-1][1]
+        if place + size >= (end := self.end_of_file(place)):
+            return [], end
+        return self.rows_from(place, 2 * size)  # The entry is large, or damaged.
 
     def entry_at(self, place: int) -> ArchivedOrder | None:
         """None if it is damaged. Raises `DiskError` if it cannot be read."""

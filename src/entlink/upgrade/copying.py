@@ -4,10 +4,12 @@ from collections.abc import Callable
 
 from msgspec import Raw, msgpack
 
+from entlink.model.time import NEVER
+from entlink.storage.interface import ArchivedOrder
 from entlink.storage.ledger import DiskLedger
 from entlink.wire.records import Marks
 
-_BATCH = 4096
+_BATCH, _BATCH_BYTES = 4096, 1 << 20
 _decode = msgpack.Decoder(tuple[str, Raw]).decode
 
 
@@ -19,6 +21,7 @@ def copy_links(
     The retention time of finished orders starts afresh. A link with no target is left out.
     """
     records = []
+    _copy_notes(source, target_of)
     for link in sorted(source.links):
         if target := target_of(link):
             _copy_archive(link, source, target)
@@ -29,6 +32,21 @@ def copy_links(
             target.shelf.put(key, value)
     linked = ((_decode(record)[0], record) for record in (*records, *source.recover()))
     return [(link, record) for link, record in linked if target_of(link)]
+
+
+def _copy_notes(source: DiskLedger, target_of: Callable[[str], DiskLedger | None]) -> None:
+    """Expired orders that are kept for the record stores become notes too."""
+    spool = source.spool(())
+    while not spool.is_at_end:
+        for entry in spool.read(_BATCH_BYTES):
+            may_have_expired = entry.opened <= source.forgotten_through(entry.link)
+            if may_have_expired and (target := target_of(entry.link)):
+                target.file(ArchivedOrder.note(entry.link, entry.body))
+                if target.wants_checkpoint:
+                    target.checkpoint([], now=0)
+    for target in filter(None, map(target_of, source.links)):
+        if spool.whole_for_ns < NEVER:
+            target.note_missed(spool.whole_for_ns)
 
 
 def _copy_archive(link: str, source: DiskLedger, target: DiskLedger) -> None:

@@ -42,6 +42,10 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     """Its own archive is whole, so the other end can ask it about any name."""
     has_large_archive: bool = False
     usage: UsageSummary = UsageSummary()
+    is_current: bool = False
+    """It knows that its disk is not old, even if it has restarted."""
+    began_ms: int = 0
+    """As in `Covered`."""
 
 
 class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
@@ -121,6 +125,20 @@ class Echo(Struct, frozen=True, array_like=True, tag=39):
     asked_at: int
     """The time on the clock of the end that asks."""
     is_answer: bool = False
+
+
+class Marked(Struct, frozen=True, array_like=True, tag=110):
+    """The lead has sent every order that it admitted before this time. The follower echoes it."""
+
+    ms: int
+    asked_at: int
+    """That of the last `WantMark`."""
+    pace: int
+
+
+class WantMark(Struct, frozen=True, array_like=True, tag=111):
+    asked_at: int
+    """The time on the follower's clock."""
 
 
 class Chosen(Struct, frozen=True, array_like=True, tag=83):
@@ -345,6 +363,8 @@ PeerMessage = (
     | DiskState
     | QubitsHeld
     | Echo
+    | Marked
+    | WantMark
     | Chosen
     | AskReceiver
     | OfReceiver

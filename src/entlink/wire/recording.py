@@ -141,6 +141,8 @@ class Span(Struct, frozen=True, array_like=True):
     """
     is_removed: bool = False
     """The link admits no more orders, unless it is added again."""
+    began_ms: int = 0
+    """When the link first served, as far as its disks know, or 0."""
 
 
 # From the recorder

@@ -7,6 +7,7 @@ from msgspec import Struct, msgpack
 from entlink.model.time import SECOND
 
 HOUR_S = 3600
+HOUR_MS = HOUR_S * 1000
 HOUR_NS = HOUR_S * SECOND
 HOURS_A_DAY = 24
 DAY_S = HOURS_A_DAY * HOUR_S

@@ -24,6 +24,7 @@ from entlink.lab.virtual.network import VirtualNetwork
 from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.process import Step
 from entlink.lab.virtual.processor import ProcessorProcess
+from entlink.lab.virtual.recorder import RecorderProcess
 from entlink.lab.virtual.station import StationProcess
 from entlink.lab.virtual.timing import Timing
 from entlink.model.config import LinkEnd
@@ -70,6 +71,7 @@ class Cluster:
         warm_up_ns: int = 0,
         wall_skew_ns: int = 0,
         processor: ProcessorSettings = DEFAULT_PROCESSOR,
+        stores: int = 0,
         trace: Callable[[int, str, str], None] | None = None,
     ) -> None:
         self.links = {link.name: link for link in links}
@@ -86,6 +88,10 @@ class Cluster:
         self.applications: dict[str, ApplicationProcess] = {}
         self._operators: dict[str, ApplicationProcess] = {}
         self.processor: ProcessorProcess
+        self.recorders = [
+            RecorderProcess(name, self.nodes, loop, timing, self._rng(name))
+            for name in map("recorder.{}".format, range(stores))
+        ]
         self._build(applications, policy, retention_s, checkpoint_bytes, processor)
         self._configs = {name: node.config for name, node in self.nodes.items()}
         clients = (*self.applications.values(), *self._operators.values())
@@ -272,7 +278,8 @@ class Cluster:
         network.bind(as_written(endpoint), self.processor)
         for name, entry in plan.nodes.items():
             own = node_config(plan, name, vault.keyrings[name])
-            own = replace(own, clock=self._timing.shared_clock)
+            recorders = {each.name: each.config for each in self.recorders}
+            own = replace(own, clock=self._timing.shared_clock, recorders=recorders)
             is_local = self._timing.local_devices
             own = replace(own, links=tuple(replace(e, device_is_local=is_local) for e in own.links))
             kind = HubProcess if self._timing.workers > 1 else NodeProcess
@@ -294,6 +301,8 @@ class Cluster:
         for group in (self.stations, self.nodes, self.applications):
             for process in group.values():
                 process.start()
+        for recorder in self.recorders:
+            recorder.start()
         while waiting := next(self._not_serving(), None):
             if self.loop.now >= READY_WITHIN_NS:
                 raise ClusterNotReady(f"{waiting} is not serving")

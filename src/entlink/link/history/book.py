@@ -14,12 +14,14 @@ from msgspec.structs import replace
 from entlink.link.history import deadlines, rules, stray_verdicts
 from entlink.link.history.entries import (
     Bequeathed,
+    Covered,
     DroppedOutcomes,
     Entry,
     Lacks,
     Paired,
     Removed,
     SavedOutcomes,
+    Spooled,
     Untold,
 )
 from entlink.link.history.owners import Owners
@@ -96,6 +98,7 @@ class Book(metaclass=Slotted):
         self.lacks = Lacks()
         self.removed = Removed()
         self.paired = Paired()
+        self.covered = Covered()
         self.bequeathed: Bequeathed | None = None
         """It matters only at a start, so no checkpoint keeps it."""
         self.drains = Drains()
@@ -138,6 +141,12 @@ class Book(metaclass=Slotted):
         return self.link in self.unread_links or (
             lacks != _NOTHING and lacks != Lacks(uncopied=lacks.uncopied)
         )
+
+    @property
+    def had_all_at_removal(self) -> bool:
+        """Whether a removed link's end has every order, though it may have no peer left to ask."""
+        removed = self.removed
+        return removed.is_whole and not (removed.is_outwaited or self.lacks.is_restored)
 
     @property
     def last_stamp(self) -> int:
@@ -254,6 +263,10 @@ class Book(metaclass=Slotted):
                 self.removed = entry
             case Paired():
                 self.paired = entry
+            case Covered():
+                self.covered = entry
+            case Spooled(body):
+                self._ledger.file(storage.ArchivedOrder.note(self.link, body))
             case Bequeathed():
                 self.bequeathed = entry
             case StrayVerdicts(verdicts):
@@ -299,6 +312,8 @@ class Book(metaclass=Slotted):
             yield self.removed
         if self.paired != Paired():
             yield self.paired
+        if self.covered != Covered():
+            yield self.covered
         if self.drains.count:
             yield self.drains
         if strays := self.strays:

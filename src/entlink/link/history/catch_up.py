@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from entlink.link.history import deferral, rules
 from entlink.link.history.book import Book, submitted
-from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, Untold
+from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, forgetting
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
 from entlink.link.usage.exchange import UsageExchange
@@ -101,6 +101,8 @@ class CatchUp:
             can_lend=deferral.can_lend(book),
             has_large_archive=book.archive_size >= deferral.BOUNDS.large_archive,
             usage=self._usage.summary,
+            is_current=is_current or not restarted,
+            began_ms=book.covered.began_ms,
         )
         channel.send(self._mine)
 
@@ -155,6 +157,7 @@ class CatchUp:
             self._sent_from = self._sent_through = marks.filed_through
         if marks.lineage != book.marks.lineage:  # The two ends' positions do not compare.
             self._unread_through = 0
+        self._review_coverage(theirs)
         self._plan_copy(theirs)
         self._usage.begin(theirs.usage, is_one_history=_is_one_history(self._mine.marks, marks))
         self._they_are_left = _has_been_left(theirs, self._mine)
@@ -165,6 +168,31 @@ class CatchUp:
             # Save the peer's epoch now, or its old disk could look newer in a later catch-up.
             self._save(Marks(marks.epoch, 0, 0, noisy=book.noisy))
         self.cold &= theirs.restarted
+
+    def _review_coverage(self, theirs: Summary) -> None:
+        """This comes before any merging, which would hide how old this end's disk was."""
+        book, mine = self._book, self._mine
+        if 0 < theirs.began_ms < (mine.began_ms or NEVER):
+            self._save(replace(book.covered, began_ms=theirs.began_ms))
+        is_sure = mine.is_current or (book.removed.is_in_force and book.had_all_at_removal)
+        if is_sure and (book.epoch or not theirs.marks.epoch):
+            return
+        if not (theirs.is_current and theirs.marks.epoch):
+            self._cover_afresh(follows_loss=mine.is_restored and theirs.is_restored)
+        elif (
+            mine.is_restored
+            or theirs.uncopied
+            or mine.marks.lineage != theirs.marks.lineage
+            or theirs.marks.forgotten_through > book.last_stamp
+        ):
+            self._cover_afresh(follows_loss=True)
+
+    def _cover_afresh(self, *, follows_loss: bool) -> None:
+        """This end may never get some of the orders so far, though its peer may have them."""
+        was = self._book.covered
+        covered = replace(was, since_ms=0, follows_loss=follows_loss or was.follows_loss)
+        if covered != was:
+            self._save(covered)
 
     def _plan_copy(self, theirs: Summary) -> None:
         book, mine = self._book, self._mine
@@ -281,11 +309,14 @@ class CatchUp:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
         order = self._book.open.get(forgotten.name)
         if order and order.record.ended and order.record.verdict:
-            self._save(Untold(order.record))
             if row := self._usage.row_for_forgotten(order.record):
                 self._save(row)
                 self._channel.send(row)
-        self._save(forgotten)
+            for entry in forgetting(order.record):
+                self._save(entry)
+        elif order:
+            self._cover_afresh(follows_loss=True)
+            self._save(forgotten)
 
     def _keep(self, entries: Iterable[OrderOpened | SavedOutcomes]) -> None:
         for entry in entries:
@@ -340,6 +371,8 @@ class CatchUp:
         if are_disks_old:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))
+        if gap_after < NEVER and not self._mine.is_current:
+            self._cover_afresh(follows_loss=True)
         self._note(Lacks(gap_after, uncopied=self._uncopied))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)

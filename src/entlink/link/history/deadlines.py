@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 from entlink.link.order import LinkOrder
 from entlink.model.orders import Terms
-from entlink.model.time import MAX_DRIFT, NEVER
+from entlink.model.time import MAX_DRIFT, NEVER, US
 from entlink.wire.client_clock import ClientClock
 from entlink.wire.clock import RemoteClock
 
@@ -82,6 +82,15 @@ def remaining_ns(order: LinkOrder, now: int) -> int:
     """A lower bound on the time until the holder gives up, on any clock, unless it is a guess."""
     drift_ns = _drift_ns(order.record.ticket.terms)
     return 0 if order.expires is None else max(0, order.expires - now - drift_ns)
+
+
+def age_us(order: LinkOrder, now: int) -> int:
+    """About how long ago the order was submitted, up to its deadline, or 0 if that is not known."""
+    if order.expires is None or order.uncertainty_ns:
+        return 0
+    terms = order.record.ticket.terms
+    left_ns = max(order.expires + terms.verdict_margin_ns - now, 0)
+    return max(terms.deadline_ns - left_ns, 0) // US
 
 
 def passed_at(order: LinkOrder) -> int:

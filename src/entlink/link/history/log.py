@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from msgspec import msgpack
 
 from entlink._native import RepeatBudget
-from entlink.link.history.entries import Entry
+from entlink.link.history.entries import Entry, Spooled
 from entlink.link.load import Load
 from entlink.model.delays import Saves, coarse
 from entlink.model.limits import (
@@ -18,9 +18,10 @@ from entlink.model.limits import (
 )
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, NEVER, SECOND
-from entlink.storage.interface import DiskError, Ledger
+from entlink.storage.interface import ArchivedOrder, DiskError, Ledger
 from entlink.storage.jobs import Job, Jobs, attempt, next_job
 from entlink.wire.peer_messages import DiskState
+from entlink.wire.recording import Note
 from entlink.wire.records import Marks, OrderArchived
 
 _MAX_UNARCHIVED = 256
@@ -86,7 +87,20 @@ class SharedLog(metaclass=Slotted):
         for record in self.ledger.recover():
             # The log may hold measurement results that were due to be erased.
             self._changed_since_checkpoint, self._checkpointed_at = True, -NEVER
-            yield _decode(record)
+            link, entry = _decode(record)
+            if type(entry) is Spooled and not link:
+                self.ledger.file(ArchivedOrder.note(link, entry.body))
+            else:
+                yield link, entry
+
+    def spool(self, note: Note) -> None:
+        self.ledger.file(ArchivedOrder.note("", body := _encode(note)))
+        self.append("", Spooled(body), urgent=False)
+
+    def want_sync(self, *, is_urgent: bool) -> None:
+        self._wants_sync = True
+        if is_urgent:
+            self._sync_at = 0
 
     def append(self, link: str, entry: Entry, urgent: bool) -> None:
         """An entry that is not `urgent` waits for the next sync, for a limited time.

@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from entlink.link.history.book import APPLIERS, Book
 from entlink.link.history.catch_up import CatchUp
+from entlink.link.history.deadlines import age_us
 from entlink.link.history.entries import Entry, Removed
 from entlink.link.history.log import SharedLog
 from entlink.link.history.succession import Succession
@@ -114,6 +115,8 @@ class Replica:
         self._own, self._received = _Facts(), _Facts()
         self._syncing_merge: CatchUp | None = None
         self._forgone: set[str] = set()  # in earlier sessions
+        self._wanted: tuple[int, int] | None = None
+        """The peer should hear at once when this disk has so many `facts`."""
 
     @property
     def forgone(self) -> set[str]:
@@ -130,6 +133,16 @@ class Replica:
     def awaits_operator(self) -> bool:
         """Whether the ends have met after a move, and neither is sure to have the whole history."""
         return self.catch_up is not None and self.catch_up.awaits_operator
+
+    @property
+    def facts(self) -> tuple[int, int]:
+        """How many this session has had from this end, and from the other."""
+        return self._own.count, self._received.count
+
+    def are_safe(self, own_count: int, received_count: int) -> bool:
+        own, received = self._own, self._received
+        is_own_safe = own.here >= own_count <= own.there
+        return is_own_safe and received.here >= received_count <= received.there
 
     def is_safe(self, order: LinkOrder) -> bool:
         """Whether all that the lead has decided about the order is on both disks."""
@@ -160,7 +173,7 @@ class Replica:
         """The session has changed. Whatever was not safe is settled by catching up."""
         self._own, self._received, self._forgone = _Facts(), _Facts(), self.forgone
         self.state, self.catch_up, self.awaits_peer = DOWN, None, False
-        self.is_alone, self.lent_through = False, 0
+        self.is_alone, self.lent_through, self._wanted = False, 0, None
         self._syncing_verdicts = {}
         for name, order in self.book.open.items():  # Catching up may bring a verdict for any.
             self.unsafe_verdicts.setdefault(name, order.record.verdict)
@@ -220,16 +233,23 @@ class Replica:
     def note(self, order: LinkOrder, notes: Notes) -> None:
         self.publish(Noted(order.name, notes), Pace.URGENT)
 
-    def decide(self, order: LinkOrder, verdict: RecordedVerdict) -> None:
+    def decide(self, order: LinkOrder, verdict: RecordedVerdict, now: int) -> None:
         """Give a verdict in the holder's place."""
         assert stage_of(order.record) is not Stage.DECIDED, "a node overrules no verdict"
-        self.publish(Decided(order.name, verdict), Pace.URGENT)
+        self.publish(Decided(order.name, verdict, age_us(order, now)), Pace.URGENT)
 
     def flush(self) -> None:
         """Sync and send the facts that nobody is waiting for, as no others may follow them."""
         if self.book.link in self._log.links:
             self._log.hurry()
             self._channel.probe()
+
+    def make_safe(self, *, is_urgent: bool) -> None:
+        """Do this end's part in making the facts so far safe, though no order waits for them."""
+        if self.facts != (self._own.here, self._received.here):
+            self._wanted = self.facts
+            if self.book.link in self._log.links:
+                self._log.want_sync(is_urgent=is_urgent)
 
     def receive(self, fact: Fact) -> LinkOrder | None:
         return self._take(fact, self._received)
@@ -244,6 +264,8 @@ class Replica:
         if own.here != own.syncing or received.here != received.syncing:
             awaited = self._awaits_own_disk
             own.here, received.here = own.syncing, received.syncing
+            if (wanted := self._wanted) and own.here >= wanted[0] and received.here >= wanted[1]:
+                awaited, self._wanted = True, None
             self._channel.send(Synced(own.here, received.here), TWICE if awaited else LATER)
         if self._syncing_merge:
             if self._syncing_merge is self.catch_up:

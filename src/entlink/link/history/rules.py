@@ -66,7 +66,13 @@ def apply(record: Record, change: Change) -> None:
             record.settled = max(record.settled, change.settled)
         _trim(record)
     elif type(change) is Decided:
-        record.verdict = _join_verdicts(record.verdict, change.verdict)
+        if record.verdict is None:
+            record.verdict, record.decided_after_us = change.verdict, change.after_us
+        else:
+            decided = record.verdict, record.decided_after_us
+            record.verdict, record.decided_after_us = max(
+                decided, (change.verdict, change.after_us), key=_rank
+            )
     elif type(change) is not Accepted:
         _apply_unusual(record, change)
     elif record.receiver_bases is None:
@@ -125,6 +131,7 @@ def merge(one: Record, other: Record) -> Record:
     A decision that only the lower revision has was never on both disks, so nobody was told of it.
     """
     older, newer = (one, other) if one.revision < other.revision else (other, one)
+    verdict, after_us = max(((r.verdict, r.decided_after_us) for r in (one, other)), key=_rank)
     merged = replace(
         newer,
         receiver_bases=_join_bases(newer, older),
@@ -132,7 +139,8 @@ def merge(one: Record, other: Record) -> Record:
             _join_cursors(one.cursors[0], other.cursors[0]),
             _join_cursors(one.cursors[1], other.cursors[1]),
         ),
-        verdict=_join_verdicts(one.verdict, other.verdict),
+        verdict=verdict,
+        decided_after_us=after_us,
         both_ends_restarted=one.both_ends_restarted or other.both_ends_restarted,
         settled=max(one.settled, other.settled),
         notes=_join_notes(one.notes, other.notes),
@@ -383,17 +391,14 @@ def _join_doubts(one: tuple[Span, Span], other: tuple[Span, Span]) -> tuple[Span
     return one if one == other else (hull(one[0], other[0]), hull(one[1], other[1]))
 
 
-def _join_verdicts(
-    one: RecordedVerdict | None, other: RecordedVerdict | None
-) -> RecordedVerdict | None:
-    if one is None or other is None:
-        return one or other
-    return max(one, other, key=_rank)
-
-
-def _rank(verdict: RecordedVerdict) -> tuple[int, bool, str, bool, bool]:
+def _rank(decision: tuple[RecordedVerdict | None, int]) -> tuple[object, ...]:
+    """Of two equal verdicts, the one that is known to have come first stands."""
+    verdict, after_us = decision
+    if verdict is None:
+        return ()
     state, reason = _VERDICT_RANK[verdict.state], verdict.reason or ""
-    return state, not verdict.refused, reason, verdict.may_be_refused, verdict.holder_may_live
+    flags = verdict.may_be_refused, verdict.holder_may_live
+    return state, not verdict.refused, reason, *flags, after_us > 0, -after_us
 
 
 def _join_bases(newer: Record, older: Record) -> tuple[Basis, ...] | None:

@@ -23,13 +23,14 @@ from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import MAX_LOSS
 from entlink.model.refusals import kept_waiting, refusal
 from entlink.model.slot import Warmth
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND, US
 from entlink.policy import limits, starts
 from entlink.policy.job import Job
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import Answer, Request, Serve, Warm
 from entlink.wire.records import STAMP_BITS, Epoch, OrderOpened, Record, Seat, Ticket
 from entlink.wire.station_messages import Herald
+from entlink.wire.usage import HOUR_MS
 
 _SLOW_NS = 20 * MS
 _PREPARE_WITHIN_NS = 850 * MS
@@ -285,7 +286,12 @@ class Admissions:
         record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
         record.run, record.part = end.hardware.station.run_name, end.book.usage_part
         record.clock, record.reservation = request.clock, job.reservation
-        record.submitted, record.hour = request.submitted, end.calendar.hour(link_now, now)
+        record.submitted, record.admitted_ms = (
+            request.submitted,
+            end.calendar.time_ms(link_now, now),
+        )
+        age_ns = link_now - job.submitted - ticket.terms.verdict_margin_ns
+        record.hour, record.admitted_after_us = record.admitted_ms // HOUR_MS, max(age_ns, 0) // US
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)

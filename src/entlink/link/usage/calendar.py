@@ -1,4 +1,4 @@
-"""Names the hour in which an order counts.
+"""Names the time at which an order is admitted, and so the hour in which it counts.
 
 That is the lead's wall clock's, unless two witnesses agree that it is wrong. They are the
 follower's wall clock, and the link's clock, which was set from a wall clock and follows no jump.
@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.slotted import Slotted
-from entlink.model.time import SECOND
+from entlink.model.time import MS, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.usage import HOUR_NS, WallTime
 
@@ -75,10 +75,10 @@ class Calendar(metaclass=Slotted):
         for step in steps:
             step(now)
 
-    def hour(self, link_now: int, now: int) -> int:
+    def time_ms(self, link_now: int, now: int) -> int:
         own = self._wall_ns()
         if self._offset_ns is not None and abs(own - now - self._offset_ns) > TOLERANCE_NS:
             theirs = now + self._offset_ns
             if theirs > _UNSET_BEFORE_NS and 2 * abs(theirs - link_now) < abs(theirs - own):
-                return theirs // HOUR_NS
-        return own // HOUR_NS
+                return theirs // MS
+        return own // MS

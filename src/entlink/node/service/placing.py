@@ -202,7 +202,7 @@ class Placing:
             record, request = order.record, asked.request
             is_own = (record.holder.client, record.submitted) == (request.holder, request.submitted)
             if is_own and reason is not Reason.LINK_DOWN and not record.verdict:
-                end.replica.decide(order, RecordedVerdict("failed", reason, refused=True))
+                end.replica.decide(order, RecordedVerdict("failed", reason, refused=True), now)
         elif connection.closed:
             order.note_holder(has_left=not connection.rejected)
             self._readers.detach(order, now)

@@ -4,6 +4,7 @@ from collections import Counter, deque
 from itertools import islice
 from typing import Literal, NamedTuple
 
+from entlink.link.usage.totals import RunningTotals
 from entlink.model.names import app_of, flow_of
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.model.recent import Recent
@@ -70,7 +71,8 @@ class _Spell(NamedTuple):
 
 
 class Tally:
-    def __init__(self, node_waits: WaitHistogram) -> None:
+    def __init__(self, link: str, totals: RunningTotals, node_waits: WaitHistogram) -> None:
+        self._link, self._totals = link, totals
         self.counters: Counter[str] = Counter()
         self.setbacks: dict[Kind, SetbackSeries] = {}
         self._refusals: dict[str, Recent[str, Refusal]] = {}  # by flow, and then by order
@@ -138,17 +140,21 @@ class Tally:
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
         kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
         refused_at = connection.clock.at_least(now + US)
-        if (flow := flow_of(ticket.name)) not in self._refusals:
+        if (flow := connection.flow) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
         refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
         self._refusals[flow].put(ticket.name, refusal, now)
         if not is_counted:
+            self._totals.refused(self._link, flow, ticket, quote, now)
             self._note(kind, NotedSetback(ticket, quote.chance, now, refusal))
 
     def count_withheld(self, app: str, orders: int) -> None:
         """The application's client has repeated a refusal for `cpu` to so many orders."""
         if series := self.setbacks.get((app, "refused", Reason.OVERLOADED, Cause.CPU)):
             series.count += orders
+            if series.recent and (last := series.recent[-1]).refusal:
+                again = flow_of(last.ticket.name), last.ticket, last.refusal.answer.quote, last.at
+                self._totals.refused(self._link, *again).count += orders - 1
 
     def refusal_of(self, name: str) -> Refusal | None:
         refusals = self._refusals.get(flow_of(name))

@@ -18,7 +18,7 @@ from entlink.model.limits import (
 )
 from entlink.model.orders import Reason
 from entlink.model.refusals import GIVEN_UP
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, US
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.service import statements
@@ -27,7 +27,14 @@ from entlink.node.service.readers import Readers
 from entlink.node.service.status import status
 from entlink.node.service.tally import Tally
 from entlink.wire import client_messages as client
-from entlink.wire.records import RECEIVER, REQUESTER, RecordedVerdict, StrayVerdict, StrayVerdicts
+from entlink.wire.records import (
+    RECEIVER,
+    REQUESTER,
+    Decided,
+    RecordedVerdict,
+    StrayVerdict,
+    StrayVerdicts,
+)
 
 MUTE_HOLDER_NS = SILENT_HOLDER_NS - 5 * HOUSEKEEPING_NS
 """A holder that answers pings is waited for so long. The pings take up the remaining time."""
@@ -86,7 +93,8 @@ class Verdicts:
             record = order.record
             is_open = record.both_ends_restarted and stages.stage_of(record) is not stages.DECIDED
             if is_open and (reason := stray_verdicts.failure_of(record, strays)):
-                end.replica.decide(order, RecordedVerdict("failed", reason, may_be_refused=True))
+                verdict = RecordedVerdict("failed", reason, may_be_refused=True)
+                end.replica.decide(order, verdict, now)
                 end.changed(order, now)
 
     def count_if_peers(self, order: LinkOrder, now: int) -> None:
@@ -118,7 +126,7 @@ class Verdicts:
             return
         known = stages.knowledge(order)
         if stages.is_past_knowing(order):
-            self._end.replica.decide(order, stages.unconfirmed(order.record))
+            self._end.replica.decide(order, stages.unconfirmed(order.record), now)
         elif known is stages.FAILURE or (is_holder_gone and known is stages.HOLDER_ONLY):
             self._speak(order, now, has_heir=True)
 
@@ -173,9 +181,9 @@ class Verdicts:
         self, order: LinkOrder, holder: ClientConnection, request: client.Verdict, now: int
     ) -> None:
         end, record = self._end, order.record
-        verdict = statements.verdict(end, order, request, now)
+        verdict, wait_ns = statements.verdict(end, order, request, now), None
         if record.verdict is None or record.verdict.state == "unconfirmed":
-            wait_ns, terms = None, record.ticket.terms
+            terms = record.ticket.terms
             if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
                 wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
             self._tally.decided(record, verdict, wait_ns, now)
@@ -189,7 +197,8 @@ class Verdicts:
         else:
             self.unrecorded[order.name] = [holder]
         if verdict != record.verdict:
-            self._steps.decide(order, verdict, now)
+            after_us = wait_ns // US if wait_ns else deadlines.age_us(order, now)
+            self._steps.decide(order, Decided(order.name, verdict, after_us), now)
         else:
             end.changed(order, now)
 
@@ -200,7 +209,7 @@ class Verdicts:
                 self._undecided.discard(order)
             elif order.record.holder.lifeline and not has_heir:
                 verdict = replace(verdict, holder_may_live=self._holder_lives(order) is None)
-            self._end.replica.decide(order, verdict)
+            self._end.replica.decide(order, verdict, now)
             self._end.changed(order, now)
 
     def _ask_holder_again(self, order: LinkOrder, now: int) -> None:

@@ -25,11 +25,13 @@ from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import Greeting, Lane, Message
 from entlink.node.workers.names import ClaimingOrdering
 from entlink.node.workers.qubits import SharedHalves, SharedProcessor, Takings
+from entlink.node.workers.recorders import RecorderLanes
 from entlink.node.workers.routes import Routes
 from entlink.node.workers.share import Share
 from entlink.node.workers.switchboard import STALLED, Switchboard
 from entlink.storage.ledger import DiskLedger
 from entlink.wire.client_messages import Accept, Error, Hello, Operate, RunProgram
+from entlink.wire.recording import FIRST_BYTE
 
 WORKERS = ".workers"
 """Stands for the other workers, among the names of applications."""
@@ -109,6 +111,9 @@ class Worker(Node):
         self._clients.unread_accepts = board.unread_accepts[worker]
         self._console.drain_wishes.share(board.drains, worker, self._homed)
         self._programs.halves = halves
+        self._recorders = RecorderLanes(lambda: self.streams, share.others)
+        self._recording.worker, self._recording.relay = worker, self._relay
+        self._dialled_by: set[int] = set()  # the recorders' own connections
         self._note_links(config)
         self._handlers: dict[type, Callable[[int, Any, int], None]] = {
             messages.Bulletin: self._guests.read,
@@ -151,7 +156,14 @@ class Worker(Node):
         if lane := self._lanes.get(connection):
             lane[0].switchboard.lane_said(lane[1], data, now)
         elif homed := self._homed.get(connection):
-            homed.switchboard.client_said(data, now)
+            if connection in self._recording.unread and data.startswith(FIRST_BYTE):
+                self._dialled_by.add(self._homed.pop(connection).number)
+                super().client_data(connection, data, now)
+            else:
+                self._recording.unread.discard(connection)
+                homed.switchboard.client_said(data, now)
+        elif connection in self._recorders.callers:
+            self._recorders.lane_said(connection, data)
         elif connection in self._unread:
             self._read_messages(connection, data, now)
         else:
@@ -164,6 +176,8 @@ class Worker(Node):
                 lane[0].lanes[lane[1]],
             )  # Its worker may never have seen it.
             self.streams.close(connection := lane[0].number)
+        elif connection in self._recorders.callers:
+            self.streams.close(connection := self._recorders.callers.pop(connection))
         elif connection in self._senders or connection in self._outlets.values():
             self.streams.worker_lost()
         super().client_closed(connection, now)
@@ -239,6 +253,10 @@ class Worker(Node):
     def _tell(self, worker: int, message: Message) -> None:
         self.streams.write(self._outlets[worker], _encode(message) + b"\n")
 
+    def _relay(self, caller: int, line: bytes) -> None:
+        if caller in self._dialled_by:
+            self._recorders.relay(caller, line)
+
     def _read_takings(self, now: int) -> None:
         """A client may have been told of them, so they go before whatever it now asks."""
         runner = self._share.division.worker_of(self._clients.config.name)
@@ -259,6 +277,10 @@ class Worker(Node):
         if self._heralded:
             self._note_herald(self._heralded, now)
         data, start = self._unread.pop(stream) + data, 0
+        if data.startswith(FIRST_BYTE):  # It is a recorder's lane.
+            super().client_connected(stream, now, now)
+            super().client_data(stream, data, now)
+            return
         while end := data.find(b"\n", start) + 1:
             message, start = _decode(data[start:end]), end
             if type(message) is Lane:
@@ -300,6 +322,9 @@ class Worker(Node):
 
     def _forget(self, number: int) -> None:
         self._unread.pop(number, None)
+        if number in self._dialled_by:
+            self._dialled_by.remove(number)
+            self._recorders.close(number)
         self._guests.lane_closed(number)
         self.client_hung_up(number)
         if (homed := self._homed.pop(number, None)) and homed.opening:

@@ -1,0 +1,52 @@
+"""Reads a virtual cluster's record stores, as `entlink usage` and `entlink orders` would."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from entlink.lab.usage_check import Account
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.recorder import COMMIT_NS
+from entlink.link.usage.amounts import plus
+from entlink.model.limits import ANSWER_PATIENCE_NS
+from entlink.model.time import SECOND
+from entlink.wire.queries import (
+    MAX_PAGE,
+    Coverage,
+    GetUsage,
+    ListOrders,
+    OrderRow,
+    OrdersAnswer,
+    Per,
+    UsageAnswer,
+    UsageRow,
+)
+from entlink.wire.usage import NOTHING, Amount, Figures
+
+
+class Bill(NamedTuple):
+    links: dict[str, Coverage]
+    rows: list[UsageRow]
+    orders: list[OrderRow]
+
+    @property
+    def accounts(self) -> dict[Account, Figures]:
+        totals: defaultdict[Account, Amount] = defaultdict(lambda: NOTHING)
+        for row in self.rows:
+            account = row.link, f"{row.node}/{row.app}", row.receiver
+            counts = (getattr(row, name) for name in Figures._fields[:-3])
+            times_us = round(row.qubit_s_booked * 1e6), round(row.qubit_s_held * 1e6)
+            totals[account] = plus(totals[account], (*counts, *times_us, row.qubits_untimed))
+        return {account: Figures(*total) for account, total in totals.items()}
+
+
+def bill(cluster: Cluster, store: int = 0, per: Per = "hour") -> Bill:
+    """The recorder first asks the nodes for all that they have, which takes a few seconds."""
+    recorder = cluster.recorders[store]
+    asked_at_s = recorder.wall_s
+    recorder.post(recorder.hurry)
+    cluster.run((ANSWER_PATIENCE_NS + COMMIT_NS) / SECOND + 0.1)
+    usage = recorder.ask(GetUsage(per=per), heard_since_s=asked_at_s)
+    orders = recorder.ask(ListOrders(limit=MAX_PAGE))
+    assert isinstance(usage, UsageAnswer) and isinstance(orders, OrdersAnswer), (usage, orders)
+    assert usage.next is None and orders.next is None
+    return Bill({each.link: each for each in usage.links}, usage.rows, orders.rows)

@@ -1,0 +1,142 @@
+"""The shipped recorder's core in a virtual process, with an SQLite store that outlives it."""
+
+import sqlite3
+from collections.abc import Mapping
+from hashlib import sha256
+from random import Random
+
+from entlink.lab.virtual.loop import VirtualLoop
+from entlink.lab.virtual.node import NodeProcess
+from entlink.lab.virtual.process import Process, Turn
+from entlink.lab.virtual.station import WALL_CLOCK_NS
+from entlink.lab.virtual.stream import VirtualStream
+from entlink.lab.virtual.timing import Timing
+from entlink.model.config import RecorderConfig
+from entlink.model.time import MS, NEVER, SECOND
+from entlink.records.answers import answer
+from entlink.records.recorder import Recorder
+from entlink.records.sqlite import Sqlite
+from entlink.records.store import Store
+from entlink.wire import recording
+from entlink.wire.queries import Answer, Changes, Question
+
+COMMIT_NS = SECOND
+REDIAL_NS = 200 * MS
+_TOKEN = "virtual"
+
+
+class RecorderProcess(Process):
+    def __init__(
+        self,
+        name: str,
+        nodes: Mapping[str, NodeProcess],
+        loop: VirtualLoop,
+        timing: Timing,
+        rng: Random,
+    ) -> None:
+        """It follows a node that moves, as `nodes` does."""
+        super().__init__(name, loop, timing, rng)
+        self.config = RecorderConfig(name, (sha256(_TOKEN.encode()).digest(),))
+        self.store = self._new_store()
+        self.slow_commits_ns: list[int] = []
+        """Each adds to every commit."""
+        self.skew_s = 0
+        self.core: Recorder
+        self._nodes = nodes
+        self._streams: dict[VirtualStream, tuple[str, NodeProcess]] = {}
+        self._partial: dict[VirtualStream, bytes] = {}
+        self._commit_at = NEVER
+
+    @property
+    def wall_s(self) -> int:
+        return (WALL_CLOCK_NS + self.loop.now) // SECOND + self.skew_s
+
+    def ask(self, question: Question, heard_since_s: int | None = None) -> Answer:
+        """No time passes."""
+        return answer(self.store, question, self.wall_s, heard_since_s=heard_since_s)
+
+    def hurry(self) -> int:
+        """Returns the `ref` for `core.awaited`."""
+        ref, requests = self.core.hurry()
+        for node, request in requests:
+            self._tell(node, request)
+        return ref
+
+    def take_from(self, twin: "RecorderProcess") -> None:
+        """Fetch all that the twin's store has."""
+        while isinstance(changes := twin.ask(self.core.ask_twin()), Changes):
+            self.core.take_from_twin(changes, self.wall_s)
+            if not changes.has_more:
+                break
+
+    def backup(self) -> bytes:
+        return _connection(self.store).serialize()
+
+    def replace_store(self, backup: bytes | None = None) -> None:
+        """Call while it is down. Without a backup, the store is lost."""
+        self.store.close()
+        self.store = self._new_store()
+        if backup:
+            _connection(self.store).deserialize(backup)
+
+    def stream_data(self, stream: VirtualStream, data: bytes) -> None:
+        self.post(self._read, stream, data)
+
+    def stream_closed(self, stream: VirtualStream) -> None:
+        self.post(self._hang_up, stream)
+
+    def _new_store(self) -> Store:
+        return Store.open(":memory:", run=self.rng.getrandbits(62))
+
+    def _boot(self) -> None:
+        self.core, self._commit_at = Recorder(self.store), NEVER
+
+    def _die(self) -> None:
+        for stream in list(self._streams):
+            self._hang_up(stream)
+
+    def _hang_up(self, stream: VirtualStream) -> None:
+        if known := self._streams.pop(stream, None):
+            del self._partial[stream]
+            self.core.forget(known[0])
+            stream.close(self)
+
+    def _read(self, stream: VirtualStream, data: bytes) -> None:
+        if stream not in self._streams:
+            return
+        *lines, self._partial[stream] = (self._partial[stream] + data).split(b"\n")
+        for message in map(recording.from_node, lines):
+            assert not isinstance(message, recording.Denied | recording.Query), message
+            self.core.receive(self._streams[stream][0], message)
+            self._commit_at = min(self._commit_at, self.now() + COMMIT_NS)
+
+    def _tell(self, node: str, message: recording.FromRecorder) -> None:
+        for stream, (name, _) in self._streams.items():
+            if name == node:
+                stream.write(self, recording.line_of(message))
+
+    def _act(self) -> Turn:
+        if self.core.is_urgent or self.now() >= self._commit_at:
+            self._commit_at = NEVER
+            yield self.timing.sync.draw(self.rng) + sum(self.slow_commits_ns)
+            for node, reply in self.core.commit(self.wall_s):
+                self._tell(node, reply)
+        for stream, (name, process) in list(self._streams.items()):
+            if self._nodes[name] is not process:
+                self._hang_up(stream)
+        for name in sorted(self._nodes.keys() - {name for name, _ in self._streams.values()}):
+            self._dial(name)
+        is_connected = len(self._streams) == len(self._nodes)
+        self._sleep_until(
+            min(self._commit_at, self.now() + (COMMIT_NS if is_connected else REDIAL_NS))
+        )
+
+    def _dial(self, name: str) -> None:
+        if stream := self._nodes[name].accept(self):
+            self._streams[stream], self._partial[stream] = (name, self._nodes[name]), b""
+            self._tell(name, self.core.hello(name, self.name, _TOKEN))
+
+
+def _connection(store: Store) -> sqlite3.Connection:
+    assert isinstance(store.db, Sqlite)
+    return store.db._db

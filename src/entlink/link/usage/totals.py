@@ -1,0 +1,94 @@
+"""This process's running totals of what no order's record shows: hold times and refusals.
+
+A hold can outlast its order's record, and only one end sees it end. A hold that is lost in a kill
+is never guessed, so its qubits stay counted as untimed.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from entlink.link.hardware.qubits import Hold
+from entlink.model.orders import Cause, Quote, Reason
+from entlink.model.time import MS, NEVER, US
+from entlink.wire.recording import HoldTotal, RefusalTotal, RefusedOrder, Totals
+from entlink.wire.records import Ticket
+from entlink.wire.usage import HOUR_MS
+
+MAX_TOTALS = 4096
+"""Past this, the totals start again under a new number, as after a restart."""
+_EXAMPLES = 4
+
+_HoldKey = tuple[str, int, str, int, str, int]
+_Kind = tuple[str, str, int, Reason | None, Cause | None]
+_RefusalKey = tuple[str, int, str, int, Reason, Cause | None]
+
+
+@dataclass(slots=True)
+class Refusals:
+    """Those of one kind in the last few seconds."""
+
+    latest: deque[tuple[Ticket, Quote, int]] = field(default_factory=partial(deque, (), _EXAMPLES))
+    count: int = 0
+
+
+class RunningTotals:
+    def __init__(self, new_run: Callable[[], int]) -> None:
+        self._new_run = new_run
+        self._run = 0
+        self._holds: dict[_HoldKey, tuple[int, int]] = {}  # qubits and nanoseconds
+        self._refusals: dict[_RefusalKey, int] = {}
+        self._new_holds: dict[_HoldKey, None] = {}
+        self._new_refusals: dict[_Kind, Refusals] = defaultdict(Refusals)
+
+    def freed(self, link: str, hold: Hold, now: int) -> None:
+        """Some of the hold's qubits are free. None counts for longer than its order's hold."""
+        record, ticket = hold.order.record, hold.order.record.ticket
+        if record.hour is None:
+            return
+        count = hold.end - hold.position - len(hold.halves) - hold.timed
+        hold.timed += count
+        if hold.sent_to and not hold.waived_here:
+            held_ns = count * min(now - hold.since, ticket.terms.hold_ns)
+        elif hold.is_spare and not hold.position < hold.ceiling < NEVER:
+            return  # The order may lack them, and have other pairs at their positions.
+        else:
+            held_ns = 0
+        receiver, receiver_id = ticket.receiver, record.notes.receiver_generation
+        key = link, record.hour, hold.order.flow, ticket.generation, receiver, receiver_id
+        qubits, total_ns = self._holds.get(key, (0, 0))
+        self._holds[key], self._new_holds[key] = (qubits + count, total_ns + held_ns), None
+
+    def refused(self, link: str, flow: str, ticket: Ticket, quote: Quote, now: int) -> Refusals:
+        refusals = self._new_refusals[link, flow, ticket.generation, quote.reason, quote.cause]
+        refusals.count += 1
+        refusals.latest.append((ticket, quote, now))
+        return refusals
+
+    def take_news(self, wall_offset_ns: int) -> Totals | None:
+        """Those that have changed since the last call. The wall clock is ahead by this offset."""
+        if not (self._new_holds or self._new_refusals):
+            return None
+        self._run = self._run or self._new_run()
+        news = Totals(self._run, [], [])
+        for held in self._new_holds:
+            qubits, held_ns = self._holds[held]
+            news.holds.append(HoldTotal(*held, qubits, held_ns // US))
+        for (link, flow, app_id, reason, cause), new in self._new_refusals.items():
+            assert reason is not None
+            latest = [
+                RefusedOrder(t.name, t.receiver, t.terms, quote, (at + wall_offset_ns) // MS)
+                for t, quote, at in new.latest
+            ]
+            key = link, latest[0].at_ms // HOUR_MS, flow, app_id, reason, cause
+            count = self._refusals[key] = self._refusals.get(key, 0) + new.count
+            news.refusals.append(RefusalTotal(*key, count, latest))
+        self._new_holds, self._new_refusals = {}, defaultdict(Refusals)
+        if len(self._holds) + len(self._refusals) > MAX_TOTALS:
+            self.clear()
+        return news
+
+    def clear(self) -> None:
+        self._run, self._holds, self._refusals = 0, {}, {}
+        self._new_holds, self._new_refusals = {}, defaultdict(Refusals)

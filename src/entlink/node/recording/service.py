@@ -1,0 +1,211 @@
+"""Serves the recorders' connections, and decides how long the archive's files are kept for them.
+
+Nothing here is on an order's path. It reads the archive and the copies of the open orders.
+"""
+
+import logging
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from hashlib import sha256
+from hmac import compare_digest
+
+from msgspec import DecodeError, msgpack
+
+from entlink.link.end import End
+from entlink.link.host import Host
+from entlink.model.config import NodeConfig
+from entlink.model.time import MS, NEVER
+from entlink.node.clients import Clients
+from entlink.node.connection import ClientConnection
+from entlink.node.link import ServedLink
+from entlink.node.recording.shipment import Shipment
+from entlink.wire import recording
+from entlink.wire.client_messages import MAX_REQUEST_BYTES
+from entlink.wire.recording import Copies, Denied, Hello, Hurry, Reply, Stored
+
+RECORDERS = ".recorders"
+"""Stands for them, among the names of applications."""
+MAX_UNANSWERED = 1024
+_PAUSE_NS = 2 * MS
+"""A node serves its orders for this long between two batches."""
+
+_log = logging.getLogger("entlink.records")
+_Answer = Copies | Reply
+
+
+@dataclass(slots=True)
+class _Caller:
+    connection: ClientConnection
+    partial: bytes = b""
+    recorder: str = ""
+    token_digest: bytes = b""
+    store: str = ""
+    shipment: Shipment | None = None
+
+
+class Recording:
+    def __init__(
+        self,
+        host: Host,
+        clients: Clients,
+        links: Mapping[str, ServedLink],
+        use: Callable[[str], object],
+    ) -> None:
+        """`use` gives the link of that name a turn."""
+        self.worker = 0
+        self.unread: set[int] = set()
+        """The connections that have yet to say anything."""
+        self.relay: Callable[[int, bytes], None] = lambda *_: None
+        """It is given each line that a recorder has said, with the connection's number."""
+        self._host = host
+        self._clients = clients
+        self._links = links
+        self._use = use
+        self._callers: dict[int, _Caller] = {}
+        self._confirmed: dict[str, int] = {}  # by store, a place in the archive
+        self._wall_offset_ns: int | None = None
+        self._is_named = self._marks_next = False
+
+    def configure(self, config: NodeConfig) -> None:
+        """What a store had confirmed to an earlier process counts once it has connected again."""
+        stores = {recorder.store for recorder in config.recorders.values()}
+        self._confirmed = {store: self._confirmed.get(store, 0) for store in stores}
+        self._host.audience.is_expected = bool(stores)
+        if stores and not self._is_named:
+            self._is_named = True
+            self._host.log.ledger.name_writer(self._host.new_run())
+        for caller in self._greeted():
+            if self._store_of(caller.recorder, caller.token_digest) != caller.store:
+                self._deny(caller, "this token has been withdrawn")
+        self._keep_files()
+
+    @property
+    def _ends(self) -> dict[str, End]:
+        return {name: link.end for name, link in self._links.items()}
+
+    # Connections
+
+    def has(self, number: int) -> bool:
+        return number in self._callers and bool(self._callers[number].store)
+
+    def takes(self, connection: ClientConnection, data: bytes, now: int) -> bool:
+        """Returns whether the connection is a recorder's. If so, this has read the data."""
+        if (number := connection.number) in self.unread:
+            self.unread.remove(number)
+            if data.startswith(recording.FIRST_BYTE):
+                self._callers[number] = _Caller(connection)
+        if (caller := self._callers.get(number)) is None:
+            return False
+        *lines, caller.partial = (caller.partial + data).split(b"\n")
+        for line in lines:
+            if not connection.closed:
+                self._read(caller, line, now)
+            if not connection.closed:
+                self.relay(number, line + b"\n")
+        most = recording.MAX_LINE_BYTES if caller.store else MAX_REQUEST_BYTES
+        if len(caller.partial) > most:
+            self._deny(caller, f"a line is at most {most} bytes")
+        return True
+
+    def forget(self, number: int) -> None:
+        self.unread.discard(number)
+        if self._callers.pop(number, None):
+            self._host.audience.is_present = bool(self._greeted())
+
+    def _greeted(self) -> list[_Caller]:
+        return [each for each in self._callers.values() if each.shipment]
+
+    def _read(self, caller: _Caller, line: bytes, now: int) -> None:
+        try:
+            message = recording.from_recorder(line)
+        except (DecodeError, RecursionError):
+            self._deny(caller, "this node cannot read that line")
+            return
+        match message, caller.shipment:
+            case Hello() as hello, None:
+                self._greet(caller, hello, now)
+            case Stored(worker, number), Shipment() as shipment:
+                if worker == self.worker:
+                    shipment.stored(number)
+                    self._confirmed[caller.store] = shipment.confirmed
+                    self._keep_files()
+                    self._host.audience.wake_at = now
+            case Hurry(ref, links), Shipment() as shipment:
+                self._wall_offset_ns = self._host.wall_ns() - now
+                self._save_totals()
+                for name in filter(self._links.get, self._links if links is None else links):
+                    self._use(name)
+                    expects_mark = self._links[name].end.coverage.hurry(now)
+                    shipment.hurry(name, ref, now, expects_mark=expects_mark)
+                self._host.audience.wake_at = now
+            case _:
+                self._deny(caller, "`Hello` must come first, and only once")
+
+    def _greet(self, caller: _Caller, hello: Hello, now: int) -> None:
+        digest = sha256(hello.token.encode()).digest()
+        if not (store := self._store_of(hello.recorder, digest)):
+            self._deny(caller, "wrong recorder or token for this node")
+            return
+        for other in self._greeted():
+            if other.recorder == hello.recorder:
+                self._deny(other, "this recorder has connected again")
+        self._clients.strangers.pop(caller.connection, None)
+        caller.recorder, caller.token_digest, caller.store = hello.recorder, digest, store
+        caller.shipment = Shipment(self._host.log.ledger.spool(hello.cursors), self.worker)
+        self._confirmed[store] = caller.shipment.confirmed
+        self._keep_files()
+        self._host.audience.is_present, self._host.audience.wake_at = True, now
+        for name, end in self._ends.items():
+            self._use(name)
+            end.coverage.hurry(now)
+
+    def _store_of(self, recorder: str, digest: bytes) -> str:
+        known = self._clients.config.recorders.get(recorder)
+        if known and any(compare_digest(digest, each) for each in known.token_digests):
+            return known.store
+        return ""
+
+    def _deny(self, caller: _Caller, why: str) -> None:
+        if not caller.connection.closed:
+            _log.warning("dropped a connection of %s: %s", caller.recorder or "a recorder", why)
+        self._send(caller, Denied(why))
+        caller.connection.closed, caller.shipment, caller.partial = True, None, b""
+
+    def _send(self, caller: _Caller, message: object) -> None:
+        """The node writes bytes as a JSON string, which makes the line."""
+        caller.connection.send(msgpack.encode(message))  # type: ignore[arg-type]
+
+    # Shipping
+
+    def keep_house(self, now: int) -> None:
+        """One turn marks the links' times, and the next sends what those marks cover."""
+        self._marks_next, self._wall_offset_ns = not self._marks_next, self._host.wall_ns() - now
+        if not self._marks_next:
+            self._save_totals()
+            self._host.audience.wake_at = now
+        elif self._confirmed:
+            for name, end in self._ends.items():
+                if end.coverage.keep_house(now):
+                    self._use(name)
+
+    def stop(self) -> None:
+        self._save_totals()
+        self._host.audience.wake_at = 0
+
+    def advance(self, now: int) -> None:
+        wake_at = NEVER
+        for caller in self._callers.values():
+            if (shipment := caller.shipment) and shipment.has_room:
+                if batch := shipment.next_batch(self._ends, now):
+                    self._send(caller, batch)
+                wake_at = min(wake_at, now + _PAUSE_NS if shipment.has_more else shipment.due_at)
+        self._host.audience.wake_at = wake_at
+
+    def _save_totals(self) -> None:
+        if not self._confirmed or self._wall_offset_ns is None:
+            self._host.totals.clear()
+        elif totals := self._host.totals.take_news(self._wall_offset_ns):
+            self._host.log.spool(totals)
+
+    def _keep_files(self) -> None:
+        self._host.log.ledger.keep_from(min(self._confirmed.values(), default=NEVER))

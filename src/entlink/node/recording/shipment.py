@@ -1,0 +1,108 @@
+"""What one recorder's connection has been sent, and what its store has confirmed."""
+
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from msgspec import Raw
+
+from entlink.link.end import End
+from entlink.link.order import LinkOrder
+from entlink.link.usage.coverage import Mark
+from entlink.model.limits import ANSWER_PATIENCE_NS
+from entlink.model.time import NEVER
+from entlink.storage.interface import Spool
+from entlink.wire.recording import Batch, Hurried
+
+BATCH_BYTES = 32 << 10
+"""Reading more at once would hold up the node's orders."""
+MAX_UNCONFIRMED_BYTES = 1 << 20
+
+
+@dataclass(slots=True)
+class _Sent:
+    """What the store has been told of one link."""
+
+    mark: Mark | None = None
+    records: dict[LinkOrder, bytes] = field(default_factory=dict)
+
+
+class Shipment:
+    def __init__(self, spool: Spool, worker: int) -> None:
+        self.confirmed = spool.place
+        """The store has all that the archive's files have before this place."""
+        self.has_more = True
+        self._spool = spool
+        self._worker = worker
+        self._number = 0
+        self._unconfirmed: deque[tuple[int, int, int]] = deque()  # numbers, places and sizes
+        self._sent: dict[str, _Sent] | None = None
+        self._hurries: dict[str, tuple[int, int, int]] = {}
+        """By link, a `Hurry`'s `ref`, its time, and until when to wait for a mark."""
+
+    @property
+    def has_room(self) -> bool:
+        return sum(size for *_, size in self._unconfirmed) < MAX_UNCONFIRMED_BYTES
+
+    @property
+    def due_at(self) -> int:
+        """When a `Hurry` must be answered, even with no span."""
+        return min((until for *_, until in self._hurries.values()), default=NEVER)
+
+    def hurry(self, link: str, ref: int, now: int, *, expects_mark: bool) -> None:
+        """A stream of requests does not put off the answer to the first."""
+        until = now + ANSWER_PATIENCE_NS * expects_mark
+        self._hurries[link] = ref, now, min(until, self._hurries.get(link, (0, 0, NEVER))[2])
+
+    def stored(self, number: int) -> None:
+        while self._unconfirmed and self._unconfirmed[0][0] <= number:
+            self.confirmed = self._unconfirmed.popleft()[1]
+
+    def next_batch(self, ends: Mapping[str, End], now: int) -> Batch[Raw, Raw] | None:
+        """Spans come only after all that has been filed, as they leave out the finished orders."""
+        spool, place = self._spool, self._spool.place
+        entries = spool.read(BATCH_BYTES)
+        batch = Batch[Raw, Raw](self._worker, self._number + 1, spool.cursor)
+        size = sum(len(entry.body) for entry in entries)
+        batch.finished = [(entry.link, Raw(entry.body)) for entry in entries if entry.link]
+        batch.notes = [Raw(entry.body) for entry in entries if not entry.link]
+        if self._sent is None or self._sent.keys() != ends.keys():
+            self._sent = {link: (self._sent or {}).get(link) or _Sent() for link in ends}
+            batch.links = [*ends]
+        self.has_more = not spool.is_at_end
+        for link, end in ends.items() if spool.is_at_end else ():
+            size += self._add_open(batch, end, self._sent[link], BATCH_BYTES - size)
+            if self.has_more:
+                break
+            self._add_span(batch, end, self._sent[link], now)
+        is_news = size or batch.spans or batch.hurried or batch.links is not None
+        if not (is_news or spool.place != place):
+            return None
+        self._number += 1
+        self._unconfirmed.append((self._number, spool.place, size + 64 * (len(batch.spans) + 4)))
+        return batch
+
+    def _add_open(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, room: int) -> int:
+        size = 0
+        for order, body in end.coverage.records.items():
+            if sent.records.get(order) != body and end.coverage.is_open(order):
+                if size and size >= room:
+                    self.has_more = True
+                    break
+                batch.open.append((end.link, Raw(body)))
+                sent.records[order], size = body, size + len(body)
+        return size
+
+    def _add_span(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> None:
+        coverage, mark = end.coverage, end.coverage.mark
+        span = coverage.span(self._spool.whole_for_ns, now)
+        if mark is not sent.mark:
+            sent.mark = mark
+            sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}
+            batch.spans += [span] if span else []
+        if hurry := self._hurries.get(end.link):
+            ref, asked_at, until = hurry
+            is_marked = mark is not None and mark.is_since >= asked_at
+            if is_marked or now >= until:
+                batch.hurried.append(Hurried(end.link, ref, is_marked and span is not None))
+                del self._hurries[end.link]
