@@ -56,6 +56,13 @@ def nodes_of(network: Network, recorder: str) -> list[str]:
     return [n for n in network.nodes if team[zlib.crc32(n.encode()) % len(team)] == recorder]
 
 
+def twin_of(network: Network, recorder: str) -> str | None:
+    """The recorder whose store this one follows. More than two stores form a ring."""
+    own = store_of(network, recorder)
+    others = (each for each in network.recorders if store_of(network, each) != own)
+    return min(others, key=lambda each: (store_of(network, each) < own, each), default=None)
+
+
 def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, RecorderConfig]:
     """In a network from before 0.6.0, a node keeps its records for the recorders to come."""
     configs = {}

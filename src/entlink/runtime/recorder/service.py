@@ -1,0 +1,191 @@
+"""A recorder at work: it keeps its store open, or opens it again, and answers from it."""
+
+import asyncio
+import logging
+import os
+from contextlib import closing, suppress
+from typing import cast
+
+from msgspec import DecodeError, msgpack
+
+from entlink.model.names import links_at
+from entlink.records.answers import answer
+from entlink.records.database import StoreError
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.recorder import stores
+from entlink.runtime.recorder.keeper import Keeper, now_s
+from entlink.runtime.recorder.lines import Health, Refresh, Refreshed
+from entlink.runtime.recorder.readers import Reader
+from entlink.runtime.recorder.settings import Settings
+from entlink.runtime.recorder.shipping import Shipping, wait_for
+from entlink.runtime.recorder.twins import Following, call_twin
+from entlink.wire.queries import (
+    Failure,
+    GetChanges,
+    GetState,
+    GetUsage,
+    ListOrders,
+    Question,
+    StoreState,
+)
+
+REOPEN_S = 0.1, 5
+"""The pause doubles within these bounds."""
+SOUND_AFTER_S = 5
+CHECK_S = 600, 86_400
+"""When a whole file is first read for damage, and how often."""
+APPLICATIONS_PATIENCE_S = 1
+_FAILURE = msgpack.encode(Failure(""))[1:14]
+"""Its type comes first in each encoded answer, after one byte for the number of its fields."""
+
+log = logging.getLogger(__name__)
+
+
+class Service:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        self.keeper = Keeper(settings.place)
+        self._readers = Reader(f"{settings.name}.q"), Reader(f"{settings.name}.a")
+        """Operators do not wait behind applications."""
+        self._shift: tuple[Shipping, Following] | None = None
+        self._has_tried = asyncio.Event()
+
+    def configure(self, settings: Settings) -> None:
+        self.settings = settings
+        if settings.place != self.keeper.place:
+            self.keeper.has_failed.set()
+        for each in self._shift or ():
+            each.configure(settings)
+
+    def end(self) -> None:
+        for reader in self._readers:
+            reader.end()
+
+    async def run(self) -> None:
+        pause_s = REOPEN_S[0]
+        while True:
+            try:
+                await self.keeper.open(self.settings.place)
+                async with asyncio.TaskGroup() as tasks:
+                    await self._work(tasks)
+            except* StoreError as errors:
+                self.keeper.fail(cast(StoreError, errors.exceptions[0]))
+            except* _Interrupted:
+                pass
+            self._shift = None
+            self._has_tried.set()
+            await self.keeper.close()
+            while self._is_damaged and not await self._make_way():
+                await asyncio.sleep(REOPEN_S[1] / 5)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, REOPEN_S[1]) if self.keeper.failure else REOPEN_S[0]
+
+    async def _work(self, tasks: asyncio.TaskGroup) -> None:
+        keeper, settings = self.keeper, self.settings
+        self._shift = (
+            Shipping(tasks, keeper, settings, self._answer_application),
+            Following(tasks, keeper, settings),
+        )
+        self._has_tried.set()
+        tasks.create_task(self._look_for_damage())
+        await wait_for(keeper.has_failed, SOUND_AFTER_S)
+        keeper.recover()
+        await keeper.has_failed.wait()
+        raise _Interrupted
+
+    @property
+    def _is_damaged(self) -> bool:
+        return bool(self.keeper.failure and self.keeper.failure.is_damage)
+
+    async def _make_way(self) -> bool:
+        """A damaged file is given up only while the twin works, as it may be the last copy."""
+        place = self.keeper.place
+        if place.inode == self.keeper.inode and place == self.settings.place:
+            try:
+                with closing(await call_twin(self.settings)) as twin:
+                    if twin.health.trouble:
+                        return False
+                    await twin.ask(GetState(), StoreState)
+                stores.set_aside(place)
+            except (NetworkError, OSError):
+                return False
+            log.warning("filling a new store from the twin; the old is %s", place.damaged_file)
+        self.keeper.failure = None
+        return True
+
+    async def _look_for_damage(self) -> None:
+        """Otherwise old pages could rot unseen, until the twin's had too."""
+
+        def check(place: stores.Place) -> None:
+            with closing(stores.connect(place)) as store:
+                store.check()
+
+        await asyncio.sleep(CHECK_S[0])
+        while self.keeper.place.file:
+            await asyncio.to_thread(check, self.keeper.place)
+            await asyncio.sleep(CHECK_S[1])
+
+    def health(self) -> Health:
+        trouble, aside = self.keeper.stuck or self.keeper.failure, self.keeper.place.damaged_file
+        health = Health(str(trouble or "") or None, self._is_damaged, twin=self.settings.twin)
+        health.set_aside = str(aside) if aside and os.path.exists(aside) else None
+        health.is_filling = bool(health.twin)
+        if self._shift:
+            shipping, following = self._shift
+            health.absent, health.is_filling = shipping.absent, following.is_filling
+            health.twin_trouble, health.twin_lag_s = following.trouble, following.lag_s
+        return health
+
+    async def refresh(self, request: Refresh) -> Refreshed:
+        """A store that takes nothing can still tell what it has."""
+        await self._has_tried.wait()
+        if self._shift:
+            shipping, following = self._shift
+            with suppress(StoreError):
+                return Refreshed(
+                    *await asyncio.gather(
+                        shipping.hurry(request.links, request.patience_s),
+                        following.catch_up(request.patience_s),
+                    )
+                )
+        why = self.health().trouble or "its store is not open"
+        return Refreshed(dict.fromkeys(self.settings.network.nodes, why), False)
+
+    async def answer(
+        self, question: Question, heard_since_s: int | None, *, is_applications: bool = False
+    ) -> bytes:
+        await self._has_tried.wait()
+        if self._is_damaged:
+            return msgpack.encode(Failure(str(self.keeper.failure), is_damage=True))
+        if self._shift and isinstance(question, GetState | GetChanges):  # These wait for no query.
+            data = await self._answer_at_once(question)
+        else:
+            reader = self._readers[is_applications]
+            data = await reader.ask(self.keeper.place, question, heard_since_s)
+        if data.startswith(_FAILURE, 1) and msgpack.decode(data, type=Failure).is_damage:
+            problem = msgpack.decode(data, type=Failure).message.partition(" is damaged: ")[2]
+            self.keeper.fail(StoreError(self.keeper.place.shown, problem, is_damage=True))
+        return data
+
+    async def _answer_at_once(self, question: Question) -> bytes:
+        try:
+            found = await self.keeper.call(lambda core: answer(core.store, question, now_s()))
+        except StoreError as error:
+            found = Failure(str(error))
+        return msgpack.encode(found)
+
+    async def _answer_application(self, node: str, body: bytes) -> bytes:
+        try:
+            question = msgpack.decode(body, type=GetUsage | ListOrders)
+        except DecodeError as error:
+            return msgpack.encode(Failure(str(error), is_bad_question=True))
+        if not (question.of.party and question.of.party.node == node):
+            return msgpack.encode(Failure("a node may ask only for its own", is_bad_question=True))
+        if self._shift and not question.after:
+            links = question.of.links or links_at(node, self.settings.network.links)
+            await self._shift[0].hurry([*links], APPLICATIONS_PATIENCE_S)
+        return await self.answer(question, None, is_applications=True)
+
+
+class _Interrupted(Exception):
+    """It ends all work on the store, which is then opened again."""

@@ -1,0 +1,212 @@
+"""Keeps a connection to each node, and carries what they send to the store and back."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Awaitable, Callable, Collection, Iterable
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec import DecodeError
+
+from entlink.client.dialling import BackgroundResolver
+from entlink.model.names import ends_of
+from entlink.records.recorder import Batch, Recorder
+from entlink.runtime.config import recorders
+from entlink.runtime.recorder import lines
+from entlink.runtime.recorder.keeper import Keeper, now_s
+from entlink.runtime.recorder.settings import Settings
+from entlink.wire import recording
+from entlink.wire.recording import AskName, AskOpen, Denied, FromRecorder, Query, Reply
+
+COMMIT_EVERY_S = 2
+LEAST_COMMIT_GAP_S = 0.02
+KEEP_HOUSE_EVERY_S = 5
+DIAL_WITHIN_S = 10
+REDIAL_S = 0.05, 2
+"""The pause grows with the time for which the node has been away."""
+WARN_AFTER_S = 10
+MAX_QUERIES_A_NODE = 16
+MAX_UNSENT_BYTES = 32 << 20
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Contact:
+    address: tuple[str, int, bool]
+    """With whether the node speaks TLS."""
+    task: asyncio.Task[None] | None = None
+    line: lines.Line | None = None
+    why_absent: str | None = "it has yet to be reached"
+    failed_at_s: float = 0
+    is_wanted: asyncio.Event = field(default_factory=asyncio.Event)
+    queries: int = 0
+
+
+class Shipping:
+    """It lasts for as long as the store stays open. Its tasks belong to the given group."""
+
+    def __init__(
+        self,
+        tasks: asyncio.TaskGroup,
+        keeper: Keeper,
+        settings: Settings,
+        answer: Callable[[str, bytes], Awaitable[bytes]],
+    ) -> None:
+        self._tasks = tasks
+        self._keeper = keeper
+        self._answer = answer
+        self._contacts: dict[str, _Contact] = {}
+        self._is_urgent = asyncio.Event()
+        self.configure(settings)
+        tasks.create_task(self._commit())
+        tasks.create_task(self._keep_house())
+
+    @property
+    def absent(self) -> dict[str, str]:
+        return {node: at.why_absent for node, at in self._contacts.items() if at.why_absent}
+
+    def configure(self, settings: Settings) -> None:
+        self._settings, network = settings, settings.network
+        entries = ((n, network.nodes[n]) for n in recorders.nodes_of(network, settings.name))
+        addresses = {node: (at.host, at.port, at.tls) for node, at in entries}
+        addresses.clear()  # Nodes do not take a recorder's connection yet.
+        for node, contact in list(self._contacts.items()):
+            contact.is_wanted.set()  # The new secrets may be what it has lacked.
+            if contact.task and contact.address != addresses.get(node):
+                del self._contacts[node]
+                contact.task.cancel()
+                self._tasks.create_task(self._keeper.call(partial(Recorder.forget, node=node)))
+        for node in addresses.keys() - self._contacts.keys():
+            self._contacts[node] = contact = _Contact(addresses[node])
+            contact.task = self._tasks.create_task(self._keep_in_touch(node, contact))
+
+    async def hurry(self, links: Collection[str] | None, patience_s: float) -> dict[str, str]:
+        """Store all that these links' ends have. Says why each of some nodes may have more."""
+        wanted, began_s = None if links is None else set(links), time.monotonic()
+        ends = self._contacts.keys() if links is None else {e for n in links for e in ends_of(n)}
+        contacts = {node: self._contacts[node] for node in ends & self._contacts.keys()}
+        due: dict[str, set[str]] = {node: set() for node in contacts}
+        for link in self._settings.network.links:
+            for end in due.keys() & ends_of(link) if wanted is None or link in wanted else ():
+                due[end].add(link)
+        for contact in contacts.values():
+            contact.is_wanted.set()
+
+        def unnamed(core: Recorder) -> set[str]:
+            """Each worker of a node first names its links."""
+            pending = (node for node, at in contacts.items() if at.failed_at_s < began_s)
+            return {n for n in pending if contacts[n].why_absent or due[n] - {*core.links(n)}}
+
+        ref, unasked, fewest, until_s = 0, set[str](), None, began_s + patience_s
+        while True:
+            arriving = await self._keeper.call(unnamed)
+            if not ref or unasked - arriving:
+                ref, requests = await self._keeper.call(lambda core: core.hurry(wanted))
+                self._send(requests)
+                unasked = arriving
+            awaited = await self._keeper.call(partial(Recorder.awaited, ref=ref, links=wanted))
+            if fewest is None or len(awaited) + len(arriving) < fewest:
+                fewest, until_s = len(awaited) + len(arriving), time.monotonic() + patience_s
+            if not (awaited or arriving) or time.monotonic() > until_s:
+                silent = {*arriving, *(end for link in awaited for end in ends_of(link))}
+                whys = {node: at.why_absent for node, at in contacts.items()}
+                return {n: why or "it is late" for n, why in whys.items() if why or n in silent}
+            await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
+
+    async def _keep_in_touch(self, node: str, contact: _Contact) -> None:
+        names, told = BackgroundResolver(*contact.address[:2]), None
+        lost_at_s = time.monotonic()
+        while True:
+            try:
+                await self._converse(node, contact, names)
+            except (OSError, DecodeError, ValueError) as error:
+                if not contact.why_absent:
+                    lost_at_s, told = time.monotonic(), None
+                contact.why_absent, contact.failed_at_s = lines.in_words(error), time.monotonic()
+            away_s = time.monotonic() - lost_at_s
+            if away_s > WARN_AFTER_S and told != contact.why_absent:
+                log.warning("cannot fetch the records of %s: %s", node, told := contact.why_absent)
+            contact.is_wanted.clear()
+            await self._keeper.call(lambda core: core.forget(node))
+            pause_s = min(REDIAL_S[0] + away_s / 10, REDIAL_S[1]) * random.uniform(0.5, 1)
+            await wait_for(contact.is_wanted, pause_s)
+
+    async def _converse(self, node: str, contact: _Contact, names: BackgroundResolver) -> None:
+        name, secrets = self._settings.name, self._settings.secrets_with(node)
+        async with asyncio.timeout(DIAL_WITHIN_S):
+            line, secret = await lines.dial(names, name, secrets, tls=contact.address[2])
+        token = recorders.token(secret, self._settings.network.incarnation(name).number)
+        with closing(line):
+            hello = await self._keeper.call(lambda core: core.hello(node, name, token))
+            _write(line, hello)
+            contact.line = line
+            try:
+                while (data := await line.reader.readline()).endswith(b"\n"):
+                    if not data.startswith(recording.FIRST_BYTE):
+                        raise ConnectionError("it is busy, or runs another release")
+                    await self._hear(node, contact, line, recording.from_node(data))
+            finally:
+                contact.line = None
+        raise ConnectionError
+
+    async def _hear(
+        self, node: str, contact: _Contact, line: lines.Line, message: recording.FromNode
+    ) -> None:
+        if isinstance(message, Denied):
+            raise ConnectionError(message.why)
+        if not isinstance(message, Query):
+            if await self._keeper.call(partial(_receive, node, message)):
+                self._is_urgent.set()
+        elif contact.queries < MAX_QUERIES_A_NODE:  # The node gives up on any others.
+            contact.queries += 1
+            self._tasks.create_task(self._reply(node, contact, line, message))
+        contact.why_absent = None
+
+    async def _reply(self, node: str, contact: _Contact, line: lines.Line, query: Query) -> None:
+        try:
+            _write(line, Reply(query.ref, await self._answer(node, query.body)))
+        finally:
+            contact.queries -= 1
+
+    async def _commit(self) -> None:
+        while True:
+            await wait_for(self._is_urgent, COMMIT_EVERY_S)
+            self._is_urgent.clear()
+            replies = await self._keeper.call(lambda core: core.commit(now_s()))
+            if replies:
+                self._keeper.recover()
+            self._send(replies)
+            await asyncio.sleep(LEAST_COMMIT_GAP_S)
+
+    async def _keep_house(self) -> None:
+        while True:
+            has_more = await self._keeper.call(lambda core: core.keep_house(now_s()))
+            await asyncio.sleep(LEAST_COMMIT_GAP_S if has_more else KEEP_HOUSE_EVERY_S)
+
+    def _send(self, messages: Iterable[tuple[str, FromRecorder]]) -> None:
+        """A new connection has its `line` only after every reply to the old one has been sent."""
+        for node, message in messages:
+            if (contact := self._contacts.get(node)) and contact.line:
+                _write(contact.line, message)
+
+
+def _receive(node: str, message: Batch | AskOpen | AskName, core: Recorder) -> bool:
+    core.receive(node, message)
+    return core.is_urgent
+
+
+def _write(line: lines.Line, message: FromRecorder) -> None:
+    if line.writer.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+        line.close()
+    if not line.writer.is_closing():
+        line.writer.write(recording.line_of(message))
+
+
+async def wait_for(event: asyncio.Event, at_most_s: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(at_most_s):
+            await event.wait()

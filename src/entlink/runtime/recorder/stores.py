@@ -1,0 +1,96 @@
+"""Finds and opens a recorder's store, and sets a damaged one aside."""
+
+import os
+import secrets
+import time
+import zlib
+from pathlib import Path
+from typing import NamedTuple
+
+from entlink.records.database import StoreError, without_password
+from entlink.records.store import Store
+from entlink.runtime.config import files, recorders
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+
+_COMPANIONS = "", "-wal", "-shm"
+
+
+class Place(NamedTuple):
+    where: str
+    """A file, or a URL with its password."""
+    network: str = ""
+    """The `id` of the network whose store it must be."""
+    max_bytes: int | None = None
+
+    @property
+    def file(self) -> Path | None:
+        return None if "://" in self.where else Path(self.where)
+
+    @property
+    def shown(self) -> str:
+        return without_password(self.where)
+
+    @property
+    def inode(self) -> int:
+        """It changes when the file is deleted or replaced."""
+        try:
+            return self.file.stat().st_ino if self.file else 0
+        except OSError:
+            return 0
+
+    @property
+    def damaged_file(self) -> Path | None:
+        return self.file and self.file.with_name("damaged.db")
+
+
+def place_of(layout: Layout, network: Network, recorder: str) -> Place:
+    entry = network.recorders[recorder]
+    where = recorders.load_url(layout) if entry.database else layout.store_file(recorder).absolute()
+    return Place(str(where), network.id, round(entry.max_gb * 1e9) if entry.max_gb else None)
+
+
+def connect(place: Place) -> Store:
+    return Store.open(place.where, run=secrets.randbits(63), max_bytes=place.max_bytes)
+
+
+def open_store(place: Place) -> Store:
+    """Creates it if need be. Raises `StoreError`, also for another network's."""
+    try:
+        if place.file and not place.inode:
+            files.make_private_directory(place.file.parent)
+            place.file.touch(files.PRIVATE)
+            files.give_to_folders_owner(place.file)
+            files.flush(place.file.parents[:3])
+    except OSError as error:
+        raise StoreError(place.where, error.strerror) from None
+    store = connect(place)
+    try:
+        if not check_owner(store, place.network):
+            with store.writing(int(time.time())) as writer:
+                writer.counts["network"] = _mark(place.network)
+    except StoreError:
+        store.close()
+        raise
+    return store
+
+
+def check_owner(store: Store, network: str) -> bool:
+    """Returns whether it has one."""
+    with store.db.transaction(writes=False):
+        owner = store.counts()["network"]
+    if owner not in (0, _mark(network)):
+        raise StoreError(store.db.place, "it holds the records of another network")
+    return bool(owner)
+
+
+def _mark(network: str) -> int:
+    return 1 + zlib.crc32(network.encode())
+
+
+def set_aside(place: Place) -> None:
+    """It takes the place of any that was set aside before. Nobody may have it open."""
+    for ending in reversed(_COMPANIONS):
+        Path(f"{place.damaged_file}{ending}").unlink(missing_ok=True)
+        if os.path.exists(place.where + ending):
+            os.replace(place.where + ending, f"{place.damaged_file}{ending}")
