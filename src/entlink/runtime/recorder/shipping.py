@@ -73,7 +73,6 @@ class Shipping:
         self._settings, network = settings, settings.network
         entries = ((n, network.nodes[n]) for n in recorders.nodes_of(network, settings.name))
         addresses = {node: (at.host, at.port, at.tls) for node, at in entries}
-        addresses.clear()  # Nodes do not take a recorder's connection yet.
         for node, contact in list(self._contacts.items()):
             contact.is_wanted.set()  # The new secrets may be what it has lacked.
             if contact.task and contact.address != addresses.get(node):
