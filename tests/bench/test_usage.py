@@ -1,11 +1,12 @@
-"""After a replay with faults on real processes, both ends' usage is what the clients recorded.
+"""After a replay with faults on real processes, both stores' usage is what the clients recorded.
 
 `ENTLINK_USAGE_SCENARIO` names the folder of a larger scenario to replay instead.
 """
 
-import asyncio
 import os
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from entlink.lab.audit.evidence.files import read_history
 from entlink.lab.bench import stage
@@ -15,12 +16,11 @@ from entlink.lab.bench.settings import Settings
 from entlink.lab.scenario import Scenario, read_scenario
 from entlink.lab.scenario.builtin import build
 from entlink.lab.usage_check import disagreements
-from entlink.lab.virtual.search.usage import accounts_of
-from entlink.model.names import links_at
-from entlink.monitor.usage import Question
-from entlink.monitor.usage_survey import UsageSurvey
+from entlink.lab.virtual.bills import Bill
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.faults import Fault
+from entlink.runtime.recorder.asking import asking_store
+from entlink.wire.queries import GetUsage, UsageAnswer
 from entlink.wire.usage import Figures
 from tests.support.cluster import PATIENCE_S, eventually
 
@@ -37,15 +37,15 @@ def small_storm():
 
 
 def settled_usage(layout):
-    """Every account's figures, once no order runs and both ends say the same."""
-    network, ends = load_network(layout), ({}, {})
-    for node in network.nodes:
-        survey = UsageSurvey(layout, network, Question(), PATIENCE_S)
-        for usage in asyncio.run(survey.of(links_at(node, network.links), node)):
-            ends[usage.link.endswith(f":{node}")].update(accounts_of(usage))
-            if usage.state not in ("complete", "presumed"):
-                return None
-    return ends[0] == ends[1] and not any(f.running for f in ends[0].values()) and ends[0]
+    """Every account's figures, once no order runs and both stores say the same."""
+    network, bills = load_network(layout), []
+    for name, entry in network.recorders.items():
+        with asking_store(layout, replace(network, recorders={name: entry}), PATIENCE_S) as store:
+            found = store.ask(GetUsage(per="total"), UsageAnswer)
+        if {e.link for e in found.links if e.state in ("complete", "presumed")} != {*network.links}:
+            return None
+        bills.append(Bill({}, found.rows, []).accounts)
+    return bills[0] == bills[1] and not any(f.running for f in bills[0].values()) and bills[0]
 
 
 def test_usage_agrees_with_the_clients_records(tmp_path, monkeypatch):

@@ -1,23 +1,21 @@
 """`entlink usage` on real processes gives what the clients got, whatever the operator has done."""
 
-import asyncio
 import csv
 import io
 import json
-import time
 
 import pytest
-from msgspec import msgpack
 
-from entlink.monitor import usage_survey
+from entlink.runtime.config import files
 from entlink.runtime.config.export import export_host
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.recorder.asking import asking_store
 from entlink.runtime.setup import create_network
 from entlink.runtime.supervisor import Supervisor
-from entlink.wire.usage import decode_page
+from entlink.wire.queries import ListOrders, OrdersAnswer
 from tests.runtime.test_revocation import move
-from tests.support.cluster import APPS, CHAIN, FAST, eventually
+from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S, eventually
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.traffic import assert_serves
 
 
@@ -29,9 +27,10 @@ def usage(layout, capsys, *words):
     return report
 
 
-@pytest.fixture
-def no_nodes(monkeypatch):
-    monkeypatch.setattr("entlink.cli.usage.sweep", lambda *_: {})
+def stored_rows(layout):
+    """Without asking the nodes for any."""
+    with asking_store(layout, load_network(layout), PATIENCE_S, fresh=False) as store:
+        return store.ask(ListOrders(), OrdersAnswer).rows
 
 
 def assert_billed(layout, capsys, link, orders, nodes=None):
@@ -74,7 +73,7 @@ def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
     assert command(layout, "remove", "a") == command(layout, "reload") == 0
     cluster.kill_and_restart("b")
     assert_billed(layout, capsys, "a:b", len(steps), nodes="b")
-    assert [link["asked"] for link in usage(layout, capsys)["links"]] == ["b", "b"]
+    assert [link["state"] for link in usage(layout, capsys)["links"]] == ["complete"] * 2
     assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
 
 
@@ -91,23 +90,21 @@ def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, cap
         assert command(layout, "reload") == 0
 
 
-@fails_if("is_first_question", "the nodes look like those of a new link")
-def test_the_time_before_both_disks_were_lost_is_incomplete(
-    make_cluster, capsys, is_first_question
-):
+def test_the_time_before_both_disks_were_lost_is_incomplete(make_cluster, capsys):
     cluster = make_cluster(CHAIN)
     layout, since = cluster.layout, ("--since", "2020-01")
     assert_serves(layout)
-    assert is_first_question or usage(layout, capsys, *since)["complete"]
-    time.sleep(1)  # Records are dated to the second.
+    eventually(lambda: stored_rows(layout))
     for node in "ab":
         cluster.supervisor.rollback(node, {})
     for node in "ab":
         cluster.supervisor.start(node)
-    eventually(lambda: usage(layout, capsys)["complete"])
-    for _ in range(2):
-        links = usage(layout, capsys, *since)["links"]
-        assert [link["state"] for link in links] == ["incomplete", "complete"]
+    await_link(layout, "a", "b")
+    await_link(layout, "b", "c")
+    for words in since, ():
+        report = usage(layout, capsys, *words)
+        assert [link["state"] for link in report["links"]] == ["incomplete", "complete"]
+        assert [row["pairs"] for row in report["rows"]] == [20, 10]
     assert usage(layout, capsys, *since, "--until", "2021-01")["complete"]
 
 
@@ -124,26 +121,45 @@ def test_a_node_that_has_moved_has_its_usage(tmp_path, capsys):
             assert_billed(first, capsys, "a:b", 2)
 
 
-def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(make_cluster, capsys):
-    cluster = make_cluster(CHAIN)
-    layout = cluster.layout
-    assert_serves(layout, "b", "c")
-    assert_billed(layout, capsys, "b:c", 1)
+def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(tmp_path, capsys):
+    layout = create_network(tmp_path, CHAIN, dict.fromkeys("abc", APPS))
+    files.write(layout.hold("a", "stopped"), b"", files.PRIVATE)
+    with Supervisor(layout) as supervisor:
+        await_link(layout, "b", "c")
+        assert_billed(layout, capsys, "b:c", 1)
+        supervisor.kill("b")
+        links = usage(layout, capsys)["links"]
+        assert [(each["state"], each["asked"]) for each in links] == [
+            ("unavailable", None),
+            ("complete", "recorder.0"),
+        ]
+        assert command(layout, "usage", "--csv") == 1
+        rows = csv.DictReader(io.StringIO(capsys.readouterr().out))
+        assert [(row["link"], row["state"], row["pairs"]) for row in rows] == [
+            ("a:b", "unavailable", ""),
+            ("b:c", "complete", "10"),
+        ]
+        assert command(layout, "usage") == 1
+        assert "a:b is unavailable" in capsys.readouterr().err
+
+
+def test_the_bills_of_a_link_whose_ends_are_down_are_there_but_unverified(make_cluster, capsys):
+    cluster = make_cluster({("a", "b"): FAST})
+    assert_serves(layout := cluster.layout)
+    assert_billed(layout, capsys, "a:b", 1)
     for node in "ab":
         cluster.supervisor.kill(node)
-    links = usage(layout, capsys)["links"]
-    assert [(each["state"], each["asked"]) for each in links] == [
-        ("unavailable", None),
-        ("complete", "c"),
-    ]
-    assert command(layout, "usage", "--csv") == 1
-    rows = csv.DictReader(io.StringIO(capsys.readouterr().out))
-    assert [(row["link"], row["state"], row["pairs"]) for row in rows] == [
-        ("a:b", "unavailable", ""),
-        ("b:c", "complete", "10"),
-    ]
-    assert command(layout, "usage") == 1
-    assert "a:b is unavailable" in capsys.readouterr().err
+    report = eventually(lambda: not (found := usage(layout, capsys))["complete"] and found)
+    assert [(row["state"], row["pairs"]) for row in report["rows"]] == [("unverified", 10)]
+    assert "a: connection refused" in report["links"][0]["why"]
+
+
+def test_an_order_is_billed_as_soon_as_it_has_ended(make_cluster, capsys):
+    layout = make_cluster(CHAIN, tls=True).layout
+    for count in range(1, 6):
+        assert_serves(layout)
+        report = usage(layout, capsys, "--timeout", PATIENCE_S)
+        assert report["complete"] and [row["fulfilled"] for row in report["rows"]] == [count]
 
 
 def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, capsys):
@@ -159,25 +175,6 @@ def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, c
     out, notes = capsys.readouterr()
     states = {(row["link"], row["state"]) for row in csv.DictReader(io.StringIO(out))}
     assert states == {("a:b", "presumed"), ("b:c", "complete")} and "old disks" in notes
-
-
-@pytest.mark.usefixtures("no_nodes")
-@pytest.mark.parametrize(("turn_s", "expected"), [(60, 4), (0, 12)])
-def test_few_nodes_are_asked_at_once_unless_they_are_slow(tmp_path, monkeypatch, turn_s, expected):
-    links = {(f"n{number}", "z"): FAST for number in range(12)}
-    asked, counts = set(), []
-
-    async def ask(_, node, usages):
-        asked.add(node)
-        counts.append(len(asked))
-        for _ in range(200):
-            await asyncio.sleep(0)
-        asked.remove(node)
-
-    monkeypatch.setattr(usage_survey.UsageSurvey, "_ask", ask)
-    monkeypatch.setattr(usage_survey, "_TURN_S", turn_s)
-    command(create_network(tmp_path / "network", links), "usage")
-    assert max(counts) == expected
 
 
 def test_filters_choose_rows(make_cluster, capsys):
@@ -211,16 +208,6 @@ def test_filters_choose_rows(make_cluster, capsys):
         ("--app a/b/c", "cannot be the name"),
     ],
 )
-@pytest.mark.usefixtures("no_nodes")
 def test_bad_options_name_their_cause(tmp_path, capsys, words, cause):
     assert command(create_network(tmp_path / "network", CHAIN), "usage", *words.split()) == 2
     assert cause in capsys.readouterr().err
-
-
-def test_figures_that_cannot_be_read_are_unavailable(make_cluster, capsys, monkeypatch):
-    layout = make_cluster(CHAIN).layout
-    await_link(layout, "a", "b")
-    page_of_0_4_0 = msgpack.encode([True, 0, [], [], None])
-    monkeypatch.setattr(usage_survey, "decode_page", lambda _: decode_page(page_of_0_4_0))
-    (link,) = usage(layout, capsys, "--link", "a:b", "--timeout", 30)["links"]
-    assert link["state"] == "unavailable" and "another release" in link["why"]

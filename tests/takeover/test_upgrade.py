@@ -1,15 +1,14 @@
 """All hosts switch together to the release that is installed on them."""
 
-import asyncio
 import os
 import subprocess
 import sys
 from contextlib import ExitStack
 
-from entlink.monitor.usage import Question
-from entlink.monitor.usage_survey import UsageSurvey
 from entlink.runtime.config.board import Board
 from entlink.runtime.parts import control, locks
+from entlink.runtime.recorder.asking import asking_store
+from entlink.wire.queries import GetUsage, Selection, UsageAnswer
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, link_state
 from tests.support.sites import SPARE, A, B, C
@@ -43,10 +42,10 @@ def run_up(site, tmp_path, stack, *options):
 
 def unvouched_restarts(site):
     await_link(site.first, "b", "c")
-    survey = UsageSurvey(site.first, site.latest, Question(), PATIENCE_S)
-    (usage,) = asyncio.run(survey.of(["b:c"], only_at="b"))
-    assert usage.is_verified
-    return usage.restarts
+    with asking_store(site.first, site.latest, PATIENCE_S) as store:
+        (link,) = store.ask(GetUsage(Selection(links=("b:c",))), UsageAnswer).links
+    assert link.state in ("complete", "presumed")
+    return link.presumed
 
 
 def test_hosts_switch_only_once_all_have_the_same_release(make_site, tmp_path, capsys, monkeypatch):
