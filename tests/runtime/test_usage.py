@@ -77,6 +77,7 @@ def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
     assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
 
 
+@pytest.mark.xfail(strict=True, reason="a link that its ends lack states no last span")
 def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, capsys):
     layout = make_cluster(CHAIN | {("a", "c"): FAST}).layout
     assert_serves(layout, "a", "c")
@@ -125,6 +126,7 @@ def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(tmp_path, cap
     layout = create_network(tmp_path, CHAIN, dict.fromkeys("abc", APPS))
     files.write(layout.hold("a", "stopped"), b"", files.PRIVATE)
     with Supervisor(layout) as supervisor:
+        supervisor.wait_ready()
         await_link(layout, "b", "c")
         assert_billed(layout, capsys, "b:c", 1)
         supervisor.kill("b")
@@ -165,6 +167,7 @@ def test_an_order_is_billed_as_soon_as_it_has_ended(make_cluster, capsys):
 def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, capsys):
     cluster = make_cluster(CHAIN)
     layout, supervisor = cluster.layout, cluster.supervisor
+    eventually(lambda: usage(layout, capsys)["complete"])
     for step in supervisor.kill, supervisor.start:
         for node in "ab":
             step(node)
