@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import time
 
 import pytest
 
@@ -129,7 +130,6 @@ def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(tmp_path, cap
         supervisor.wait_ready()
         await_link(layout, "b", "c")
         assert_billed(layout, capsys, "b:c", 1)
-        supervisor.kill("b")
         links = usage(layout, capsys)["links"]
         assert [(each["state"], each["asked"]) for each in links] == [
             ("unavailable", None),
@@ -143,6 +143,17 @@ def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(tmp_path, cap
         ]
         assert command(layout, "usage") == 1
         assert "a:b is unavailable" in capsys.readouterr().err
+
+
+@pytest.mark.xfail(strict=True, reason="an end states no span without its peer")
+@pytest.mark.parametrize("node", "ab")
+def test_one_end_that_has_kept_running_vouches_for_the_bills(make_cluster, capsys, node):
+    cluster = make_cluster({("a", "b"): FAST})
+    assert_serves(layout := cluster.layout)
+    assert_billed(layout, capsys, "a:b", 1)
+    cluster.supervisor.kill(node)
+    time.sleep(1)  # Spans are dated to the second.
+    assert usage(layout, capsys)["complete"]
 
 
 def test_the_bills_of_a_link_whose_ends_are_down_are_there_but_unverified(make_cluster, capsys):
@@ -167,7 +178,8 @@ def test_an_order_is_billed_as_soon_as_it_has_ended(make_cluster, capsys):
 def test_figures_are_only_presumed_once_both_ends_have_restarted(make_cluster, capsys):
     cluster = make_cluster(CHAIN)
     layout, supervisor = cluster.layout, cluster.supervisor
-    eventually(lambda: usage(layout, capsys)["complete"])
+    assert_serves(layout)
+    assert_billed(layout, capsys, "a:b", 1)
     for step in supervisor.kill, supervisor.start:
         for node in "ab":
             step(node)

@@ -147,7 +147,7 @@ def create_network(
             raise NetworkError(f"{directory} already holds a network")
         network.id = new_id()
         vault = issue_secrets(network, os.urandom)
-        former = layout.rotation_file, layout.given_id, layout.generations, layout.usage_beginnings
+        former = layout.rotation_file, layout.given_id, layout.generations
         files.remove([*former, *layout.versions()])  # a former network's
         incarnations.begin(layout)
         save_keyrings(layout, vault.keyrings, old={})

@@ -54,11 +54,6 @@ class Layout:
         """In the first folder: where each part was when it was last exported or moved."""
         return self.directory / "whereabouts.json"
 
-    @property
-    def usage_beginnings(self) -> Path:
-        """When each link's records began, as `entlink usage` first heard it."""
-        return self.directory / "usage-beginnings.json"
-
     def successor(self, part: str) -> Path:
         """It exists once a process of that part has learnt that it has been replaced."""
         return self.directory / "replaced" / f"{part}.json"
