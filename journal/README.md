@@ -39,6 +39,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Taking lines out without changing behaviour](simplifying.md)
 - [A sensor's results wait for their round, and shared sensors take turns](results-wait-for-their-round.md)
 - [Who owns a node's drain](drains-of-commands.md)
+- [Stops and moves as wishes that hosts carry out](wishes.md)
 - [When a host may start without etcd](start-without-etcd.md)
 - [Lending the reserve](lending-the-reserve.md)
 - [Room for named starts, and beside them](room-for-named-starts.md)

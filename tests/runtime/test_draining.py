@@ -139,8 +139,8 @@ def test_a_restart_that_a_signal_ends_leaves_no_drain(cluster, number):
         assert (restart.returncode, operator.inspect().draining) == (128 + number, False)
 
 
-def test_a_restart_that_gives_up_leaves_a_drain_that_was_kept_meanwhile(cluster):
-    args = Namespace(node="b", dir=cluster.layout.directory, timeout=PATIENCE_S)
+def test_a_restore_that_gives_up_leaves_a_drain_that_was_kept_meanwhile(cluster):
+    args = Namespace(node="b", dir=cluster.layout.directory, timeout=PATIENCE_S, now=False)
     with suppress(KeyboardInterrupt), steering.drained(cluster.layout, args):
         assert command(cluster.layout, "drain", "b", "--keep") == 0
         raise KeyboardInterrupt

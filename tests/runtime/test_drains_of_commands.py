@@ -1,5 +1,6 @@
-"""A command's drain ends with the command, and a finished move's lasts until the node has gone."""
+"""No command that is killed or suspended leaves a drain, but a move's lasts until the node goes."""
 
+import signal
 import subprocess
 import sys
 import time
@@ -10,19 +11,20 @@ from msgspec.structs import replace
 
 from entlink import Client
 from entlink.runtime.parts import locks
-from tests.runtime.test_draining import read
+from tests.runtime.test_draining import HELD, clients, read
 from tests.runtime.test_moves import NEW, OLD, OTHER, SMALL, answers, await_link, client, make_hosts
 from tests.support.cluster import CHAIN, FAST, eventually
 from tests.support.commands import command
+from tests.support.open_bugs import fails_if
 
 __all__ = ["make_hosts"]
 
-SUSPENDED_ONCE_DRAINED = """
-import signal, sys
+KILLED_AT = """
+import os, sys
+from unittest.mock import patch
 from entlink import cli
-from entlink.cli import steering
-steering.end = lambda *_: signal.raise_signal(signal.SIGSTOP)
-cli.main(sys.argv[1:])
+with patch("entlink." + sys.argv[1], lambda *_, **__: os._exit(9)):
+    cli.main(sys.argv[2:])
 """
 
 
@@ -115,42 +117,102 @@ def test_a_restart_says_that_a_node_stays_drained_for_its_move(make_cluster, cap
     assert "b runs again, and stays drained until it has moved." in capsys.readouterr().out
 
 
-@pytest.mark.parametrize("is_of_last_release", [True, False])
-def test_a_move_returns_if_its_node_reports_no_pause(make_hosts, monkeypatch, is_of_last_release):
+def test_a_move_returns_if_its_node_reports_no_pause(make_hosts, monkeypatch):
     def without_pause(*args):
         report = inspect(*args)
-        reports.append(report)
-        assert len(reports) < 500, "the move asks for ever"
-        links = [replace(link, is_paused=False) for link in report.links]
-        return replace(report, links=links, wire_version=4 if is_of_last_release else 5)
+        return replace(report, links=[replace(link, is_paused=False) for link in report.links])
 
-    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
-    inspect, reports = Client.inspect, []
+    first, inspect = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first, Client.inspect
     monkeypatch.setattr(Client, "inspect", without_pause)
-    timeout_s, status = (60, 0) if is_of_last_release else (1, 2)
-    assert command(first, "move", "b", "--to", NEW, "--timeout", timeout_s) == status
+    assert command(first, "move", "b", "--to", NEW) == 2
+
+
+@fails_if("at_its_write", "only an export could tell the node that the move was never written")
+def test_a_move_without_etcd_that_is_killed_leaves_no_lasting_drain(make_hosts, at_its_write):
+    first = make_hosts({("a", "b"): FAST}, a=OTHER, b=OLD).first
+    step = "runtime.config.changes.move_parts" if at_its_write else "cli.move._keep_drained"
+    words = "-c", KILLED_AT, step, "move", "b", "--to", NEW, "--dir", first.directory
+    assert subprocess.run([sys.executable, *words], check=False).returncode == 9
+    with client(first, "b", "operator") as operator:
+        assert not operator.inspect().is_moving
 
 
 @contextmanager
-def suspended_restart(layout):
-    words = sys.executable, "-c", SUSPENDED_ONCE_DRAINED, "restart", "b", "--dir", layout.directory
-    with client(layout, "b", "operator") as operator, subprocess.Popen(words) as restart:
-        try:
-            eventually(lambda: operator.inspect().draining)
-            yield operator
-        finally:
-            restart.kill()
+def in_the_drain(cluster, *words):
+    """A held qubit keeps the command waiting."""
+    words = sys.executable, "-m", "entlink", *words, "--dir", cluster.layout.directory
+    with clients(cluster) as (alice, bob, operator):
+        next(alice.create_keep("b", "bob", **HELD)), next(bob.receive())
+        with subprocess.Popen(words) as process:
+            try:
+                eventually(lambda: operator.inspect().draining)
+                yield process, operator, lambda: (alice.close(), bob.close())
+            finally:
+                process.kill()
 
 
-def test_an_undo_succeeds_only_if_the_node_admits_orders(make_cluster):
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize(("word", "workers"), [("stop", 1), ("restart", 1), ("restart", 2)])
+def test_a_node_stops_or_restarts_although_its_command_does_not_run(
+    make_cluster, word, workers, number
+):
+    layout = (cluster := make_cluster(CHAIN)).layout
+    if workers > 1:
+        assert command(layout, "workers", workers, "b") == command(layout, "restart", "b") == 0
+        cluster.wait_until_quick()
+    pid = locks.holder(layout, "b")
+    with in_the_drain(cluster, word, "b") as (process, _, release):
+        process.send_signal(number)
+        assert locks.holder(layout, "b") == pid
+        release()
+        eventually(lambda: locks.holder(layout, "b") != pid)
+        assert layout.hold("b", "stopped").exists() == (word == "stop")
+        assert command(layout, "start", "b") == 0
+        await_link(layout, "a", "b")
+        pid = locks.holder(layout, "b")
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == (0 if number == signal.SIGSTOP else -number)
+    assert locks.holder(layout, "b") == pid and not layout.hold("b", "stopped").exists()
+
+
+def test_a_node_that_crashes_in_the_drain_of_a_stop_stays_stopped(make_cluster):
+    layout = (cluster := make_cluster({("a", "b"): FAST})).layout
+    with in_the_drain(cluster, "stop", "b") as (process, _, _):
+        cluster.supervisor.kill("b")
+        cluster.supervisor.start("b")
+        assert process.wait() == 0
+    assert "b" not in cluster.supervisor.pids() and layout.hold("b", "stopped").exists()
+
+
+@pytest.mark.parametrize("how", ["undo", "timeout"])
+@pytest.mark.parametrize("word", ["stop", "restart"])
+def test_the_drain_of_a_suspended_command_ends_without_it(make_cluster, word, how):
+    layout = (cluster := make_cluster({("a", "b"): FAST})).layout
+    pid, timeout = locks.holder(layout, "b"), "5" if how == "timeout" else "60"
+    with in_the_drain(cluster, word, "b", "--timeout", timeout) as (process, operator, _):
+        process.send_signal(signal.SIGSTOP)
+        assert how == "timeout" or command(layout, "drain", "b", "--undo") == 0
+        eventually(lambda: not (operator.inspect().draining or layout.holds()))
+        process.send_signal(signal.SIGCONT)
+        assert process.wait() == 2 and locks.holder(layout, "b") == pid
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_an_undo_ends_the_drain_of_any_connection(make_cluster, workers):
+    layout = make_cluster(CHAIN).layout
+    assert command(layout, "workers", workers, "b") == command(layout, "restart", "b") == 0
+    for _ in range(4):  # Each connection can have another home.
+        with client(layout, "b", "operator") as suspended:
+            suspended.drain(pause=True, until="closed")
+            assert command(layout, "drain", "b", "--undo") == 0
+            assert not suspended.inspect().draining
+            suspended.drain(until="closed")
+            assert suspended.inspect().draining
+
+
+def test_a_stop_at_once_that_is_killed_after_its_hold_still_ends_the_node(make_cluster):
     layout = make_cluster({("a", "b"): FAST}).layout
-    with suspended_restart(layout) as operator:
-        assert (command(layout, "drain", "b", "--undo") != 0) == operator.inspect().draining
-    eventually(lambda: command(layout, "drain", "b", "--undo") == 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its connection ends the drain")
-def test_an_undo_ends_the_drain_of_a_suspended_command(make_cluster):
-    layout = make_cluster({("a", "b"): FAST}).layout
-    with suspended_restart(layout):
-        assert command(layout, "drain", "b", "--undo") == 0
+    words = "-c", KILLED_AT, "cli.steering.end", "stop", "b", "--now", "--dir", layout.directory
+    assert subprocess.run([sys.executable, *words], check=False).returncode == 9
+    eventually(lambda: not locks.is_running(layout, "b"))
+    assert layout.hold("b", "stopped").exists()

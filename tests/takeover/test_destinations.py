@@ -4,7 +4,6 @@ import copy
 
 import pytest
 
-from entlink.cli import steering
 from entlink.runtime.config.network import Arrival
 from entlink.runtime.takeover import rules
 from tests.support.cluster import CHAIN
@@ -21,21 +20,10 @@ def after_moving(before, name):
     return after
 
 
-@pytest.mark.parametrize("in_the_drain", [False, True])
-def test_no_node_moves_to_a_standby_that_etcd_shows_lost(site, monkeypatch, in_the_drain):
-    def lose_standby():
-        site.kill(*site.running.keys() & {SPARE})
-        site.lapse(SPARE)
-
-    def eventful_drain(*args, **options):
-        lose_standby()
-        return drain(*args, **options)
-
+def test_no_node_moves_to_a_standby_that_etcd_shows_lost(site):
     await_link(site.first, "b", "c")
-    drain = steering.drain
-    monkeypatch.setattr(steering, "drain", eventful_drain)
-    if not in_the_drain:
-        lose_standby()
+    site.kill(SPARE)
+    site.lapse(SPARE)
     assert command(site.first, "move", "c") == 2
 
 

@@ -3,22 +3,20 @@
 import errno
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from entlink.cli import copies, steering
-from entlink.cli.errors import CommandError
-from entlink.runtime import leaving
+from entlink.cli import copies
+from entlink.runtime import departure
 from entlink.runtime.config import files
-from entlink.runtime.config.board import Board
-from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.parts import locks, move_notes
+from entlink.runtime.parts import move_notes
 from tests.runtime.test_moves import NEW, OLD, OTHER, client, make_hosts
-from tests.support.cluster import FAST, eventually
+from tests.support.cluster import CHAIN, FAST, eventually
 from tests.support.commands import await_link, command
 from tests.support.sites import SPARE, A, B, C
 from tests.takeover.test_lost_hosts import TRIANGLE, finished_order, state_of
@@ -59,40 +57,6 @@ def test_a_node_that_cannot_keep_its_drain_moves_only_by_force(make_hosts, capsy
         eventually(lambda: not operator.inspect().draining)
         assert command(hosts.first, "move", "b", "--to", NEW, "--force") == 0
         assert operator.inspect().is_moving
-
-
-@pytest.mark.parametrize("restarts", [None, "node", "host"])
-def test_a_node_stays_drained_while_etcd_holds_its_move_up(site, monkeypatch, restarts):
-    def time_out(*_):
-        raise EtcdDown("etcd does not answer")
-
-    monkeypatch.setattr(Board, "append", time_out)
-    assert command(site.first, "move", "c") == 2
-    if restarts == "host":
-        site.kill(C)
-        site.start(C)
-    elif restarts:
-        site.running[C].kill("c")
-        site.running[C].start("c")
-    assert eventually(lambda: site.report("c")).draining
-
-
-@pytest.mark.parametrize("together", [False, True])
-def test_no_nodes_orders_stand_still_while_another_node_drains(site, monkeypatch, together):
-    def while_unpaused(report):
-        if report.node == "c":
-            was_paused.add(eventually(lambda: site.report("a")).links[0].is_paused)
-        return recount(report)
-
-    recount, was_paused = leaving.without_open_outcomes, set()
-    monkeypatch.setattr(leaving, "without_open_outcomes", while_unpaused)
-    if not together:
-        assert command(site.first, "move", "a") == 0
-        eventually(lambda: (report := site.report("a")) and not report.draining)
-        eventually(lambda: not locks.is_running(site.layout(A), "a"))
-        await_link(site.first, "a", "b")
-    assert command(site.first, "move", *("ac" if together else "c")) == 0
-    assert was_paused == {False}
 
 
 @pytest.mark.parametrize("is_copied", [True, False])
@@ -160,40 +124,29 @@ def test_a_move_is_patient_only_while_the_copy_grows(site, monkeypatch, grows):
 
 
 @pytest.mark.parametrize("has_ended", [True, False])
-def test_no_node_stays_paused_while_another_waits_for_an_absent_application(
-    site, monkeypatch, has_ended
-):
-    def watched_wait(obstacles, timeout_s, complaint):
-        def watched():
-            if any("no application has saved" in what for what in obstacles()):
-                was_paused.append(site.report("c").links[0].is_paused)
-                raise CommandError("it gives up")
-            return obstacles()
+def test_no_node_stays_paused_while_another_waits_for_an_absent_application(make_hosts, has_ended):
+    def is_paused():
+        return operator.inspect().links[0].is_paused
 
-        wait_for(watched, timeout_s, complaint)
-
-    wait_for, was_paused = steering.wait_for, []
-    await_link(site.first, "a", "b")
-    with client(site.first, "a", "alice") as alice, client(site.first, "b", "bob") as bob:
+    first = make_hosts(CHAIN, a=OLD, b=OTHER, c=OLD).first
+    with (
+        client(first, "a", "alice") as alice,
+        client(first, "b", "bob") as bob,
+        client(first, "a", "operator") as slow,
+        client(first, "c", "operator") as operator,
+        ThreadPoolExecutor(1) as pool,
+    ):
         bob.accept("*/alice")
         terms = {"min_fidelity": 0.9, "deadline_ms": 3_600_000, "auto_ack": False}
-        order = alice.create_measure("b", "bob", pairs=100_000, **terms)
-        next(iter(order))
+        next(iter(order := alice.create_measure("b", "bob", pairs=100_000, **terms)))
         if has_ended:
             order.cancel()
-            eventually(lambda: site.report("a").links[0].ended_outcomes)
-        monkeypatch.setattr(steering, "wait_for", watched_wait)
-        assert command(site.first, "move", "a", "c") == 2
-    assert was_paused == [False]
-
-
-def test_a_move_waits_for_a_standing_orders_gap_before_it_pauses(site, monkeypatch):
-    def period_s(_, found):
-        was_paused.append(found.links[0].is_paused)
-        return 0.1
-
-    was_paused = []
-    monkeypatch.setattr(steering, "_standing_qubits", lambda _: 1)
-    monkeypatch.setattr(steering, "_longest_period_s", period_s)
-    assert command(site.first, "move", "c") == 0
-    assert was_paused == [False]
+            eventually(lambda: slow.inspect().links[0].ended_outcomes)
+        move = pool.submit(command, first, "move", "a", "c", "--to", NEW)
+        eventually(lambda: (at := slow.inspect()).draining and (has_ended or at.links[0].is_paused))
+        time.sleep(departure.READY_FOR_S)
+        assert not (has_ended and is_paused())
+        eventually(lambda: not is_paused())
+        assert not move.done()
+        slow.drain(False)
+        assert move.result() == 2

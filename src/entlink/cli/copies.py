@@ -29,7 +29,7 @@ def await_copies(
     awaited = {
         (node, peer): 0  # the most orders that the moved node has had
         for (node, peer), end in lenders.items()
-        if node not in moved and peer not in stopped and _will_report_copy(node, end, before)
+        if node not in moved and peer not in stopped and _will_report_copy(end, before)
     }
     if any(node not in moved for node, _ in lenders.keys() - awaited.keys()):
         print(KEEP_DISKS)
@@ -55,11 +55,10 @@ def await_copies(
                 awaited[node, peer], active_at_s = copied, time.monotonic()
 
 
-def _will_report_copy(node: str, end: LinkReport, before: Mapping[str, Reading]) -> bool:
+def _will_report_copy(end: LinkReport, before: Mapping[str, Reading]) -> bool:
     if isinstance(before.get(end.peer), Report):
         return end.copied_by is not None or end.is_lending_archive
-    report = before[node]
-    return end.has_whole_history and isinstance(report, Report) and not report.awaits_upgrade
+    return end.has_whole_history
 
 
 def _ends(readings: Mapping[str, Reading]) -> dict[tuple[str, str], LinkReport]:

@@ -5,7 +5,7 @@ entlink drain n0007:n0012
 entlink drain n0007:n0012 --undo
 
 A drained node goes on serving its measured and standing orders. A restart ends its drain, unless
-that was asked for with --keep.
+that was asked for with --keep. --undo also calls off a stop, restart or move that still drains it.
 
 A drained link stops its attempts. Its measured orders wait, and its standing orders miss their
 periods. It stays drained until --undo, and its nodes' other links serve on.
@@ -15,14 +15,12 @@ import argparse
 from contextlib import suppress
 
 from entlink.cli import holds, link_drain, steering
+from entlink.runtime import leaving
 from entlink.runtime.config import files, upkeep
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.departure import Departure, Depth
 from entlink.runtime.errors import NetworkError
-
-_OTHER_COMMAND = (
-    "another command. If a `move`, `restart`, `stop` or `restore` is suspended, resume or end it"
-)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -42,7 +40,8 @@ def run(args: argparse.Namespace) -> int:
         upkeep.keep_hold(layout, args.node, "drained", upkeep.life_of(layout, network, args.node))
     with steering.operator(args) as client:
         complaint = "it still refuses new orders, and still has"
-        held = steering.drain({client: None}, args.timeout, complaint)
+        drain = Departure([client], Depth.DRAINED, args.timeout, until=None, complaint=complaint)
+        held = sum(map(leaving.standing_qubits, drain.await_rest()[0].links))
     if args.keep:
         holds.await_record(layout, network, args.node, "drained", is_held=True)
     standing = f", but for {held} qubits of standing orders, which carry on" if held else ""
@@ -60,9 +59,9 @@ def _undo(args: argparse.Namespace) -> int:
         holds.await_record(layout, load_network(layout), args.node, "drained", is_held=False)
     with steering.operator(args) as client:
         steering.wait_for(
-            lambda: [_OTHER_COMMAND] if client.inspect().draining else [],
+            lambda: ["another command"] if client.inspect().draining else [],
             steering.LEAST_WAIT_S,
-            f"{args.node} is still drained by",
+            f"{args.node} has been drained again by",
         )
     print(f"{args.node} admits orders again.")
     return 0

@@ -65,8 +65,8 @@ def _ask(
         (peer,) = {*ends_of(link)} - {probe.node}
         if (report := await _inspect(probe, peer)) is None or count is None:
             return report
-        news = 0 if report.awaits_upgrade else removals  # It keeps a drain anyway.
-        return None if await probe.drain_link(peer, count, news) else await _inspect(probe, peer)
+        is_silent = await probe.drain_link(peer, count, removals)
+        return None if is_silent else await _inspect(probe, peer)
 
     answers = asyncio.run(ask_each(layout, ends_of(link), ask, DEFAULT_TIMEOUT_S))
     return {node: report for node, report in answers.items() if report}

@@ -4,8 +4,9 @@ entlink move n0007 --to 10.0.0.4
 entlink move --from 10.0.0.2 --to 10.0.0.4
 entlink move --from 10.0.0.2                  spread its parts over the other hosts
 
-Run it in the network's first folder. It drains the nodes that still run, and edits the files. A
-moved node gets its links' history from its neighbours, and they shut its former process out.
+Run it in the network's first folder. Nodes that still run are drained first. With take-over their
+host does that and moves them, even if this command is killed. A moved node gets its links' history
+from its neighbours, and they shut its former process out.
 """
 
 import argparse
@@ -20,7 +21,7 @@ from itertools import permutations
 from msgspec.structs import replace
 
 from entlink import Client, EntlinkError, InvalidRequest
-from entlink.cli import copies, numbers, steering
+from entlink.cli import copies, numbers, steering, wishes
 from entlink.cli.errors import CommandError
 from entlink.cli.init import warn_of_exposed_links
 from entlink.cli.options import add_directory, first_layout_of
@@ -30,14 +31,14 @@ from entlink.model.names import ends_of
 from entlink.monitor.hosts import unfit_destinations
 from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each
 from entlink.runtime import leaving
-from entlink.runtime.config import changes, generations, incarnations, placement
+from entlink.runtime.config import changes, incarnations, placement
 from entlink.runtime.config.addresses import Endpoint, machine
 from entlink.runtime.config.board import Board
-from entlink.runtime.config.etcd import EtcdDown
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.errors import NetworkError, listed
+from entlink.runtime.departure import Depth, left_by_force
+from entlink.runtime.errors import listed
 from entlink.runtime.linux import raise_open_file_limit
 from entlink.wire.client_messages import LinkReport, Report
 
@@ -91,21 +92,22 @@ def run(args: argparse.Namespace) -> int:
     silent = sorted(moving & network.nodes.keys() - {*running})
     if not (args.now or args.force):
         _check_are_lost(layout, network, {node: readings[node] for node in silent})
-    to_drain = [] if args.now else running
-    with tidying_on_signals(), steering.draining(layout, args, to_drain, is_move=True) as clients:
-        if clients:  # The drains can take minutes.
-            if network.takeover and (trouble := Board(layout, network).why_unchangeable()):
-                raise CommandError(f"nothing was moved, as {trouble}")
-            readings = _ask_around(layout, network, hosts)
-            waiting, left = _check(network, moving, readings, is_forced=args.force)
-            left += _check_are_drained({n: readings[n] for n in running}, is_forced=args.force)
-            if network.takeover and not args.force:
-                _check_destinations(layout, network, hosts)
-        edits = {node: each.edits for node, each in readings.items() if isinstance(each, Report)}
-        generations.keep_removals(layout, edits)
-        asked = {node: network.incarnation(node).number for node in readings}
-        with _drained_until_moved(layout, network, clients, is_forced=args.force):
+    to_drain, failures = [] if args.now else running, list[str]()
+    asked = {node: network.incarnation(node).number for node in readings}
+    with tidying_on_signals():
+        if not to_drain:
             changes.move_parts(layout, hosts, running, asked)
+        elif network.takeover:
+            hosts, given_up, failures = _have_hosts_move(layout, network, hosts, to_drain, args)
+            running, silent = ([*filter(hosts.__contains__, each)] for each in (running, silent))
+            left += given_up
+        else:
+            with steering.draining(args, running, Depth.PAUSED, is_forced=args.force) as clients:
+                readings = _ask_around(layout, network, hosts)  # The drains can take minutes.
+                waiting, left = _check(network, moving, readings, is_forced=args.force)
+                left += left_by_force({node: readings[node] for node in running}, args.force)
+                with _drained_until_moved(layout, network, clients, is_forced=args.force):
+                    changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
     for problem in left:
@@ -127,59 +129,69 @@ def run(args: argparse.Namespace) -> int:
         copies.await_copies(layout, running + silent, readings, args.timeout)
     elif running or silent:
         print(copies.KEEP_DISKS)
+    if failures:
+        raise CommandError(f"the other parts have not moved. {listed(failures)}")
     return 0
+
+
+def _have_hosts_move(
+    layout: Layout,
+    network: Network,
+    hosts: dict[str, str],
+    to_drain: list[str],
+    args: argparse.Namespace,
+) -> tuple[dict[str, str], list[str], list[str]]:
+    """Returns the parts that have moved, what force has given up, and why others have stayed."""
+    board, parts = Board(layout, network), network.parts
+    ready = [part for part, host in hosts.items() if host == parts[part].standby]
+    asked = wishes.wishes_for(
+        network, board.notices(), ready, to_drain, args.timeout, is_forced=args.force
+    )
+    made, failures = wishes.see_through(board, asked)
+    if not made:
+        raise CommandError(f"nothing was moved. {listed(failures)}")
+    moved = {part: hosts[part] for wish in made for part in wish.parts}
+    changes.follow_addresses(layout)
+    if not failures and (rest := {part: hosts[part] for part in hosts if part not in moved}):
+        changes.move_parts(layout, rest, (), {n: network.incarnation(n).number for n in rest})
+        moved |= rest
+    return moved, [note for wish in made for note in wish.left], failures
 
 
 @contextmanager
 def _drained_until_moved(
     layout: Layout, network: Network, clients: Mapping[str, Client], *, is_forced: bool
 ) -> Iterator[None]:
-    """The drains outlast this command, unless the move has surely failed."""
-    held, may_be_in_etcd = [], False
+    """Without etcd, a node hears of its move only by an export, so its drain must last."""
+    held = []
     try:
         for node, client in clients.items():
-            _check_are_drained({node: (report := client.inspect())}, is_forced=True)
-            if not report.awaits_upgrade:
-                held += [] if report.is_moving else [node]
-                _keep_drained(client, may_be_unsaved=is_forced or network.takeover is not None)
-        may_be_in_etcd = network.takeover is not None
+            left_by_force({node: (report := client.inspect())}, True)
+            held += [] if report.is_moving else [node]
+            _keep_drained(client, is_forced=is_forced)
         yield
-    except BaseException as error:
-        is_refused = isinstance(error, NetworkError) and not isinstance(error, EtcdDown)
+    except BaseException:
         now = load_network(layout)
-        for node in [node for node in held if now.incarnation(node) != network.incarnation(node)]:
-            held.remove(node)
-            _release_successor(clients[node], network.incarnation(node).number)
-        for node in [*held] if is_refused or not may_be_in_etcd else []:
-            with suppress(EntlinkError):
+        for node in (node for node in held if now.incarnation(node) == network.incarnation(node)):
+            try:
                 with suppress(InvalidRequest):  # Its disk fails, but the drain has ended.
                     clients[node].drain(False, until="moved")
-                held.remove(node)
-        for node in held:
-            print(
-                f"{node} stays drained. If `entlink status` shows later that it has not moved, "
-                f"repeat the move, or run `entlink drain {node} --undo`."
-            )
+            except EntlinkError:
+                print(
+                    f"{node} stays drained. Repeat the move, or run `entlink drain {node} --undo`."
+                )
         raise
 
 
-def _keep_drained(client: Client, *, may_be_unsaved: bool) -> None:
-    """With etcd a node leaves at once, so a failing disk need not hold it up."""
+def _keep_drained(client: Client, *, is_forced: bool) -> None:
     try:
         client.drain(until="moved")
     except InvalidRequest as error:
-        if not may_be_unsaved:
+        if not is_forced:
             raise CommandError(
                 f"nothing was moved, as {client.credential.node} cannot keep its drain ({error}). "
                 "Add --force, and stop the node straight afterwards"
             ) from None
-
-
-def _release_successor(client: Client, incarnation: int) -> None:
-    """A client follows its node to a standby, but the drain was meant for the one that left."""
-    with suppress(EntlinkError):
-        if any(end.incarnation > incarnation for end in client.inspect().links):
-            client.drain(False, until="moved")
 
 
 def _check(
@@ -219,22 +231,6 @@ def _listens(node: Endpoint) -> bool:
     with suppress(OSError), socket.create_connection((node.host, node.port), _ANSWER_WITHIN_S):
         return True
     return False
-
-
-def _check_are_drained(readings: Mapping[str, Reading], *, is_forced: bool) -> list[str]:
-    """A node can restart, or have its drain undone, while a later one is being drained.
-
-    Returns the outcomes that force gives up.
-    """
-    left: list[str] = []
-    for node, report in readings.items():
-        if not isinstance(report, Report) or not leaving.is_drained(report, is_move=True):
-            raise CommandError(f"nothing was moved, as {node} is no longer drained")
-        needed = leaving.without_ended_outcomes(report) if is_forced else report
-        if unsaved := leaving.unsaved_outcomes(needed):
-            raise CommandError(f"nothing was moved, as {node} now has {unsaved[0]}")
-        left += (f"{node} has {what}" for what in leaving.unsaved_outcomes(report))
-    return left
 
 
 def _is_held(reading: Reading) -> bool:

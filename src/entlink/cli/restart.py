@@ -1,7 +1,7 @@
 """Restart a node on this machine without failing an order.
 
-This drains it, stops it, waits for `entlink up` or systemd to start it again, and waits until the
-links that were serving serve again. Measured orders carry on by themselves.
+The node drains itself and stops, and `entlink up` or systemd starts it again. This command waits
+until the links that were serving serve again. Measured orders carry on by themselves.
 """
 
 import argparse
@@ -13,6 +13,7 @@ from entlink.cli.errors import CommandError
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.runtime.parts import locks
+from entlink.runtime.parts.desk import StopWish
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -25,15 +26,15 @@ def run(args: argparse.Namespace) -> int:
     with steering.alone(layout, args):
         if not locks.is_running(layout, node):
             raise CommandError(f"{node} does not run on this machine")
-        with steering.drained(layout, args):
-            with steering.operator(args) as client:
-                already_down = _unready_peers(client)
-            steering.end(layout, node, args.timeout)
-        steering.await_start(layout, args)
-        if down := _await_links(layout, args, already_down):
-            print(f"Its links to {', '.join(sorted(down))} are down.")
         with steering.operator(args) as client:
-            report = client.inspect()
+            already_down, run = _unready_peers(client), client.inspect().run
+    steering.have_it_end(layout, node, StopWish(args.timeout))
+    steering.await_start(layout, args)
+    if down := _await_links(layout, args, already_down):
+        print(f"Its links to {', '.join(sorted(down))} are down.")
+    with steering.operator(args) as client:
+        if (report := client.inspect()).run == run:
+            raise CommandError(f"{node} has not restarted: see its log")
     state = "runs again, and stays drained" if report.draining else "serves again"
     print(f"{node} {state}{' until it has moved' if report.is_moving else ''}.")
     return 0

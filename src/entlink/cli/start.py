@@ -6,6 +6,7 @@ from entlink.cli import holds, steering
 from entlink.cli.options import layout_of
 from entlink.runtime.config import files
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.parts.starts import greet_neighbours
 from entlink.system.paths import exists
 
 
@@ -19,6 +20,7 @@ def run(args: argparse.Namespace) -> int:
         files.make_private_directory(layout.node_disk(args.node))
     with steering.alone(steering.own_layout(args), args):
         network = load_network(layout)
+        greet_neighbours(layout, args.node)
         files.remove([hold])
     steering.await_start(layout, args)
     with steering.operator(args) as client:

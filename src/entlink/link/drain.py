@@ -135,6 +135,11 @@ class LinkDrain(metaclass=Slotted):
         self.peer_drains, self.peer_is_stopped = draining.is_on, draining.stays_away
         self._peer_leaves, self._peer_said_at = draining.is_on and (draining.leaves or None), now
 
+    def peer_greets(self, now: int) -> None:
+        """`entlink start` greets for a node, which is then missed if it cannot start."""
+        if self.peer_is_stopped:
+            self.peer_is_stopped, self._peer_said_at = False, now
+
     def peer_leaves(self, now: int) -> bool | None:
         """Whether a restart or a move would explain the peer's silence. None if that is unknown."""
         away_ns = now - max(self._peer_said_at, self._peer.heard_at)

@@ -208,12 +208,14 @@ class End(metaclass=Slotted):
         self.drain.hear(config.drains, now)
 
     def greeted(self, channel: Channel, greeting: bytes, now: int) -> None:
-        session = channel.session
+        session, rejected = channel.session, channel.rejected
         messages = channel.receive(greeting, now)
         if channel.session != session:
             self.follow_sessions(now)
             for each in self.channels:
                 each.hurry_greetings()
+        elif channel is self.peer and channel.rejected == rejected:
+            self.drain.peer_greets(now)
         self.receive(channel, messages, now)
 
     def receive(self, channel: Channel, messages: list[Any], now: int) -> None:

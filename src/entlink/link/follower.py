@@ -103,12 +103,13 @@ class Follower:
         end.hardware_trouble = hardware.trouble(now)
         moved = deadlines.corrections(end.book.open.values(), end.clock)
         times = end.clock.name, moved, self._vouching.tested_at(now)
-        self._condition = peer.Condition(hardware.generation, trouble, *times, end.host.pauses)
-        if told is None or (told.hardware, told.trouble, told.pauses, told.deadlines.keys()) != (
-            hardware.generation,
-            trouble,
-            end.host.pauses,
-            moved.keys(),
+        drain = end.host.pauses, end.host.skips_sets
+        self._condition = peer.Condition(hardware.generation, trouble, *times, *drain)
+        if (
+            told is None
+            or (told.hardware, told.trouble) != (hardware.generation, trouble)
+            or (told.pauses, told.skips_sets) != drain
+            or told.deadlines.keys() != moved.keys()
         ):
             end.peer.send(self._condition)
         if self._timed_at == -NEVER:

@@ -41,6 +41,8 @@ class Host:
     random_bytes: Callable[[int], bytes]
     processor: Processor
     draining: bool = False
+    skips_sets: bool = False
+    """Whether standing orders miss their periods in its drain, as they do before a stop."""
     pauses: bool = False
     """Whether its drain holds measured orders back too, as it does before a move."""
     note_move: Callable[[bool], str | None] = lambda _: None

@@ -12,6 +12,7 @@ from entlink.monitor.columns import columns
 from entlink.runtime.config import files, publishing
 from entlink.runtime.config.board import LOST_VERSIONS, Board, Notices
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.moves import Move
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
@@ -93,6 +94,7 @@ def views(network: Network, notices: Notices) -> list[HostView]:
     obstacles = Counter(
         (parts[n].host, why) for n, why in rules.obstacles(network, notices).items()
     )
+    wishes = [wish for wish in notices.moves.values() if not wish.departed(network)]
     for host, entry in network.hosts.items():
         report, state = notices.reports.get(host), _state(host, notices)
         needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out
@@ -105,6 +107,7 @@ def views(network: Network, notices: Notices) -> list[HostView]:
             *(["it runs an earlier release: run `entlink upgrade`"] if is_behind else []),
             *(["it needs new secrets: export to it"] if needs_secrets else []),
             *([f"it could not take over, as it {unfit}"] if unfit and state == "up" else []),
+            *(_words_for(at) for at in wishes if at.host == host),
             *([report.trouble] if report and report.trouble and state == "up" else []),
             *(
                 f"{n} not taken over, as {why}"
@@ -117,6 +120,14 @@ def views(network: Network, notices: Notices) -> list[HostView]:
         facts = number, release, needs_secrets, why, bool(unfit), is_behind
         found.append(HostView(host, state, len(network.parts_on(host)), len(wards), *facts))
     return found
+
+
+def _words_for(wish: Move) -> str:
+    first, *others = wish.parts
+    parts = f"{first} and {len(others):,} more" if others else first
+    if wish.is_over:
+        return f"it gave up moving {parts}: {wish.why}"
+    return f"an operator has asked it to move {parts}"
 
 
 def unfit_destinations(

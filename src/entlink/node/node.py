@@ -68,7 +68,7 @@ class Node(metaclass=Slotted):
         self._host = Host(*settings, self._log, load, clients.lags, {}, random_bytes, processor)
         self._line = self._host.line
         self._host.draining = config.starts_drained or config.starts_moving
-        self._host.pauses = config.starts_moving
+        self._host.skips_sets = self._host.pauses = config.starts_moving
         self._links = NodeLinks(self._host, clients, self._deliver, self._greeted)
         self._recording, self._audience = self._links.recording, self._host.audience
         self.channels = self._links.channels

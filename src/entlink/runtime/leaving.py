@@ -17,9 +17,7 @@ PAUSE_TAKES_S = 0.5
 
 def is_drained(report: Report, *, is_move: bool) -> bool:
     """Whether the node takes on nothing more that it could lose."""
-    return report.draining and not (
-        is_move and not report.awaits_upgrade and any(not end.is_paused for end in report.links)
-    )
+    return report.draining and not (is_move and any(not end.is_paused for end in report.links))
 
 
 def obstacles(report: Report, *, is_move: bool) -> list[str]:
@@ -35,6 +33,19 @@ def obstacles(report: Report, *, is_move: bool) -> list[str]:
         if count != 0
     ]
     return in_use + unsaved_outcomes(report) if is_move else in_use
+
+
+def standing_sets(report: Report) -> list[str]:
+    """They go on coming until the drain skips them."""
+    return [
+        f"{count} qubits of standing orders on the link to {link.peer}"
+        for link in report.links
+        if (count := standing_qubits(link))
+    ]
+
+
+def standing_qubits(link: LinkReport) -> int:
+    return max(link.standing_qubits, link.far_standing_qubits)
 
 
 def unsaved_outcomes(report: Report) -> list[str]:

@@ -264,6 +264,8 @@ class Condition(Struct, frozen=True, array_like=True, tag=46):
     """On that clock: when the link last tested as good as its calibration, at the earliest."""
     pauses: bool = False
     """The follower is about to move, and wants no more measured pairs."""
+    skips_sets: bool = False
+    """It is about to stop or move, and wants no more sets of standing orders."""
 
 
 class FollowerTiming(Struct, frozen=True, array_like=True, tag=47):

@@ -90,6 +90,7 @@ def drain(
     /,
     draining: bool = True,
     *,
+    skip_sets: bool = False,
     pause: bool = False,
     peer: str | None = None,
     drains: int | None = None,
@@ -98,13 +99,15 @@ def drain(
 ) -> Steps[None]:
     """For operators: make the node refuse new orders, or stop refusing them.
 
-    With `pause`, its measured orders get no pairs either. With `peer`, only that link is drained,
-    at both its ends and across restarts. `drains` and `removals` number such a request, as
-    `entlink drain` does. With `until`, it begins or ends a separate drain of the node, which lasts
-    no longer than this connection, or than the node's stay on its host.
+    With `skip_sets`, its standing orders miss their periods. With `pause`, its measured orders get
+    no pairs either. With `peer`, only that link is drained, at both its ends and across restarts.
+    `drains` and `removals` number such a request, as `entlink drain` does. With `until`, it begins
+    or ends a separate drain of the node, which lasts no longer than this connection, or than the
+    node's stay on its host. Undoing the plain drain ends those too.
     """
     scope: dict[str, Any] = {"peer": peer, "drains": drains, "removals": removals, "until": until}
-    yield from ask(client, wire.Drain, wire.Ok, draining=draining, pause=pause, **scope)
+    how = {"draining": draining, "skip_sets": skip_sets, "pause": pause}
+    yield from ask(client, wire.Drain, wire.Ok, **how, **scope)
 
 
 def _identify(client: BaseClient, order: str | BaseOrder[Any]) -> tuple[str, str | None, int]:

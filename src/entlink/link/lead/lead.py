@@ -43,7 +43,7 @@ class Lead(metaclass=Slotted):
         self._admissions = Admissions(end, self._epochs, self._expire, self.advance)
         self._reservations = self._admissions.reservations
         self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
-        self._is_paused = False
+        self._is_paused = self._skips_sets = False
         self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
@@ -249,7 +249,7 @@ class Lead(metaclass=Slotted):
                 reservations.streams(job, now)
             return
         if order.standing:
-            if end.drain.rests:
+            if end.drain.rests or self._skips_sets:
                 return
             self._standing.regranting(order, job)
         if planned := reservations.grant(order, job, now):
@@ -379,13 +379,17 @@ class Lead(metaclass=Slotted):
     def _follow_pauses(self, now: int) -> None:
         """Long measured orders wait while the link is drained, or an end moves.
 
-        That end must be left with no outcomes that only its disk has.
+        That end must be left with no outcomes that only its disk has. Nor may it hold a set when it
+        stops, so standing orders miss their periods then.
         """
-        end = self._end
-        pauses = end.drain.refuses or end.host.pauses or self._epochs.follower.pauses
-        if pauses != self._is_paused:
-            self._is_paused = pauses
+        end, follower = self._end, self._epochs.follower
+        pauses = end.drain.refuses or end.host.pauses or follower.pauses
+        skips_sets = end.host.skips_sets or follower.skips_sets
+        if (pauses, skips_sets) != (self._is_paused, self._skips_sets):
+            self._is_paused, self._skips_sets = pauses, skips_sets
             for order in list(self._end.book.open.values()):
+                if skips_sets and order.standing:
+                    self._standing.fence_between_sets(order, now)
                 self.advance(order, now)
 
     # The station

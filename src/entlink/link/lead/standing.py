@@ -7,6 +7,7 @@ from entlink.link.history import rules
 from entlink.link.lead.epochs import Epochs
 from entlink.link.lead.reservations import Reservations
 from entlink.link.order import LinkOrder
+from entlink.model.cadence import Cadence
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy.job import Job
 from entlink.wire.records import Grant, Record
@@ -15,7 +16,7 @@ _PATIENCE_NS = 2 * SECOND
 """A standing order's first period may start this late."""
 _LAST_WAIT_NS = SECOND // 2
 _CLEARANCE_NS = 50 * MS
-"""A phase is corrected at least this far from a period's start, or else in its middle."""
+"""A grant is ended at least this far from a period's start, or else in its middle."""
 _RETIME_EVERY = 4
 """Delays are read again after so many periods, as other orders' chances depend on the holds."""
 
@@ -99,19 +100,24 @@ class StandingOrders:
             end.fence(order, now)
 
     def rephased(self, order: LinkOrder, now: int) -> None:
-        """Only a new grant has the new phase. It is made when no set is due or on its way."""
-        end, grant = self._end, order.record.grant
-        queued = end.grants.queue.get(grant.stamp) if grant else None
-        cadence = queued.slot.cadence if queued else None
-        job = self._reservations.jobs.get(order.name)
-        if not (cadence and job and self._epochs.is_equipped()):
-            return
-        if cadence.starts != order.record.starts:
+        """Only a new grant has the new phase."""
+        if (cadence := self._cadence(order)) and cadence.starts != order.record.starts:
+            self.fence_between_sets(order, now)
+
+    def fence_between_sets(self, order: LinkOrder, now: int) -> None:
+        """End the order's grant when no set is due or on its way."""
+        end, job = self._end, self._reservations.jobs.get(order.name)
+        if (cadence := self._cadence(order)) and job and self._epochs.is_equipped():
             link_now, period_ns = end.clock.at_least(now), cadence.period_ns
             clear_ns = min(_CLEARANCE_NS + 2 * job.delays.hand_over_ns, period_ns // 2)
             near_for_ns = link_now + clear_ns - cadence.starts
             wait_ns = 0 if near_for_ns < 0 else max(2 * clear_ns - near_for_ns % period_ns, 0)
             end.alarms[end.fence, order] = now + wait_ns
+
+    def _cadence(self, order: LinkOrder) -> Cadence | None:
+        grant = order.record.grant
+        queued = self._end.grants.queue.get(grant.stamp) if grant else None
+        return queued.slot.cadence if queued else None
 
     def drop(self, order: LinkOrder) -> None:
         self._end.alarms.pop((self._advance, order), None)

@@ -25,7 +25,6 @@ from entlink.wire.client_messages import (
     Report,
     Usage,
 )
-from entlink.wire.client_messages.reports import Edits
 from entlink.wire.peer_messages import Draining
 from entlink.wire.usage import encode_page
 
@@ -156,15 +155,15 @@ class Console:
     def follow_drain(self, now: int) -> None:
         """Carry out the latest wish, which another worker may have heard."""
         host, state = self._host, self.drain_wishes.state
-        if state == (host.draining, host.pauses):
+        if state == (host.draining, host.skips_sets, host.pauses):
             return
-        if host.draining != state[0]:
-            _logger.info("an operator has %s", "drained it" if state[0] else "ended its drain")
+        if host.draining != state.drains:
+            _logger.info("an operator has %s", "drained it" if state.drains else "ended its drain")
             for link in self._links:
                 link.end.far_holds.forget()
         for link in self._links:
-            link.end.peer.send(Draining(*state))
-        host.draining, host.pauses = state
+            link.end.peer.send(Draining(state.drains, state.pauses))
+        host.draining, host.skips_sets, host.pauses = state
         self._links.tell_condition(self._links, now)
 
     def _usage(self, request: GetUsage) -> Usage:
@@ -202,11 +201,6 @@ class Console:
             dict(self._clients.waits.buckets),
             self._clients.waits.sum_ms,
             [link for link in removed if link.setbacks or link.kept_orders or link.has_usage],
-            edits=self._edits() if request.fresh else None,
             is_moving=self.drain_wishes.is_moving,
             wire_version=header.VERSION,
         )
-
-    def _edits(self) -> Edits:
-        config = self._clients.config
-        return Edits(config.last_generation, config.last_reloaded, dict(config.first_generations))

@@ -1,25 +1,32 @@
 """Drains and their undoings count in the order in which they were made, however they arrive."""
 
 from collections.abc import Container
+from typing import NamedTuple
 
 from entlink.node.connection import ClientConnection
 from entlink.wire.client_clock import SUSPECT_NS
 from entlink.wire.client_messages import Drain
 
-State = tuple[bool, bool]
-"""Whether the node is drained, and whether that pauses measured orders too."""
-_STATES: tuple[State, ...] = (False, False), (True, False), (True, True)
+
+class State(NamedTuple):
+    drains: bool
+    skips_sets: bool
+    pauses: bool
+
+
+_STATES = [State(depth > 0, depth > 1, depth > 2) for depth in range(4)]
 
 
 def state_of(request: Drain) -> State:
-    return request.draining, request.draining and request.pause
+    return _STATES[request.draining * (3 if request.pause else 1 + request.skip_sets)]
 
 
 class DrainWishes:
     """The node is drained by the latest plain wish, by any connection that asks, or for a move.
 
     Each worker has a cell for each of those. The first and the last have a wish's time and state in
-    one number, so that of the latest wish is the greatest.
+    one number, so that of the latest wish is the greatest. A fourth cell counts the undoings of the
+    plain drain. A connection's drain has that count in place of a time, and ends with the next.
     """
 
     def __init__(self, *, starts_drained: bool, starts_moving: bool) -> None:
@@ -27,6 +34,7 @@ class DrainWishes:
         self._cells: list[int] | memoryview = [0]
         self._connection_cells: list[int] | memoryview = [0]
         self._move_cells: list[int] | memoryview = [0]
+        self._undoings: list[int] | memoryview = [0]
         self._by_connection: dict[ClientConnection, int] = {}
         self._own = 0
         self._homed: Container[int] | None = None
@@ -36,7 +44,8 @@ class DrainWishes:
 
     def share(self, cells: memoryview, worker: int, homed: Container[int]) -> None:
         """A worker's cells are for the wishes of the connections whose home it is."""
-        self._cells, self._connection_cells, self._move_cells = (cells[i::3] for i in range(3))
+        kinds = (cells[i::4] for i in range(4))
+        self._cells, self._connection_cells, self._move_cells, self._undoings = kinds
         self._own, self._homed = worker, homed
 
     @property
@@ -50,14 +59,16 @@ class DrainWishes:
 
     @property
     def state(self) -> State:
-        moving = self.is_moving
-        return max(self.plain_state, _STATES[max(self._connection_cells)], (moving, moving))
+        undoings, depth = divmod(max(self._connection_cells), len(_STATES))
+        bound = _STATES[depth if undoings == sum(self._undoings) else 0]
+        return _STATES[-1] if self.is_moving else max(self.plain_state, bound)
 
     def set_moving(self, is_moving: bool, now: int) -> None:
         self._move_cells[self._own] = max(now, max(self._move_cells) // 2 + 1) * 2 + is_moving
 
     def bind(self, connection: ClientConnection, request: Drain) -> None:
-        self._by_connection[connection] = _STATES.index(state_of(request))
+        depth = _STATES.index(state_of(request))
+        self._by_connection[connection] = sum(self._undoings) * len(_STATES) + depth
         self._connection_cells[self._own] = max(self._by_connection.values())
 
     def unbind(self, connection: ClientConnection) -> bool:
@@ -97,3 +108,4 @@ class DrainWishes:
             self._by_peer[request.peer] = made_by
         else:
             self._cells[self._own] = made_by * len(_STATES) + _STATES.index(state_of(request))
+            self._undoings[self._own] += not request.draining

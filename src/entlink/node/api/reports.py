@@ -176,4 +176,9 @@ def _orders_to_finish(link: ServedLink, now: int) -> dict[str, Terms]:
     tickets = link.end.drain.orders_to_finish(now)
     asked = link.placing.asked.values()
     tickets += [each.request.ticket for each in asked if each.connection and each.ref is None]
-    return {ticket.name: ticket.terms for ticket in tickets if not waits_in_drain(ticket.terms)}
+    found = {ticket.name: ticket.terms for ticket in tickets if not waits_in_drain(ticket.terms)}
+    end = link.end
+    if end.host.skips_sets and end.peer.session and not end.peer.is_silent(now):
+        granted = (each.order for each in end.grants.queue.values())  # A set can still come.
+        found |= {order.name: order.record.ticket.terms for order in granted if order.standing}
+    return found

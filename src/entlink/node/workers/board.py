@@ -29,7 +29,7 @@ class Board:
         self._cells = _shared_numbers(workers * SLOTS_PER_WORKER * self._width)
         self.occupants = _shared_numbers(workers * SLOTS_PER_WORKER)
         """The number of each slot's connection at its home, until the home has seen it close."""
-        self.drains = _shared_numbers(3 * workers)
+        self.drains = _shared_numbers(4 * workers)
         """The cells of `DrainWishes`."""
         # marks.py explains these three, which have an item for each worker.
         self.marks = [mmap.mmap(-1, MARKS) for _ in range(workers)]

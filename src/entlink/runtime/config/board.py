@@ -16,6 +16,7 @@ from msgspec import Struct
 from entlink.runtime.config.etcd import Etcd, EtcdDown, Put
 from entlink.runtime.config.hosts_keys import HostsKeys, RetiredSeal
 from entlink.runtime.config.layout import Hold, Layout
+from entlink.runtime.config.moves import Move
 from entlink.runtime.config.network import Arrival, Network, Revision
 from entlink.runtime.config.network_file import encode_network, parse_network
 from entlink.runtime.config.pieces import Pieces
@@ -98,11 +99,6 @@ class HostReport(Struct, omit_defaults=True):
     trial: Trial | None = None
     trouble: str = ""
 
-    @property
-    def awaits_upgrade(self) -> bool:
-        """A host of 0.4.0 sees no marks, and can read nothing with a second seal."""
-        return self.wire_version == UNSTATED_WIRE_VERSION
-
 
 class Notices(NamedTuple):
     """All but the file itself, as of one moment."""
@@ -122,6 +118,10 @@ class Notices(NamedTuple):
     """The leases that nobody renews."""
     offered: Mapping[str, Revision] = MappingProxyType({})
     """By host, the version that it offers because etcd has lost it."""
+    moves: Mapping[str, Move] = MappingProxyType({})
+    """By their IDs."""
+    leases: Mapping[str, int] = MappingProxyType({})
+    """Those of the `leased` hosts."""
 
     @property
     def left_behind(self) -> set[str]:
@@ -186,13 +186,15 @@ class Board:
         return Notices(
             self._head_in(values["head"][0] if "head" in values else None),
             reports,
-            set(read_all("leases/", bool)),
+            leased := set(read_all("leases/", bool)),
             set(read_all("resting/", bool)),
             {part for parts in read_all("cooling/", list[str]).values() for part in parts},
             read_all("upgrade", Upgrade).get(""),
             frozenset(heard - reports.keys()),
             frozenset(filter(None, leases)),
             read_all("offered/", Revision),
+            read_all("moves/", Move),
+            {host: values[f"leases/{host}"][1] for host in leased},
         )
 
     def why_unchangeable(self) -> str | None:
@@ -212,8 +214,12 @@ class Board:
         *,
         lost: Collection[str] = (),
         taken: Collection[str] = (),
+        wished: Move | None = None,
     ) -> bool:
-        """Make it the latest, unless `head` no longer is, or a `lost` host has come back."""
+        """Make it the latest, unless `head` no longer is, or a `lost` host has come back.
+
+        A move is added only while its wish is unchanged.
+        """
         head_key, number = f"{self._prefix}notices/head", version.revision.number
         sealed, index = self._etcd.get_each([head_key, f"{self._prefix}index"])
         if self._head_in(sealed) != head:
@@ -234,7 +240,7 @@ class Board:
             if present.keys() & lost:
                 return False
             none_new[prefix] = max(present.values(), default=0)
-        if is_added := self._etcd.change(puts, {head_key: sealed}, none_new):
+        if is_added := self._etcd.change(puts, {head_key: sealed} | self._as_is(wished), none_new):
             with suppress(EtcdDown):  # The next version deletes them too.
                 self._pieces.delete_unused(stored, names, number)
         return is_added
@@ -251,6 +257,23 @@ class Board:
 
     def offered_by(self, host: str) -> Version | None:
         return self._version_at(f"indexes/{host}", f"offers/{host}")
+
+    # Moves
+
+    def change_move(self, wish: Move, provided: Move | None = None) -> None:
+        notice = self._notice(f"moves/{wish.id}", wish, self._etcd.grant(wish.lasts_s))
+        self._etcd.change([notice], self._as_is(provided))
+
+    def withdraw_move(self, wish: Move) -> None:
+        self._etcd.change([self._notice(f"moves/{wish.id}", None)], {})
+
+    def _as_is(self, wish: Move | None) -> dict[str, bytes | None]:
+        """The condition that etcd has just this wish. Other keys may have signed it."""
+        if wish is None:
+            return {}
+        name = f"moves/{wish.id}"
+        sealed = self._etcd.get(key := f"{self._prefix}notices/{name}")
+        return {key: sealed if sealed and self._decode(name, sealed, Move) == wish else b"never"}
 
     # Hosts
 
@@ -269,6 +292,9 @@ class Board:
 
     def renew(self, lease: int) -> bool:
         return self._etcd.renew(lease)
+
+    def unrenewed_s(self, lease: int) -> int:
+        return self._etcd.unrenewed_s(lease)
 
     def term_s(self, lease: int) -> int:
         return self._etcd.term_s(lease)

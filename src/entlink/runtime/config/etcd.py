@@ -132,6 +132,11 @@ class Etcd:
         """For how long a lease was granted, or 0 if it has lapsed."""
         return int(self._post("/kv/lease/timetolive", ID=lease).get("grantedTTL", 0))
 
+    def unrenewed_s(self, lease: int) -> int:
+        """The leader has had no renewal for at least so long. A new leader counts afresh."""
+        answer = self._post("/kv/lease/timetolive", ID=lease)
+        return int(answer.get("grantedTTL", 0)) - max(int(answer.get("TTL", 0)), 0) - 1
+
     def revoke(self, lease: int) -> None:
         """It is no error if that fails, since the lease may just have lapsed by itself."""
         with suppress(EtcdDown):

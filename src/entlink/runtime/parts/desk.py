@@ -8,6 +8,7 @@ import logging
 import os
 import select
 import socket
+import sys
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -29,10 +30,25 @@ MAX_WAIT_S = 86_400
 log = logging.getLogger(__name__)
 
 
+class StopWish(Struct):
+    """That a node drain itself and end. See `stops.py`."""
+
+    timeout_s: float
+    life: bytes | None = None
+    """If it is to stay stopped, this is what its hold says."""
+    is_now: bool = False
+
+
 class Question(Struct):
-    what: Literal["report", "reload", "stand_still", "stop", "trust"]
+    what: Literal["report", "reload", "stand_still", "stop", "trust", "withhold", "release"]
     seconds: float = 0
     """How long to stand still, at most."""
+    wish: StopWish | None = None
+    """Without one, a stop is at once."""
+    nodes: dict[str, int] = {}
+    """The incarnations that a supervisor is to withhold for their move, or to release."""
+    since_ns: int = 0
+    """It withholds none if any of them has started since."""
 
 
 class DeskAnswer(Struct):
@@ -95,6 +111,8 @@ class Desk:
         self.waiting: deque[tuple[Question, Caller]] = deque()
         self._loop = loop
         self._asked = asked
+        self._names = str(layout.directory), name
+        self._stoppers: list[int] = []
         self._socket = _new_socket()
         try:
             with _address(layout, name) as address:
@@ -107,6 +125,19 @@ class Desk:
             return
         self._socket.listen()
         loop.watch(self._socket.fileno(), self._accept, select.EPOLLIN | select.EPOLLET)
+
+    def pass_on(self, wish: StopWish, address: Endpoint | None, caller: Caller) -> None:
+        """Start the process that carries a node's wish out. It answers the caller."""
+        self._stoppers = [pid for pid in self._stoppers if not os.waitpid(pid, os.WNOHANG)[0]]
+        request = msgspec.json.encode((os.getpid(), *self._names, wish, address))
+        command = sys.executable, "-Pm", "entlink.runtime.parts.stops", request
+        as_input = [(os.POSIX_SPAWN_DUP2, caller.fileno(), 0)]
+        try:
+            pid = os.posix_spawn(sys.executable, command, os.environ, file_actions=as_input)
+            self._stoppers.append(pid)
+        except OSError as error:
+            caller.send(DeskAnswer(f"the node cannot start to drain itself: {error.strerror}"))
+        caller.close()
 
     def _accept(self, _events: int) -> None:
         with suppress(OSError):

@@ -6,6 +6,9 @@ Each holds a lock on a file. The kernel says who holds it, so no stale process I
 import fcntl
 import os
 import struct
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from entlink.runtime.config.files import PRIVATE, make_private_directory
 from entlink.runtime.config.layout import Layout
@@ -13,6 +16,7 @@ from entlink.runtime.errors import NetworkError
 from entlink.system.paths import matching
 
 _FLOCK = struct.Struct("hhqqi4x")
+_POLL_S = 0.05
 
 
 def supervisor_name(host: str | None) -> str:
@@ -34,6 +38,25 @@ def claim(layout: Layout, name: str) -> None:
         raise NetworkError(
             f"{name} is already running, as {process(holder(layout, name))}"
         ) from None
+
+
+@contextmanager
+def turn_at(layout: Layout, node: str, timeout_s: float) -> Iterator[None]:
+    """One command at a time copies, replaces, stops or starts a node."""
+    fd = os.open(layout.node_disk(node), os.O_RDONLY | os.O_DIRECTORY)
+    deadline_s = time.monotonic() + timeout_s
+    try:
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            if time.monotonic() > deadline_s:
+                why = f"after {timeout_s:g} s another command is still at work on {node}"
+                raise NetworkError(why)
+            time.sleep(_POLL_S)
+        yield
+    finally:
+        os.close(fd)
 
 
 def process(pid: int | None) -> str:

@@ -185,7 +185,7 @@ class _Part:
         while not signals & control.STOP:
             self._obey(host)
             while desk.waiting:
-                self._answer(host, *desk.waiting.popleft())
+                self._answer(host, desk, *desk.waiting.popleft())
             while not signals:
                 wake_at = turn()
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
@@ -213,7 +213,10 @@ class _Part:
             error, self._reload_error = self._reload_error or host.new_trouble(), None
             self._report(PartStatus(host.unready_links()[:MAX_REPORTED_LINKS], error))
 
-    def _answer(self, host: CoreHost, question: Question, caller: Caller) -> None:
+    def _answer(self, host: CoreHost, desk: Desk, question: Question, caller: Caller) -> None:
+        if question.wish:
+            desk.pass_on(question.wish, host.report().address, caller)
+            return
         if question.what == "stop":
             self._signals.add(signal.SIGTERM)
             caller.keep_until_exit()

@@ -1,25 +1,55 @@
-"""How a node's earlier processes ended. The monitor tells crashes from planned work by that."""
+"""What the monitor needs to know of a node's starts, to tell faults from planned work."""
 
-from collections.abc import Iterable
-from contextlib import suppress
+import os
+import socket
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from entlink.model.config import Start
+from entlink.model.names import link_name
+from entlink.runtime.config.addresses import family_of
+from entlink.runtime.config.keyring import load_keyring, node_config
 from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network_file import load_neighbourhood
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.linux import now_ns
+from entlink.wire.channel import peer_channel_name
+from entlink.wire.handshake import Dialer, Listener
+
+_GREETINGS = 3
 
 
-def note_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Start:
-    """`ledgers` are those of the last run, which may have had other workers."""
-    is_clean, count = True, 0
-    for ledger in ledgers:
-        try:
-            layout.clean_stop(node, ledger).unlink()
-        except OSError:
-            is_clean = False
+@contextmanager
+def noting_start(layout: Layout, node: str, ledgers: Iterable[Path]) -> Iterator[Start]:
+    """`ledgers` are those of the last run, which may have had other workers.
+
+    A start that fails is not counted, and leaves the marks of a clean stop as they were.
+    """
+    marks, count = [layout.clean_stop(node, ledger) for ledger in ledgers], 0
+    is_clean = all(map(os.path.exists, marks))
     with suppress(OSError, ValueError):
         count = int(layout.unplanned_starts(node).read_text())
-    if not is_clean:
-        count += 1
+    yield Start(is_clean, count + (not is_clean))
+    for mark in marks:
         with suppress(OSError):
-            layout.unplanned_starts(node).write_text(str(count))
-    return Start(is_clean, count)
+            mark.unlink()
+    if not is_clean:
+        with suppress(OSError):
+            layout.unplanned_starts(node).write_text(str(count + 1))
+
+
+def greet_neighbours(layout: Layout, node: str) -> None:
+    """Tell them that a stopped node should run again, as it cannot do that if it fails to start."""
+    with suppress(NetworkError, OSError):
+        network = load_neighbourhood(layout, node)
+        host = network.node(node).host
+        config = node_config(network, node, load_keyring(layout, node))
+        with socket.socket(family_of(host), socket.SOCK_DGRAM) as port:
+            for end in config.links:
+                name = peer_channel_name(link_name(node, end.peer))
+                role = (Dialer if node < end.peer else Listener)(name, end.peer_secrets, os.urandom)
+                role.parties = end.parties.with_peer
+                with suppress(OSError):
+                    for _ in range(_GREETINGS):
+                        port.sendto(role.announcement(now_ns()), end.peer_address)

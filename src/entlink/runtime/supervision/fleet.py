@@ -113,7 +113,9 @@ class Fleet:
         self._children: dict[str, _Child] = {}
         self._restart_at: dict[str, int] = {}
         self._held: set[str] = set()
-        """Nodes that an operator has stopped."""
+        """Nodes that an operator has stopped, or that are withheld."""
+        self._withheld: dict[str, int] = {}
+        """The incarnations whose move may be on its way to etcd."""
         self._backoff_ns: dict[str, int] = {}
         self._deaths: deque[Death] = deque(maxlen=MAX_DEATHS)
         self._failing: dict[str, Death] = {}
@@ -152,7 +154,8 @@ class Fleet:
         if part in self._children:
             return
         try:
-            if exists(self._layout.hold(part, "stopped")):
+            is_withheld = self._withheld.get(part) == self._network.incarnation(part).number
+            if is_withheld or exists(self._layout.hold(part, "stopped")):
                 self._held.add(part)
                 self._restart_at[part] = linux.now_ns() + HOLD_POLL_NS
                 return
@@ -174,6 +177,19 @@ class Fleet:
 
     def stop(self, target: str) -> None:
         self._end([self.part_for(target)], STOP_GRACE_S)
+
+    def withhold(self, nodes: dict[str, int], since_ns: int) -> None:
+        """Stop these incarnations until `release`, unless one has restarted since it was seen."""
+        for node in nodes.keys() & self._children.keys():
+            if self._children[node].started > since_ns:
+                raise NetworkError(f"{node} has just restarted")
+        self._withheld |= nodes
+        self._end(own := [part for part in self.parts if part in nodes], STOP_GRACE_S)
+        for node in own:
+            self.start(node)
+
+    def release(self, nodes: dict[str, int]) -> None:
+        self._withheld = dict(self._withheld.items() - nodes.items())
 
     def end_all(self, grace_s: float) -> None:
         self._end(self.parts, grace_s)

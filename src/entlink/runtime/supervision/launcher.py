@@ -92,6 +92,10 @@ class Launcher:
         try:
             if question.what == "reload":
                 self._fleet.rearrange()
+            elif question.what == "withhold":
+                self._fleet.withhold(question.nodes, question.since_ns)
+            elif question.what == "release":
+                self._fleet.release(question.nodes)
             elif question.what == "trust" and self._warden:
                 self._warden.signal(control.TRUST_FILES)
             answer.started, answer.first_runs = self._fleet.started(), [*self._fleet.first_runs]

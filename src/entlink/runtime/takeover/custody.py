@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from threading import Lock
 
 from entlink.runtime.config import files, hosts_keys, secret_marks, upkeep, versions
 from entlink.runtime.config.board import Version
@@ -29,7 +30,8 @@ class Custody:
         self.lacks: list[str] = []
         self.awaits: dict[str, int] = {}
         self._file_stamp = -1
-        self._has_news = False
+        self._has_news = self._is_in_doubt = False
+        self._noting = Lock()
         self._secrets_stamps: dict[Path, int] = {}
         if self.is_confirmed:  # An earlier warden of this supervisor has died.
             self.version = Version.parse(self._memory.read(), "the supervisor's version")
@@ -52,12 +54,23 @@ class Custody:
         assert version.revision.descends_from(self.version.revision)
         self._carry_holds(version)
         self._save(version)
-        recall.remember(self._layout, version.network, self._host)
-        self._memory.write(version.data)
-        self.version = version
+        with self._noting:
+            if not self._is_in_doubt:
+                recall.remember(self._layout, version.network, self._host)
+            self._memory.write(version.data)
+            self.version = version
         self._signal_supervisor(control.NEW_VERSION)
         self._check_secrets()
         log.info("has version %d", version.revision.number)
+
+    def doubt_version(self, is_in_doubt: bool) -> None:
+        """While this host's own move may be on its way, it must not start without etcd."""
+        with self._noting:
+            self._is_in_doubt = is_in_doubt
+            if is_in_doubt:
+                recall.forget(self.version.network, self._host)
+            else:
+                recall.remember(self._layout, self.version.network, self._host)
 
     def tend(self) -> None:
         """Follow what an operator has copied into the folder."""

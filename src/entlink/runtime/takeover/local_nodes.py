@@ -4,13 +4,11 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 
-from msgspec.structs import replace
-
 from entlink.client.aio import AsyncClient
-from entlink.client.credential import Credential
 from entlink.client.errors import EntlinkError
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import OPERATOR, Network
+from entlink.runtime.config.network import Network
+from entlink.runtime.departure import credential
 from entlink.wire.client_messages import Report
 
 _ANSWER_WITHIN_S = 5.0
@@ -30,10 +28,8 @@ def inspect(
     """Pass on each node's report as it comes, and return once all have answered or timed out."""
 
     async def ask(node: str) -> None:
-        entry = network.nodes[node]
         with suppress(EntlinkError):
-            known = Credential.load(layout.credential(node, OPERATOR))
-            here = replace(known, host=entry.host, port=entry.port, standby=None)
+            here = credential(layout, node, network.nodes[node])
             async with AsyncClient(here, timeout_s=_ANSWER_WITHIN_S) as client:
                 if first:
                     await first(client)

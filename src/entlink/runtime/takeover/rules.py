@@ -39,7 +39,7 @@ def unfitness(
     """Why a host could not run these parts, by its current report. No part goes to such a host."""
     if report is None:
         return "is down or lacks this version"
-    if report.awaits_upgrade and notices.left_behind:
+    if report.wire_version < max(notices.wire_versions.values(), default=0):
         return "has missed an upgrade"
     if (behind := notices.left_behind) and any(_works_only_with(network, n, behind) for n in parts):
         return "runs a later release than the neighbours' hosts"
@@ -146,6 +146,26 @@ def after_take_over(network: Network, notices: Notices, parts: list[str]) -> Net
             revived_before=network.arrivals.get(node, Arrival()).revived,
         )
     return after
+
+
+def after_move(
+    network: Network, parts: list[str], holds: Mapping[str, tuple[Hold, ...]]
+) -> Network:
+    after = _with_hosts_swapped(network, parts)
+    for part in parts:
+        after.arrivals.pop(part, None)
+    after.arrivals |= {node: Arrival(holds=holds[node]) for node in parts if holds.get(node)}
+    return after
+
+
+def surroundings(network: Network, parts: Collection[str]) -> dict[str, object]:
+    """What a check of these parts' move rests on: their links, and where they and those end."""
+    names = *network.links, *network.removed_links
+    links = {
+        name: name in network.links for name in names if not {*ends_of(name)}.isdisjoint(parts)
+    }
+    near, places = {*parts, *(end for link in links for end in ends_of(link))}, network.parts
+    return links | {n: (network.incarnation(n), places[n].hosts) for n in near & places.keys()}
 
 
 def may_return(network: Network, notices: Notices, host: str) -> list[str]:

@@ -1,7 +1,7 @@
 """The process that speaks for one host in etcd. It serves no link, so no load can hold it up.
 
 It renews the host's lease, gives each new version of the network file to the host's parts, and
-adds a version when a lost host's parts should move.
+adds a version when a lost host's parts should move, or an operator wishes that its own do.
 """
 
 import logging
@@ -24,6 +24,7 @@ from entlink.runtime.parts.control import WardenOptions
 from entlink.runtime.takeover import recall, rules
 from entlink.runtime.takeover.custody import Custody
 from entlink.runtime.takeover.cuts import InjectedCuts
+from entlink.runtime.takeover.moves import Moves
 from entlink.runtime.takeover.probes import Probes
 from entlink.runtime.takeover.returns import Returns
 from entlink.runtime.takeover.room import Room
@@ -69,6 +70,7 @@ class Warden:
         self._board = self._new_board()
         self._witnesses = Witnesses(layout, self._network, host, set())
         self._returns = Returns(layout, host)
+        self._moves = Moves(layout, host, self._custody)
         self._upgrades = Upgrades(layout, host)
         self._room = Room(layout, host, self._custody.version)
         self._timers = Timers()
@@ -135,7 +137,8 @@ class Warden:
     def _consult_etcd(self) -> None:
         if self._cuts.hides(LOOPBACK):
             raise EtcdDown("an injected fault has cut this host off from etcd")
-        notices = self._board.notices()
+        while self._moves.tend(self._board, notices := self._board.notices()):
+            pass  # A claim fences an earlier warden's write, so no part starts before it.
         try:
             self._follow(notices)
             self._watch_lapses(notices)
@@ -243,11 +246,22 @@ class Warden:
         silence_s = self._board.settings.lease_s - ASK_AHEAD_S
         is_silent = self._probes.has_been_silent
         missing = lapsed | {host for host in notices.leased if is_silent(host, silence_s)}
+        self._end_long_leases(notices, missing)
         if new or missing - known.missing:
             self._hurry_until_s = time.monotonic() + HURRY_FOR_S
         if (missing, network.revision) != (known.missing, known.revision):
             self._witnesses = Witnesses(self._layout, network, self._host, missing)
         self._witnesses.ask_if_due()
+
+    def _end_long_leases(self, notices: Notices, missing: set[str]) -> None:
+        """etcd grants no lease under 1.5 election timeouts, so a standby ends it on time."""
+        board, lease_s = self._board, self._board.settings.lease_s
+        if not (silent := missing & notices.leases.keys()):
+            return
+        wards = {part.host for part in self._network.parts.values() if part.standby == self._host}
+        for lease in (notices.leases[host] for host in silent & wards):
+            if board.unrenewed_s(lease) >= lease_s:
+                board.revoke(lease)
 
     def _rest_if_stopped(self, host: str) -> bool:
         """Record a clean stop of which etcd has not heard. Returns whether there was one."""

@@ -11,7 +11,7 @@ from entlink.runtime.parts import disk_swap
 from entlink.runtime.parts.control import PartOptions
 from entlink.runtime.parts.node_host import NodeHost
 from entlink.runtime.parts.node_settings import NodeSettings, read_node_settings
-from entlink.runtime.parts.starts import note_start
+from entlink.runtime.parts.starts import noting_start
 from entlink.runtime.workers import count, ledgers
 from entlink.runtime.workers.foreman import Foreman
 from entlink.storage.disk import ForeignDisk, NewerFormat
@@ -32,13 +32,13 @@ def start_node(
         homes = ledgers.homes_in(folder)
     except (DiskError, OSError) as error:
         raise NetworkError(str(error)) from error
-    start = note_start(layout, name, former_homes)
     since = options.baton.unused_since or settings.network.revision.number
     baton = options.baton._replace(unused_since=since)
-    settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton, start=start)
-    if len(homes) == 1:
-        return NodeHost(loop, layout, settings, homes[0], options.machine)
-    return Foreman(loop, layout, settings, options, cpus)
+    with noting_start(layout, name, former_homes) as start:
+        settings = settings._replace(cpus=len(cpus), workers=len(homes), baton=baton, start=start)
+        if len(homes) == 1:
+            return NodeHost(loop, layout, settings, homes[0], options.machine)
+        return Foreman(loop, layout, settings, options, cpus)
 
 
 def _prepare(folder: Path, settings: NodeSettings, cpus: set[int]) -> None:

@@ -133,16 +133,6 @@ class LinkReport(Struct):
     """Orders that have ended, and whose receiver at this end has yet to acknowledge their pairs."""
 
 
-class Edits(Struct):
-    """What a node has taken on of the numbered edits of applications."""
-
-    last_read: int
-    last_reloaded: int = 0
-    """The last that `entlink reload` has found in the node's folder."""
-    first_generations: dict[str, int] = {}
-    """By application: orders of earlier generations were a removed namesake's."""
-
-
 class Report(BaseEvent):
     ref: int
     node: str
@@ -160,16 +150,9 @@ class Report(BaseEvent):
     removed_links: list[LinkReport] = []
     """Those that still have orders, usage, refusals or failures."""
     workers: int = 1
-    edits: Edits | None = None
-    """Only a `fresh` report has them."""
     is_moving: bool = False
     """Whether it is drained until it has moved."""
     wire_version: int = UNSTATED_WIRE_VERSION
-
-    @property
-    def awaits_upgrade(self) -> bool:
-        """A node of 0.4.0 has only a plain drain, and reports no pause, copy or edit."""
-        return self.wire_version == UNSTATED_WIRE_VERSION
 
 
 class Usage(BaseEvent):

@@ -322,6 +322,8 @@ class Drain(_Question, omit_defaults=True):
     """With `drains`: the removals of the link that came before, and so do not undo it."""
     until: Literal["closed", "restarted", "moved"] | None = None
     """A drain of its own, which ends with this connection, this process, or the node's move."""
+    skip_sets: bool = False
+    """Standing orders miss their periods in the drain. `pause` implies it."""
 
 
 Request = (
