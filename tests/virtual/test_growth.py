@@ -43,7 +43,7 @@ def test_planted_leaks_are_found(monkeypatch):
     add, start = HeardFailures.add, Recent.__init__
 
     def add_for_ever(self, name, *arguments, **named):
-        vars(self).setdefault("leak", []).append([name])
+        vars(self).setdefault("leak", []).extend([name] for _ in range(5))
         add(self, name, *arguments, **named)
 
     monkeypatch.setattr(HeardFailures, "add", add_for_ever)
