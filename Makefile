@@ -12,7 +12,7 @@ BIN := $(VENV)/bin
 JOBS ?= auto
 NATIVE := src/entlink/_native.abi3.so
 
-.PHONY: demo test open-bugs check sanitize format wheel clean
+.PHONY: demo test long-run open-bugs check sanitize format wheel clean
 
 demo: $(NATIVE) $(VENV)/.installed
 	$(BIN)/entlink demo
@@ -21,9 +21,14 @@ demo: $(NATIVE) $(VENV)/.installed
 test: check
 	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rfEs -n $(JOBS) --dist worksteal
 
+# Every rule of the independent check. It needs eight idle cores, and no disk's delays may count.
+long-run: $(NATIVE) $(VENV)/.installed-dev
+	TMPDIR=/dev/shm PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rPs \
+		-o tmp_path_retention_policy=failed checks/test_long_run.py
+
 # The bugs that have no fix yet, and that take long to show. Each script gets three cores.
 open-bugs: $(NATIVE) $(VENV)/.installed-dev
-	$(BIN)/pytest -q -rsX -n $$(($$(nproc) / 3)) --dist worksteal checks/open_bugs
+	$(BIN)/pytest -q -rsX -n $$((($$(nproc) + 2) / 3)) --dist worksteal checks/open_bugs
 
 check: $(NATIVE) $(VENV)/.installed-dev
 	$(BIN)/ruff check .

@@ -13,10 +13,22 @@ from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
 from checks.lost_hosts.judge import Judge
 
-# These depend on how promptly the machine runs the processes, so only the long runs judge them.
-NEED_A_QUIET_MACHINE = ("2.9 ", "3.2 ", "3.29 ", "6.2 ", "11.3 ")
-NEED_A_QUIET_MACHINE += ("5.2 ", "5.3 ", "5.5 ", "5.6 ", "5.7 ", "5.19 ")
-SO_DO_THESE_WITH_HEIRS = ("3.17 ", "3.25 ", "3.26 ", "10.3 ", "10.5 ")
+# These depend on how promptly the machine runs the processes, so checks/test_long_run.py
+# enforces them, on cores of its own.
+NEED_A_QUIET_MACHINE = (
+    "2.9",
+    "3.2",
+    "3.29",
+    "5.2",
+    "5.3",
+    "5.5",
+    "5.6",
+    "5.7",
+    "5.19",
+    "6.2",
+    "11.3",
+)
+SO_DO_THESE_WITH_HEIRS = "3.17", "3.25", "3.26", "10.3", "10.5"
 SOME_WORK = "0.1 the run did some work"
 
 
@@ -25,8 +37,8 @@ def sound_records(folder, exercised, seconds, calm_s, timed=(), **options):
     for length_s in (calm_s, 20, 60):
         run.whole_network(out := folder / str(length_s), 1, seconds, calm_s=length_s, **options)
         findings = judge(records := files.read([out]))
-        ignored = *NEED_A_QUIET_MACHINE, *timed, SOME_WORK
-        assert all(check.startswith(ignored) for check in findings.broken), str(findings)
+        ignored = *NEED_A_QUIET_MACHINE, *timed, "0.1"
+        assert all(check.split()[0] in ignored for check in findings.broken), str(findings)
         if all(findings.passed[check] for check in (SOME_WORK, *exercised)):
             return records
     pytest.fail(f"the run did too little:\n{findings}")

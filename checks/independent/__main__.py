@@ -15,6 +15,7 @@ def parser() -> argparse.ArgumentParser:
 
     whole = commands.add_parser("run", help="start a network, load and upset it, and check it")
     whole.add_argument("--fault-gap", type=float, default=1, help="mean seconds; 0 for no faults")
+    whole.add_argument("--calm-seconds", type=float, default=0, help="more load, with no faults")
     whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
     whole.add_argument("--split", action="store_true", help="give every node three workers")
     whole.add_argument("--hub", action="store_true", help="give one node 26 links")
@@ -66,7 +67,7 @@ def main() -> int:
     if args.command == "run":
         load = args.out, args.seed, args.seconds
         options = {"hub": args.hub, "disk_faults": args.disk_faults, "tunable": args.tunable}
-        options["split"] = args.split
+        options |= {"split": args.split, "calm_s": args.calm_seconds, "watch_host": True}
         run.whole_network(*load, args.fault_gap, args.datagram_faults, heirs=args.heirs, **options)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":

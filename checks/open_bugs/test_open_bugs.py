@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 import sys
-import warnings
 from contextlib import suppress
 from pathlib import Path
 
@@ -44,15 +43,15 @@ def run(script, output):
 
 @pytest.mark.timeout(0)
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
+@pytest.mark.xfail(raises=AssertionError, strict=True)
 def test_the_bug_is_gone(script, tmp_path):
-    """A slow machine can miss a bug's trigger, so a bug that does not show is only a warning."""
     log = tmp_path / "output"
     with log.open("w") as output:
         code = run(script, output)
-    said = log.read_text(errors="replace")[-500:].strip()
-    if code == BUG and said.endswith("BUG"):  # Python also exits with 1 if an import fails.
-        pytest.xfail(said)
-    assert code in (RIGHT, TOO_SLOW, None), f"{script.stem} cannot set up: {said}"
-    why = "may be mended" if code == RIGHT else "needs a faster machine"
-    warnings.warn(f"{script.stem} did not show, and {why}: {said}", stacklevel=1)
-    pytest.skip(f"{script.stem} {why}")
+    said = log.read_text(errors="replace")[-2000:].strip()
+    if code in (TOO_SLOW, None):
+        pytest.skip(f"{script.stem} needs a faster machine: {said}")
+    # Python also exits with 1 if an import fails.
+    if code != RIGHT and not (code == BUG and "\nBUG" in said):
+        pytest.fail(f"{script.stem} cannot set up: {said}")
+    assert code == RIGHT, said

@@ -6,6 +6,7 @@ from .files import Records
 from .history import SECOND, History, Order
 
 FORGERIES: dict[str, tuple[str, Callable]] = {}
+DISTURBANCES = "fault", "stall", "waited", "withheld"
 
 
 def forgery(check: str):
@@ -76,7 +77,7 @@ class Forger:
 
     def forget_faults(self) -> None:
         for part in self.records.parts:
-            part[:] = [e for e in part if e["kind"] not in ("fault", "stall", "waited")]
+            part[:] = [e for e in part if e["kind"] not in DISTURBANCES]
 
     def birth(self, order: Order) -> dict:
         pair_id = next(iter(order.requester.got))

@@ -1,5 +1,7 @@
 """Ways to forge a record, each with the check that must notice."""
 
+import itertools
+
 from .forger import Forger, forgery
 from .history import MS, SECOND
 from .service import FLOOD_APP, MODEST_APP
@@ -213,6 +215,15 @@ def two_outcomes(f: Forger):
 def a_late_outcome(f: Forger):
     order = f.order()
     f.edit(order.outcome, t=order.deadline + 3600 * SECOND)
+
+
+@forgery("3.2")
+def a_client_that_works_through_its_deadlines(f: Forger):
+    f.forget_faults()
+    for order in f.orders():
+        f.edit(order.outcome, t=(told := order.deadline + 5 * MS))
+        f.add(order.outcome, kind="stall", since=told - 10 * MS, t=told, ran=10 * MS)
+    next(itertools.islice(f.orders(), 10, None))  # enough to tell
 
 
 @forgery("3.3")

@@ -11,6 +11,7 @@ MS = 1_000_000
 SECOND = 1000 * MS
 RECOVERY = 2 * SECOND  # after a fault, before its link counts as calm again
 FROZEN = 20 * MS  # an application that stands still for longer is not running
+STALLED = 0.05  # the part of a time without a CPU that may cost an order
 FOREVER = 1 << 62
 HEIR = "heir"
 REMEMBERED = 70 * SECOND  # for so long after its last news, an order may be on neither disk
@@ -203,6 +204,7 @@ class History:
         self._lines: dict[str, list[dict]] = defaultdict(list)
         self._forgettings: list[dict] = []
         self._waits = defaultdict(lambda: defaultdict(Waits))  # by link and clock, then by part
+        self._withheld = defaultdict(lambda: defaultdict(Waits))  # by clock, then by CPU
         self.hung_up: dict[int, int] = {}  # when each recorded connection ended
         for header, *entries in sorted(
             parts, key=lambda p: (p[0]["role"] != "application", p[0]["t"])
@@ -259,9 +261,28 @@ class History:
         )
 
     def link_waited(self, order: Order, start: int, end: int) -> int:
-        """The longest time for which one of its nodes, or its station, waited for a CPU."""
+        """The longest time for which one of its nodes, or its station, may have had no CPU."""
         parts = self._waits[order.link, order.client.clock].values()
-        return max((waits.within(start, end) for waits in parts), default=0)
+        waited = max((waits.within(start, end) for waits in parts), default=0)
+        return waited + self.withheld(order.client.clock, start, end)
+
+    def withheld(self, clock: str, start: int, end: int) -> int:
+        """The longest time for which the machine's host kept one of the CPUs from it."""
+        return max((cpu.within(start, end) for cpu in self._withheld[clock].values()), default=0)
+
+    def met_a_stall(self, order: Order, end: int) -> bool:
+        """Whether its link or applications lacked a CPU for much of its time, or just before."""
+        start, clock = order.submit["t"], order.client.clock
+        clients = [c for c in (order.client, *order.receiver.clients) if c.clock == clock]
+
+        def stalled(start: int, end: int) -> int:
+            own = (client.waits.within(start, end) for client in clients)
+            return max(self.link_waited(order, start, end), *own)
+
+        return (
+            stalled(start, end) > STALLED * order.terms["deadline_ms"] * MS
+            or stalled(start - RECOVERY, start) > STALLED * RECOVERY
+        )
 
     def _add_client(self, header: dict, entries: list[dict]) -> None:
         who = (header[key] for key in ("name", "clock", "node", "app", "t"))
@@ -304,6 +325,8 @@ class History:
             elif entry["kind"] == "waited":
                 for link in entry["links"]:
                     self._waits[link, header["clock"]][entry["part"]].add(entry)
+            elif entry["kind"] == "withheld":
+                self._withheld[header["clock"]][entry["cpu"]].add(entry)
             elif entry["kind"] == "forgetting":
                 self._forgettings.append(entry)
             elif client := self._sessions.get(entry.get("session")):

@@ -19,11 +19,13 @@ REASONS = {
 }
 CANCELLED_WITHIN = SECOND
 TIMER = 3 * MS
+LATE_BY_OWN_WORK = 0.02  # the share that may be, as the recorder works in its client's thread
 
 
 def check(history: History, findings: Findings) -> None:
+    _in_time(history, findings)
     for order in history.orders:
-        _one_timely_outcome(order, findings)
+        _one_outcome(order, findings)
         _consistent(order, history, findings)
         _fulfilment(order, history, findings)
         _remembered(order, findings)
@@ -45,7 +47,7 @@ def _fate(order: Order) -> str:
     return ":".join(filter(None, [last["state"], last.get("reason")]))
 
 
-def _one_timely_outcome(order: Order, findings: Findings) -> None:
+def _one_outcome(order: Order, findings: Findings) -> None:
     if order.answer == "refused":
         findings.expect(
             "3.3 a reason is given", order.requester["answer"][0]["reason"] in REASONS, order.id
@@ -61,18 +63,46 @@ def _one_timely_outcome(order: Order, findings: Findings) -> None:
     for entry in outcomes:
         if entry["state"] == "failed":
             findings.expect("3.3 a reason is given", entry["reason"] in REASONS, order.id)
-        if entry["client"].clock == order.client.clock and (entry in own or not order.is_passed_on):
+
+
+def _in_time(history: History, findings: Findings) -> None:
+    """A process that had a CPU, and was late by its own work, is excused only now and then."""
+    check, at_deadline, busy = "3.2 by the deadline", 0, []
+    for order in (order for order in history.orders if order.answer != "refused"):
+        for entry in order.requester["outcome"]:
+            client, timer = entry["client"], order.deadline - order.margin
+            is_own = client is order.client
+            if client.clock != order.client.clock or (order.is_passed_on and not is_own):
+                continue
             late = entry["t"] - order.deadline
-            frozen = entry["client"].stalled_for(order.deadline - order.margin, entry["t"]) >= late
-            frozen |= entry["client"].waits.explain(
-                order.submit["t"], order.deadline, order.margin, entry["t"]
-            )
-            frozen |= entry["client"].started > order.deadline - SECOND and entry not in own
-            # Nor can a successor that its dead node has kept from asking until then.
-            asked = (e["t"] for e in order.requester["resumed"] if e["client"] is entry["client"])
-            frozen |= min(asked, default=0) > order.deadline
+            at_deadline += entry["t"] >= timer
             evidence = order.id, f"{entry['state']} {late / MS:.2f} ms late"
-            findings.expect("3.2 by the deadline", late <= 0, evidence, frozen)
+            excused = late > 0 and _could_not_run(order, entry, history)
+            if late > 0 and not excused and client.stalled_for(timer, entry["t"]) >= late:
+                busy.append(evidence)
+                excused = True
+            findings.expect(check, late <= 0, evidence, excused)
+    summary = f"{len(busy)} of {at_deadline} outcomes at a deadline were late by the process's work"
+    findings.figures[check] = summary
+    holds = odds.is_few_enough(len(busy), LATE_BY_OWN_WORK, at_deadline)
+    findings.expect(check, holds, (summary, busy[:5]))
+
+
+def _could_not_run(order: Order, outcome: dict, history: History) -> bool:
+    """Whether the machine or a fault explains why a client had its outcome late."""
+    client, told, timer = outcome["client"], outcome["t"], order.deadline - order.margin
+    due = order.deadline + history.withheld(client.clock, timer, told)
+    if told <= due or client.waits.explain(order.submit["t"], due, due - timer, told):
+        return True
+    who = f"{client.node}/{client.app}"
+    pauses = (f for f in history.faults if (f["action"], f["target"]) == ("pause", who))
+    if not history.faults_known or any(f["t"] < told and timer < f["end"] for f in pauses):
+        return client.stalled_for(timer, told) >= told - order.deadline
+    if client is not order.client and client.started > order.deadline - SECOND:
+        return True
+    # Nor can a successor that its dead node has kept from asking until then.
+    asked = (entry["t"] for entry in order.requester["resumed"] if entry["client"] is client)
+    return min(asked, default=0) > order.deadline
 
 
 def _unanswered_in_good_time(history: History, findings: Findings) -> None:

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from itertools import pairwise
 
 from . import odds
@@ -58,10 +59,10 @@ def check(history: History, truth: Truth, findings: Findings) -> None:
     _hopeless_means_hopeless(history, findings)
     _links_come_back(history, findings)
     for link, orders in by_link.items():
-        _rare("5.2 chances are true", link, orders, [1 - _chance(o) for o in orders], findings)
+        _rare("5.2 chances are true", link, orders, lambda o: 1 - _chance(o), history, findings)
     if modest:
-        risks = [1 - MODEST_SHARE_FULFILLED] * len(modest)
-        _rare("5.5 modest beside a flood", MODEST_APP, modest, risks, findings)
+        risk = 1 - MODEST_SHARE_FULFILLED
+        _rare("5.5 modest beside a flood", MODEST_APP, modest, lambda _: risk, history, findings)
         _answered_promptly(modest, history, findings)
         answers = (order.requester["answer"][0] for order in modest if order.answer == "refused")
         refusals = Counter(answer.get("cause") or answer["reason"] for answer in answers)
@@ -97,7 +98,9 @@ def _hopeless_means_hopeless(history: History, findings: Findings) -> None:
     }
     for order in history.orders:
         if order.answer == "refused" and order.requester["answer"][0]["reason"] == "hopeless":
-            findings.expect("5.6 hopeless is true", key(order) not in easy, (order.id, key(order)))
+            holds, evidence = key(order) not in easy, (order.id, key(order))
+            excused = not holds and history.met_a_stall(order, order.placing["t"])
+            findings.expect("5.6 hopeless is true", holds, evidence, excused)
 
 
 def _not_evicted(order: Order, history: History, findings: Findings) -> None:
@@ -160,12 +163,28 @@ def _chance(order: Order) -> float:
     return order.requester["answer"][0]["chance"]
 
 
-def _rare(check: str, group: str, orders: list[Order], risks: list[float], findings: Findings):
-    failed = [o.id for o in orders if not o.outcome or o.outcome["state"] != "fulfilled"]
-    summary = f"{len(failed)} of {len(orders)} calm orders failed, {sum(risks):.1f} allowed for"
+def _rare(
+    check: str,
+    group: str,
+    orders: list[Order],
+    risk: Callable[[Order], float],
+    history: History,
+    findings: Findings,
+) -> None:
+    """Too many failures are undecided only if the orders that met no stall had few enough."""
+
+    def test(some: list[Order]) -> tuple[bool, str, list[str]]:
+        failed = [o.id for o in some if not o.outcome or o.outcome["state"] != "fulfilled"]
+        risks = [*map(risk, some)]
+        summary = f"{len(failed)} of {len(some)} failed, {sum(risks):.1f} allowed for"
+        return odds.at_least(len(failed), risks) >= odds.SIGNIFICANCE, summary, failed[:5]
+
+    holds, of_all, _ = test(orders)
+    ends = ((order, (order.outcome or order.placing)["t"]) for order in orders)
+    excused, of_rest, examples = test([o for o, end in ends if not history.met_a_stall(o, end)])
+    summary = f"of calm orders {of_all}; with no stall {of_rest}"
     findings.figures[f"{check} ({group})"] = summary
-    holds = odds.at_least(len(failed), risks) >= odds.SIGNIFICANCE
-    findings.expect(check, holds, (group, summary, failed[:5]))
+    findings.expect(check, holds, (group, summary, examples), excused)
 
 
 def _keeps_moving(order: Order, history: History, truth: Truth, findings: Findings) -> None:

@@ -14,6 +14,7 @@ TIMEOUT_S = 20
 RETRIES_S = 10
 QUOTE_TRIES = 3
 OFFERS_SLACK_NS = 1_000_000  # that a counter-offer leaves for the next request's trip
+LONG_TRIP_NS = 5_000_000  # The probe, too, can lack a CPU.
 LAWFUL_FLOOD_S = 9  # a node that takes so long over 100,000 requests sees them within its limit
 ONE_PAIR = {"mode": "keep", "pairs": 1, "min_fidelity": 0.5, "deadline_ms": 10_000}
 STREAM = {"mode": "measure", "pairs": 2000, "min_fidelity": 0.9, "deadline_ms": 600_000}
@@ -27,6 +28,9 @@ class Line:
     def __init__(self, layout: Layout, node: str, app: str, greet: bool = True, **changes):
         self.me = json.loads(layout.credential(node, app).read_text())
         self.socket = socket.create_connection((self.me["host"], self.me["port"]), TIMEOUT_S)
+        self.socket.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NODELAY, True
+        )  # or a pong holds 40 ms
         self.seen: list[dict] = []
         self.last_order: dict = {}
         self._file = self.socket.makefile("rb")
@@ -108,9 +112,10 @@ class Probes:
     def quote(self, line: Line, terms: dict, waits: ServiceWaits) -> dict:
         """A request that has waited for a CPU has less time left, so it gets a few tries."""
         for _ in range(QUOTE_TRIES):
-            before = waits.counts(self.a)
+            before, asked = waits.counts(self.a), now()
             answer = line.ask("get_quote", peer=self.b, terms=terms)
             was_held_up = longest_wait(before, waits.counts(self.a)) > OFFERS_SLACK_NS
+            was_held_up |= now() - asked > LONG_TRIP_NS
             if not (was_held_up and answer.get("quote", {}).get("reason") == "overloaded"):
                 break
         return answer

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from . import disks, load, network, probes, spanning
+from . import disks, host_stalls, load, network, probes, spanning
 from .application import PATIENCE_S, SECOND, SETTLE_S
 from .faults import DISK_FAULTS, HUB_FAULTS, WORKER_FAULTS, Faults
 from .firewall import Firewall
@@ -39,6 +39,7 @@ def whole_network(
     tunable: bool = False,
     heirs: bool = False,
     split: bool = False,
+    watch_host: bool = False,
 ) -> None:
     """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
     out = out.resolve()
@@ -50,8 +51,9 @@ def whole_network(
     record = Record(out / "records", "conductor", role="conductor", seed=seed)
     service, apps = network.service_processes(layout, seed, out / "logs", heirs), {}
     waits = ServiceWaits(service, layout, record)
+    watchers = host_stalls.watchers(out / "records", out / "logs") if watch_host else {}
     try:
-        for process in service.values():
+        for process in (service | watchers).values():
             process.start()
         network.wait_until_listening(layout)
         probes.run(layout, record, waits, slow=seconds >= LONG_RUN_S)
@@ -83,7 +85,7 @@ def whole_network(
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
     finally:
         waits.stop()
-        for name, process in (apps | service).items():
+        for name, process in (apps | service | watchers).items():
             record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")
     for log in sorted((out / "logs").iterdir()):
         record.observe("0.2 nothing crashes", "Traceback" not in log.read_text(), log)

@@ -1,0 +1,34 @@
+"""A run of the independent check that enforces every rule, also those that time the service.
+
+It needs cores that nothing else uses. `make long-run` starts it.
+"""
+
+import os
+
+import pytest
+
+from checks.independent.checker import doctor, files
+from checks.independent.checker.verdict import judge
+from checks.independent.recorder import run
+from tests.test_independent_check import NEED_A_QUIET_MACHINE
+
+FEWEST_CORES = 8
+FAULTS_S, FAULT_GAP_S, CALM_S = 120, 2, 100
+FORGED = "2.9", "3.2", "5.2", "5.5", "5.7", "5.19"
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < FEWEST_CORES, reason="the run itself would fill these cores"
+)
+def test_every_promise_holds_on_a_quiet_machine(tmp_path):
+    seed = int(os.environ.get("ENTLINK_LONG_RUN_SEED", "1"))
+    run.whole_network(tmp_path, seed, FAULTS_S, FAULT_GAP_S, calm_s=CALM_S, watch_host=True)
+    print(findings := judge(records := files.read([tmp_path])))
+    assert not findings.broken, f"the records are in {tmp_path}"
+
+    judged = {check.split()[0] for check in findings.passed + findings.undecided}
+    assert judged >= set(NEED_A_QUIET_MACHINE)
+    forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check in FORGED]
+    results = doctor.trial(records, forgeries, jobs=FEWEST_CORES)
+    assert "caught" in results.values() and "MISSED" not in results.values(), results
