@@ -409,6 +409,9 @@ def test_mistakes_are_named(clients):
             hub.create_group(RECEIVERS, **TERMS | {name: value})
     with pytest.raises(entlink.InvalidRequest, match="start_ns"):
         hub.create_keep("a", "bob", together=True, start_ns=1.5, **TERMS)
+    with pytest.raises(entlink.InvalidRequest, match=r"`start_ns` is \d+ d .* `entlink.now_ns`"):
+        hub.create_standing("a", "bob", pairs=1, min_fidelity=0.9, period_ms=50, periods=5,
+                            start_ns=time.time_ns())  # fmt: skip
     with pytest.raises(entlink.InvalidRequest, match="call `accept` first"):
         hub.receive_group()
     with pytest.raises(entlink.NoOrder):

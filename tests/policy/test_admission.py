@@ -317,3 +317,14 @@ def test_a_booking_of_hours_is_not_refused_for_the_sake_of_an_order_of_seconds()
         assert policy.admit(job(Terms("keep", 2, 0.9, 5000, True, 5), flow), NOW).reason is None
     assert policy.admit(hours, NOW).reason is None
     assert policy.bookings.lines[hours].starts > policy.queue.entries[-1].expires
+
+
+@pytest.mark.parametrize(("booked", "wanted"), [(0.55, 0.3), (0.55, 0.5), (0.3, 0.6)])
+def test_beside_a_booking_of_a_week_the_offer_is_about_the_nearest_deadline(booked, wanted):
+    policy, week = policy_for(), key(int(booked * 720_000 * 168), 168 * HOUR_MS)
+    assert policy.admit(job(week, "a/first"), NOW).reason is None
+    terms = key(int(wanted * 720_000), HOUR_MS)
+    (offer,) = policy.quote(job(terms), NOW).counter_offers
+    assert policy.quote(job(offer.terms), NOW).reason is None
+    nearer = replace(terms, deadline_ms=offer.terms.deadline_ms / 1.35)
+    assert policy.quote(job(nearer), NOW).reason

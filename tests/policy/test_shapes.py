@@ -78,7 +78,6 @@ def test_a_measured_order_that_came_too_late_is_not_refused_as_cold():
     assert policy_for(link()).quote(late, NOW).cause is Cause.DELAY
 
 
-@pytest.mark.xfail(reason="it blames the empty memory", raises=AssertionError, strict=True)
 def test_nor_is_a_stored_one_that_needs_no_warm_memory():
     late = job(Terms("keep", 5, 0.5, 36), now=NOW - 9 * MS)
     late.late_ns = 9 * MS

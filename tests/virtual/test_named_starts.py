@@ -226,7 +226,8 @@ def test_resumed_standing_orders_keep_their_phase_through_the_nodes_restarts(has
 
 def test_a_standing_order_that_cannot_be_ready_for_its_start_is_refused():
     cluster = Cluster([LINK], seed=9)
-    terms = replace(Terms.standing(2, 0.9, 100, 5), start_ms=0)
+    terms = Terms.standing(2, 0.9, 100, 5).starting_in(100)
+    cluster.inject("pause", "a", for_s=0.099)
     run_to_end(cluster, order := cluster.app("a").order("b", terms))
     assert (order.declined.reason, order.declined.cause) == ("overloaded", "delay")
 

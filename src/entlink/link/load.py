@@ -27,6 +27,8 @@ _IDLE_AFTER_NS, _IDLE_PROBE_EVERY_NS = 10 * SECOND, 2 * SECOND
 _REST_PER_NODE_NS, _REST_PER_WAIT = 12 * MS, 4
 """Rests of this length, for each node on a core, leave that core nearly idle."""
 _LOOK_AGAIN_NS, _BUSY_LOOK_NS = 150 * MS, 500 * MS
+_BURST_NS, _BETWEEN_BURSTS_NS = 100 * MS, SECOND
+"""A new excess rests on a guessed cost, and may be one burst. For so long it only waits in line."""
 _SHORT_SPELL_NS = 3 * SECOND
 _WAITS_PER_SYNC, _BUSY_SYNC_NS = 4, 250 * MS
 _HEAVY_STEP_NS, _HEAVY_FOR_NS, _HEAVY_SYNC_NS = 20 * MS, 5 * SECOND, 500 * MS
@@ -59,6 +61,7 @@ class Load(metaclass=Slotted):
         self._part = 1.0  # the weight of this node's timers among the machine's
         self._gaps_ns, self._review_at, self._unspent_ns = (0, 0), 0, 0
         self._spent_ns, self._asked_at = 0, -NEVER
+        self._excess_at = self._burst_ends = -NEVER
         self._ordered_at: dict[str, int] = {}  # by flow
         self._probes = deque[int](maxlen=_PROBES)
         self._lately_ns, self._heavy_until = 0.0, -NEVER
@@ -143,6 +146,12 @@ class Load(metaclass=Slotted):
         own_ns = gap_ns = self._own.gap_ns(now)
         if self._machine and (shared_ns := self._machine.gap_ns(now)) > own_ns:
             gap_ns = shared_ns
+        if gap_ns:
+            if now - self._excess_at > _BETWEEN_BURSTS_NS and not self.strain.gap_ns:
+                self._burst_ends = now + _BURST_NS
+            self._excess_at = now
+            if now < self._burst_ends:
+                return
         if gap_ns != self.strain.gap_ns or own_ns != self.own_strain.gap_ns:
             if not self.strain.gap_ns:
                 self.began_at = now

@@ -5,6 +5,7 @@ from enum import StrEnum
 from typing import Annotated, Literal, Self
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from entlink.model.physics import Basis
 from entlink.model.time import MAX_DRIFT, MS, in_words
@@ -127,6 +128,11 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     def is_resumable(self) -> bool:
         """Whether it outlives its clients, and the loss of pairs."""
         return self.mode == "measure" or self.periods is not None
+
+    def starting_in(self, start_ms: float) -> Self:
+        """A standing order's deadline moves with its start."""
+        later_ms = start_ms - (self.start_ms or 0) if self.periods else 0
+        return replace(self, start_ms=start_ms, deadline_ms=self.deadline_ms + later_ms)
 
     def min_at_delivery(self, decay_ms: float) -> float:
         """The fidelity that leaves a pair `min_fidelity` when it is used. It can be above 1."""

@@ -38,7 +38,7 @@ _MUCH = 0.3
 """The nodes can be the cause of a refusal if they take this part of the order's time."""
 _WORTH_REFINING = 0.01
 """A hopeless order's chance on ideal software is stated as it is, if it is below this."""
-_LATER = 1.25
+_LATER, _STEPS = 1.25, (0, 3, 9)
 _FAR_LATER = 16
 """A deadline that is this many times as far off is offered only as a last resort."""
 _SLOWEST_OFFERED = 0.25
@@ -141,7 +141,7 @@ def refusal(
         schedule.link, schedule.reserve, terms, job.delays
     )
     if cause is Cause.QUEUE:
-        cause = _true_cause(schedule, job, held_ns > backlog_ns)
+        cause = _true_cause(schedule, job, held_ns > backlog_ns, now)
     elif cause is Cause.RESERVE and schedule.rate < 1 and not is_too_large:
         link, reserve = schedule.link, schedule.reserve
         if not fits_an_idle_link(link, reserve, terms, job.delays, schedule.rate):
@@ -167,9 +167,7 @@ def refusal(
     if is_too_large:
         retry_ms, offers = None, _final_offers(schedule.link, schedule.reserve, job)
     elif trial and cause is not Cause.PLACES:
-        if cause is Cause.RESERVE and clear_ns > terms.deadline_ns:  # A later deadline may fit.
-            offers = _later(job, 0, trial)
-        offers = offers or _later(job, clear_ns, trial)
+        offers = _later(job, clear_ns, trial, cause is Cause.RESERVE or is_booking(terms))
         if not offers and cause is Cause.RESERVE and terms.deadline_ns > LENT_NS:
             offers = _on_loan(schedule, job, trial)
         if not offers and cause is Cause.DELAY:  # These delays may be the usual ones.
@@ -187,7 +185,7 @@ def _what_took_its_time(job: Job, cause: Cause, clear_ns: float, now: int) -> Ca
     deadline_ns, delays = job.terms.deadline_ns, job.delays
     if job.late_ns > _MUCH * deadline_ns:
         return Cause.DELAY if delays.peer_ns > deadline_ns // 8 else _cpu_or_delay(delays)
-    waited_ns = now - job.submitted - job.terms.verdict_margin_ns - job.late_ns
+    waited_ns = job.waited_ns(now)
     software_ns = sum(delays.sync) + delays.queueing_ns + 2 * (delays.hand_over_ns + delays.peer_ns)
     if waited_ns > max(clear_ns, MS):
         cause = Cause.QUEUE
@@ -208,7 +206,7 @@ def _cpu_or_delay(delays: Delays) -> Cause:
     return Cause.CPU if delays.is_cpu_short or is_queueing else Cause.DELAY
 
 
-def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
+def _true_cause(schedule: Schedule, job: Job, is_held: bool, now: int) -> Cause:
     """Why the job's chance is too low."""
     terms, delays = job.terms, job.delays
 
@@ -216,20 +214,22 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     is_idle = not (is_held or schedule.queue.entries or is_booked)
 
     def would_do(
-        rate: float, delays: Delays, is_warm: bool, link: Calibration = schedule.link
+        rate: float, delays: Delays, is_warm: bool, link: Calibration = schedule.link, late: int = 0
     ) -> bool:
         plans = (plan_for(link, rate, terms, delays, worth) for worth in NARROW)
-        return any(alone(plan, terms, is_warm=is_warm) >= terms.confidence for plan in plans)
+        chances = (alone(plan, terms, is_warm=is_warm, late_ns=late) for plan in plans)
+        return any(chance >= terms.confidence for chance in chances)
 
     # An empty memory is to blame only where the hardware needs a warm one.
     is_first = not (is_held or is_booked or schedule.queue.position_of(job.deadline))
     is_warm = not (is_first and would_do(1.0, _NO_DELAYS, False))
     if would_do(schedule.rate, delays, is_warm):
-        if is_idle and (terms.fresh or job.starts is not None):  # No warm memory would help.
-            return _slowest_step(delays)
-        if is_idle and terms.mode == "measure":  # It needs no warm memory, so it came too late.
-            return _slowest_step(delays)
-        return Cause.COLD if is_idle else Cause.QUBITS if is_held else Cause.QUEUE
+        if not is_idle or job.waited_ns(now) > max(job.late_ns, MS):
+            return Cause.QUBITS if is_held else Cause.QUEUE
+        if is_warm and would_do(schedule.rate, delays, is_warm, late=job.late_ns):
+            return Cause.COLD
+        was_held_up = job.late_ns > delays.sync.slow_ns
+        return _cpu_or_delay(delays) if was_held_up else _slowest_step(delays)
     if schedule.rate < 1 and would_do(1.0, delays, is_warm):
         return schedule.slowed_by
     if schedule.link is not schedule.calibrated and would_do(
@@ -240,18 +240,28 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool) -> Cause:
     return _slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
 
 
-def _later(job: Job, clear_ns: float, trial: Trial) -> tuple[CounterOffer, ...]:
-    """Deadlines go up in steps, so that a busy link's offers can share a few plans."""
+def _later(job: Job, clear_ns: float, trial: Trial, may_share: bool) -> tuple[CounterOffer, ...]:
+    """Deadlines go up in steps, so that a busy link's offers can share a few plans.
+
+    An order that `may_share` the link need not wait until it is clear, so it gets the nearest step.
+    """
     terms = job.terms
-    longer = math.pow(_LATER, max(math.ceil(math.log(1 + clear_ns / terms.deadline_ns, _LATER)), 1))
-    for factor in (1.0, 2.0, 8.0):
-        deadline_ms = _rounded(terms.deadline_ms * longer * factor)
-        if deadline_ms > MAX_DEADLINE_MS:
-            break
-        later = replace(terms, deadline_ms=deadline_ms)
-        submitted = job.submitted + terms.verdict_margin_ns
-        if chance := trial(job.like(later, submitted)):
-            return (CounterOffer(later, chance),)
+
+    def offer(steps: int) -> tuple[CounterOffer, ...]:
+        later = replace(terms, deadline_ms=_rounded(terms.deadline_ms * _LATER**steps))
+        if later.deadline_ms > MAX_DEADLINE_MS:
+            return ()
+        chance = trial(job.like(later, job.submitted + terms.verdict_margin_ns))
+        return (CounterOffer(later, chance),) if chance else ()
+
+    clear, refused = max(math.ceil(math.log(1 + clear_ns / terms.deadline_ns, _LATER)), 1), 0
+    firsts = (1, clear) if may_share else (clear,)
+    for steps in sorted({first + more for first in firsts for more in _STEPS}):
+        if found := offer(steps):
+            nearer = range(refused + 1, steps if may_share else 0)
+            first = bisect(nearer, False, key=lambda each: bool(offer(each)))
+            return offer(nearer[first]) if first < len(nearer) else found
+        refused = steps
     return ()
 
 

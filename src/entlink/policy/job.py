@@ -73,6 +73,10 @@ class Job(Struct, eq=False):
         """About when the order was placed."""
         return self.deadline - self.terms.deadline_ns
 
+    def waited_ns(self, now: int) -> int:
+        """How long the policy has put its answer off."""
+        return now - self.submitted - self.terms.verdict_margin_ns - self.late_ns
+
     def like(self, terms: Terms, submitted: int) -> "Job":
         """A fresh job of the same flow, for these terms if they were submitted at that time."""
         deadline = submitted + terms.deadline_ns - terms.verdict_margin_ns

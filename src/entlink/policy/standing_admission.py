@@ -58,6 +58,7 @@ _WAITS_MS = 0, 50, 100, 200, 400, 800, 1600
 _CLOCKS_APART = 0.008
 """An order ends this part of its length before its deadline, which a take-over can shorten."""
 _LONGER = 1.25, 1.5, 2, 3, 5, 10, 30, 100
+_AMPLE_START_MS = 300
 _RETRY_MS = 250.0
 _RISKS = 1, 0.5, 0.25, 0.12, 0.05, 0.02, 0
 """An order's time is cut at these quantiles, and each piece counts as its longest time."""
@@ -95,7 +96,11 @@ def judge(schedule: Schedule, job: Job, now: int) -> StandingRuling:
         return refuse(schedule, job, share, _cause_of_too_few(schedule, job), now)
 
     if job.starts is not None and job.starts < now + rhythm.plan.arming_ns + rhythm.lead_ns:
-        return StandingRuling(Quote(0.0, Reason.OVERLOADED, cause=Cause.DELAY))
+        if terms.start_ns > rhythm.lead_ns:
+            return StandingRuling(Quote(0.0, Reason.OVERLOADED, cause=Cause.DELAY))
+        start_ms = _AMPLE_START_MS + rhythm.lead_ns // MS  # Even instant messages would not help.
+        offer = CounterOffer(terms.starting_in(start_ms), share)
+        return StandingRuling(Quote(0.0, Reason.HOPELESS, None, (offer,)))
     new = standing.booking(job, rhythm, now)
     trial = job.trial
     if not (isinstance(trial, Trial) and trial.holds_for(standing, new)):

@@ -33,9 +33,9 @@ from entlink.client.live_order import LiveOrder
 from entlink.client.reader import Reader, Steps
 from entlink.client.stream import Cursor
 from entlink.model.limits import ACCEPTS_PER_S, VERDICT_GRACE_NS
-from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Mode, Quote, Reason, Terms
+from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, MAX_START_MS, Mode, Quote, Reason, Terms
 from entlink.model.physics import Basis
-from entlink.model.time import MS, NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND, in_words
 from entlink.system.clock import clock_name, former_clock_ahead_ns, now_ns
 from entlink.system.lifeline import is_alive
 from entlink.wire import client_messages as wire
@@ -202,13 +202,12 @@ def _starting_at(start_ns: int, terms: Terms, now: int) -> tuple[Terms, int]:
     except TypeError:
         raise InvalidRequest("`start_ns` must be a whole number, on the clock `now_ns`") from None
     start_ms = -(-wait_ns // MS)
-    return _with_start(terms, start_ms), now + wait_ns - start_ms * MS
-
-
-def _with_start(terms: Terms, start_ms: float) -> Terms:
-    if terms.periods:
-        terms = replace(terms, deadline_ms=terms.deadline_ms + start_ms - (terms.start_ms or 0))
-    return replace(terms, start_ms=start_ms)
+    if start_ms > MAX_START_MS + (terms.period_ms or 0):
+        raise InvalidRequest(
+            f"`start_ns` is {in_words(start_ms)} ahead on the clock `entlink.now_ns`, "
+            f"and can be at most {MAX_START_MS} ms{' and one period' * bool(terms.periods)} ahead"
+        )
+    return terms.starting_in(start_ms), now + wait_ns - start_ms * MS
 
 
 def _is_same_call(status: wire.Status, peer: str, receiver: str, terms: Terms) -> bool:
@@ -216,7 +215,7 @@ def _is_same_call(status: wire.Status, peer: str, receiver: str, terms: Terms) -
     earlier = status.terms
     if earlier is None or earlier.start_ms is None:
         return False
-    earlier = _with_start(earlier, terms.start_ms or 0)
+    earlier = earlier.starting_in(terms.start_ms or 0)
     return (
         isclose(earlier.deadline_ms, terms.deadline_ms)
         and replace(earlier, deadline_ms=terms.deadline_ms) == terms

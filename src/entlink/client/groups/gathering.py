@@ -33,6 +33,9 @@ _DISMISS_AFTER_NS = 10 * MS
 """Rounds that are left over are cancelled this much later, after the first work on the sets."""
 _HEAD_START_NS = 20 * MS
 _TOO_SLOW = Quote(0.0, Reason.OVERLOADED, 250.0, cause=Cause.DELAY)
+_NO_ROOM = Cause.QUEUE, Cause.QUBITS
+_SLOWNESS = Cause.CPU, Cause.DELAY
+"""A burst of legs holds a few of them up, which is not to blame where the links are taken."""
 _BUSY = 0.9
 """A round met busy links if it has less than this part of its chance on free ones."""
 _IMPOSSIBLE = Reason.FIDELITY_UNREACHABLE, Reason.TOO_FEW_QUBITS
@@ -299,7 +302,11 @@ class Gathering:
         passing = {peer: quote for peer, quote in answers.items() if _may_pass(quote)}
         if self._is_hopeless_at_best(refs):
             return None, Quote(0.0, Reason.HOPELESS)
-        return next(iter(passing.items()), (None, _TOO_SLOW))
+        others = [each for each in passing.items() if each[1].cause not in _SLOWNESS]
+        return next(iter([*others, *self._found_no_room(), *passing.items()]), (None, _TOO_SLOW))
+
+    def _found_no_room(self) -> list[tuple[str, Quote]]:
+        return [each for each in self._refusals() if each[1].cause in _NO_ROOM]
 
     def _is_hopeless(self, if_free: float) -> bool:
         return rounds.chance_of([if_free] * len(self._rounds), if_free) < self._terms.confidence
@@ -319,6 +326,8 @@ class Gathering:
         refusals = self._refusals()
         if is_hopeless and self._is_hopeless_at_best(self._probes):
             refusals = [each for each in refusals if each[1].reason is not Reason.OVERLOADED]
+        if self._found_no_room():
+            refusals = [each for each in refusals if each[1].cause not in _SLOWNESS]
         first = min(refusals, key=lambda refusal: _is_for_luck(refusal[1]), default=None)
         return None if first and is_hopeless and _is_for_luck(first[1]) else first
 
@@ -338,7 +347,7 @@ def _by_peer(receivers: Sequence[tuple[str, str]]) -> dict[str, str]:
 
 def _is_for_luck(refusal: Quote) -> bool:
     """Whether a leg was refused only for its own low chance."""
-    is_busy = refusal.reason is Reason.OVERLOADED and refusal.cause in (Cause.QUEUE, Cause.QUBITS)
+    is_busy = refusal.reason is Reason.OVERLOADED and refusal.cause in _NO_ROOM
     return is_busy or refusal.reason is Reason.HOPELESS
 
 

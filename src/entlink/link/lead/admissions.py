@@ -53,7 +53,7 @@ class Admissions:
         self._expire = expire
         self._waiting: dict[Job, Request] = {}  # those whose answers are put off
         self._in_line: dict[str, Request] = {}
-        self._unjudged: dict[str, tuple[Request, int]] = {}  # each with the end of its wait
+        self._unjudged: dict[str, tuple[Request, int, int]] = {}  # each with its wait's two ends
 
     def restart(self) -> None:
         """The session with the follower has changed, and each end asks again."""
@@ -135,17 +135,25 @@ class Admissions:
 
     def _take_again(self, name: str, now: int) -> None:
         if name in self._unjudged:
-            request, until = self._unjudged.pop(name)
-            self._take(request, now, None, until)
-            self._back_up_answer(name)
+            request, since, until = self._unjudged.pop(name)
+            if request.holder is None:  # The order that a quote is about has yet to be placed.
+                request = replace(request, deadline=request.deadline + now - since)
+            if now < until and not self._is_unsure(request, None, now):
+                self._put_off(request, None, now, until)  # Many may be freed at once.
+            else:
+                self._take(request, now, None, until)
+                self._back_up_answer(name)
+
+    def _is_unsure(self, request: Request, job: Job | None, now: int) -> bool:
+        """An order waits out a flicker, and while the link learns its fidelity or its delays."""
+        epochs = self._epochs
+        in_doubt = not job and epochs.active and self.timings.are_in_doubt(request, now)
+        return in_doubt or epochs.is_changing_loss() or epochs.findings.flickers
 
     def _take(self, request: Request, now: int, job: Job | None = None, until: int = 0) -> None:
-        """An order waits while the link is about to learn its fidelity or its delays."""
-        ticket, epochs = request.ticket, self._epochs
-        is_unsure = not job and epochs.active and self.timings.are_in_doubt(ticket.terms, now)
-        is_unsure = is_unsure or epochs.is_changing_loss()
+        ticket, is_unsure = request.ticket, self._is_unsure(request, job, now)
         if is_unsure and now < (until := until or self._last_call(request, now)):
-            self._unjudged[ticket.name] = request, until
+            self._unjudged[ticket.name] = request, now, until
             self._end.alarms[self._take_again, ticket.name] = min(now + _LOOK_AGAIN_NS, until)
         elif quote := self._objection(request, now):
             self._answer(ticket, quote, now)
@@ -165,7 +173,8 @@ class Admissions:
             self.timings.retime(record.ticket, now)  # A link sees no more of a group's refusal.
         is_plain = reason in (Reason.DEADLINE, Reason.HANDOVER_MISSED)
         is_of_this_epoch = epoch and record.opened >> STAMP_BITS == epoch.number
-        if not (is_plain and is_of_this_epoch and record.chance) or troubles.of_link(end, now):
+        is_troubled = self._epochs.findings.flickers or troubles.of_link(end, now)
+        if not (is_plain and is_of_this_epoch and record.chance) or is_troubled:
             return
         if reason == Reason.DEADLINE:
             by_the_link = record.committed < record.ticket.terms.pairs
@@ -188,9 +197,12 @@ class Admissions:
         self._follow_warmth(warmth)
 
     def _trouble(self, ticket: Ticket, now: int) -> Quote | None:
-        """A new fidelity is no trouble of the link, but no order is judged until its epoch."""
-        quote = troubles.objection(self._end, ticket.terms, now)
-        return quote or (refusal(Reason.CATCHING_UP) if self._epochs.is_changing_loss() else None)
+        """A flicker or a new fidelity is no trouble of the link, but no order is judged then."""
+        if quote := troubles.objection(self._end, ticket.terms, now):
+            return quote
+        if self._epochs.findings.flickers:
+            return refusal(Reason.LINK_DARK)
+        return refusal(Reason.CATCHING_UP) if self._epochs.is_changing_loss() else None
 
     def _objection(self, request: Request, now: int) -> Quote | None:
         """The refusals that need no look at the schedule."""

@@ -17,6 +17,8 @@ from entlink.wire.records import Found
 from entlink.wire.station_messages import LinkHealth, Remind
 
 _CLOCK_RETRY_NS = 10 * MS
+_FLICKER_NS = 600 * MS
+"""New orders wait out a darkness of this length, as they do a cut."""
 _SAVE_EVERY_NS = SECOND
 """Findings are saved at most this often. A fast link has many samples in that time."""
 
@@ -27,6 +29,8 @@ class Findings:
         """The findings by which the link is served."""
         self.generation = 0
         """This grows when the station is first believed, and with each new fidelity loss."""
+        self.flickers = self.stays_dark = False
+        """Whether the link has had no photons for a moment, or for longer."""
         self._lapses_at = NEVER  # on this node's clock
         self._end = end
         self._changed = changed
@@ -84,6 +88,11 @@ class Findings:
 
     def station_says(self, health: LinkHealth, now: int) -> None:
         self._end.heralds.times_sets = health.times_sets
+        if health.lit:
+            self.flickers = self.stays_dark = False
+            self._end.alarms.pop((self._note_darkness, None), None)
+        elif not (self.flickers or self.stays_dark):
+            self.flickers, self._end.alarms[self._note_darkness, None] = True, now + _FLICKER_NS
         if not self._has_recalled:
             self.health = self._unanswered = health
         elif self._hear(health, now):
@@ -110,6 +119,9 @@ class Findings:
             overdue_at = last and last.evidence.tested_at + OVERDUE * last.calibration.vouching_ns
             if overdue_at and overdue_at < end.clock.at_least(now):  # A kill would lose the tests.
                 end.host.log.hurry()
+
+    def _note_darkness(self, _: None, now: int) -> None:
+        self.flickers, self.stays_dark = False, True
 
     def _save_if_well(self, _: None, now: int) -> None:
         if not self._end.disks.stop_orders(now):

@@ -153,7 +153,7 @@ class Lead(metaclass=Slotted):
             return theirs
         if not (self._epochs.is_equipped() or self._epochs.is_changing_loss()):
             return Reason.LINK_DOWN
-        return theirs if self._findings.health.lit else Reason.LINK_DARK
+        return Reason.LINK_DARK if self._findings.stays_dark else theirs
 
     @property
     def measurements(self) -> Measurements:

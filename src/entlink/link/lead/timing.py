@@ -6,11 +6,11 @@ from array import array
 from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, RoundTrips, coarse, slower
-from entlink.model.names import app_of, flow_of, origin_of
-from entlink.model.orders import Cause, Terms
+from entlink.model.names import origin_of
+from entlink.model.orders import Cause
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Pace
-from entlink.wire.peer_messages import FollowerTiming, Retime
+from entlink.wire.peer_messages import FollowerTiming, Request, Retime
 from entlink.wire.records import Ticket
 
 _QUICK, _NONE = Lag(), Delay()
@@ -18,6 +18,7 @@ _SPELL_NS = 20 * MS
 """An answer that takes longer than this shows a slow spell, and not just a lost message."""
 _SURVEY_NS = 24 * MS
 """Probes replace all of a channel's samples in this time."""
+_SURELY_ALIVE_NS = 250 * MS
 _WAITS_PER_SYNC = 8
 _AFTER_A_REFUSAL_NS = 6 * MS
 """Probes wait so long, or they would count the work of the refusal itself as a delay."""
@@ -101,10 +102,13 @@ class Timings:
         )
         return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
 
-    def are_in_doubt(self, terms: Terms, now: int) -> bool:
-        """Whether messages may have turned slow unseen. If so, this has them timed again."""
-        peer, station, _ = self._end.channels
+    def are_in_doubt(self, request: Request, now: int) -> bool:
+        """Whether messages may have turned slow or stopped unseen. If so, they are timed again."""
+        (peer, station, _), terms = self._end.channels, request.ticket.terms
         in_doubt = peer.may_be_slow or station.may_be_slow
+        # An order needs their answers anyway, and a group's quotes must keep in step with its legs.
+        if request.holder is None and terms.round is None:
+            in_doubt |= now - min(peer.heard_at, station.heard_at) > _SURELY_ALIVE_NS
         if terms.periods and (terms.start_ms is None or terms.start_ns > SECOND):
             in_doubt |= self._is_surveying(min(peer.heard_at, station.heard_at), now)
         if in_doubt:
@@ -180,10 +184,9 @@ class Timings:
 
     def _apps(self, ticket: Ticket) -> tuple[str, str]:
         """The order's applications at this end and at the follower. A quote names no receiver."""
-        requester = app_of(flow_of(ticket.name))
+        origin, requester, _ = ticket.name.split("/")
         receiver = ticket.receiver or requester
-        is_own = origin_of(ticket.name) == self._end.host.node
-        return (requester, receiver) if is_own else (receiver, requester)
+        return (requester, receiver) if origin == self._end.host.node else (receiver, requester)
 
     def _retime_channels(self, _: None, now: int) -> None:
         """Even an idle link must see a slow spell end."""
