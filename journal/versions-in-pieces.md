@@ -15,7 +15,7 @@ Only the last option was built.
 | Cut after each entry whose name hashes to zero, name pieces by their hashes, and sign a list of them. | This was chosen. The list and the head change in one transaction. |
 
 A piece has 256 entries on average. In the test of 10,000 nodes, an edit of two of them writes at most three pieces, and a host that has the earlier version reads only those.
-The commands and the hosts still encode and parse the whole file, which this layout does not demand.
+The commands and the hosts still encode and parse the whole file, which this layout does not demand. With 10,000 nodes, 30,000 links and etcd's defaults, `init` took 49 s on one core, `rotate prepare` 78 s and the next `export` 67 s.
 
 **Deleting pieces was the hard part.** With plain hashes, one writer can delete a piece that another has just written for the next version. So a piece's name also has the number of the version that brought it, and a version inherits
 pieces only from its parent. Whatever the latest version lacks, and is no newer than it, can then never be used again. A reader that finds a piece missing reads the list again.

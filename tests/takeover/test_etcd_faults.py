@@ -1,18 +1,13 @@
 """etcd is full, emptied, away or newly led, and a host's own files differ from etcd's."""
 
 import json
-import os
 import shutil
-import signal
-from contextlib import suppress
 from datetime import UTC, datetime
 from unittest.mock import Mock
 
 import pytest
 
-from entlink import Client, Credential, Denied
 from entlink.cli import reload
-from entlink.runtime import linux
 from entlink.runtime.config.board import Board
 from entlink.runtime.config.certificates import self_signed
 from entlink.runtime.config.etcd import Etcd, Put
@@ -22,7 +17,6 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover.timers import Timers
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.sites import SPARE, A, B, C, start_etcd
 from tests.takeover.test_etcd import is_admitted, links_file
 from tests.takeover.test_lost_hosts import TRIANGLE, waits
@@ -151,7 +145,7 @@ def test_an_edit_fails_while_a_host_that_has_lost_only_etcd_serves_on(site, caps
         return notices
 
     monkeypatch.setattr(Board, "notices", without_a)
-    said = site.said(capsys, "app", "remove", "alice", status=2)
+    said = site.said(capsys, "link", "remove", "a:b", status=2)
     assert f"serve as before: {A}" in said
 
 
@@ -211,37 +205,3 @@ def test_a_command_waits_for_a_silent_member_at_most_once(site, monkeypatch, is_
     monkeypatch.setattr(Etcd, "__init__", with_silent_member)
     assert command(site.first, "app", "remove", "alice") == 0
     assert len(waits) <= 1
-
-
-def warden_of(supervisor):
-    _, *children = linux.family_of(supervisor._launcher.pid)
-    (warden,) = set(children).difference(*map(linux.family_of, supervisor.pids().values()))
-    return warden
-
-
-def test_a_removal_fails_while_a_running_host_has_not_heard_of_it(site, monkeypatch, capsys):
-    def is_denied():
-        try:
-            with Client(credential, timeout_s=PATIENCE_S):
-                return False
-        except Denied:
-            return True
-
-    credential = Credential.load(site.first.credential("a", "alice"))
-    monkeypatch.setattr(reload, "TIMEOUT_S", 1)
-    os.kill(warden := warden_of(site.running[A]), signal.SIGSTOP)  # Only it talks to etcd.
-    said = site.said(capsys, "app", "remove", "alice", status=2)
-    assert A in said.partition("serve as before")[2]
-    os.kill(warden, signal.SIGCONT)
-    eventually(is_denied)
-
-
-@fails_if("is_cut_off", "a host hears of a removal only from etcd, or by an export")
-def test_a_removed_applications_token_works_on_no_host(site, monkeypatch, is_cut_off):
-    credential = Credential.load(site.first.credential("a", "alice"))
-    monkeypatch.setattr(reload, "TIMEOUT_S", 1 if is_cut_off else PATIENCE_S)
-    if is_cut_off:  # Only its warden talks to etcd.
-        os.kill(warden_of(site.running[A]), signal.SIGSTOP)
-    command(site.first, "app", "remove", "alice")
-    with suppress(Denied), Client(credential, timeout_s=PATIENCE_S):
-        raise AssertionError("the token still works")

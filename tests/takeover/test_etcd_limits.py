@@ -105,7 +105,7 @@ def test_writers_and_readers_that_overtake_each_other_meet_only_whole_versions(
     write()
     board = board_of(first)
     assert board.latest() == added[-1] and len(added) > 10
-    assert len(board._pieces.stored()) == len([*pieces._cut(added[-1].data)])
+    assert len(board._pieces.stored()) == len({*pieces._cut(added[-1].data)})
 
 
 def test_a_piece_that_is_replaced_in_etcd_is_not_believed(first):

@@ -71,7 +71,10 @@ def test_a_host_that_missed_part_of_a_rotation_accepts_no_retired_token(site, tm
     rotate(site, PHASES[1:phases_had], A, B, C, SPARE)
     assert is_admitted(retired)
     site.running.pop(A).close()
-    rotate(site, PHASES[phases_had:], B, C, SPARE)
+    rotate(site, PHASES[phases_had:-1], B, C, SPARE)
+    is_heard_to_rest = phases_had > 0  # Otherwise only a retired key has signed that.
+    assert command(site.first, "rotate", "retire") == (0 if is_heard_to_rest else 2)
+    site.export(B, C, SPARE)
     site.start(A)
     eventually(lambda: "a" in site.running[A].pids())
     site.running[A].reload()  # It then listens.

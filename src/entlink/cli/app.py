@@ -10,8 +10,9 @@ one, and has none of the former's orders. One that is renewed keeps them.
 """
 
 import argparse
+from functools import partial
 
-from entlink.cli import numbers
+from entlink.cli import numbers, revocation
 from entlink.cli.options import add_directory, layout_of
 from entlink.cli.reload import announce
 from entlink.monitor.columns import columns
@@ -43,7 +44,8 @@ def run(args: argparse.Namespace) -> int:
         announce(layout, changes.add_application(layout, args.name, args.nodes, args.weight))
     else:
         edit = changes.renew_application if args.action == "renew" else changes.remove_application
-        announce(layout, edit(layout, args.name, args.nodes))
+        digests = revocation.tokens_of(layout, args.name, args.nodes)
+        revocation.revoke(layout, partial(edit, layout, args.name, args.nodes), digests)
     return 0
 
 

@@ -8,6 +8,7 @@ edits that were made by hand to every host.
 import argparse
 import sys
 import time
+from collections.abc import Container
 from contextlib import ExitStack
 
 from entlink.cli import numbers
@@ -138,24 +139,27 @@ def _silence(timeout_s: float) -> DeskAnswer:
     return DeskAnswer(f"no answer in {timeout_s:.3g} s")
 
 
-def announce(layout: Layout, changed: list[str]) -> None:
-    """Tell the operator what follows an edit."""
+def announce(layout: Layout, changed: list[str], excused: Container[str] = ()) -> None:
+    """Tell the operator what follows an edit. The `excused` hosts may stay cut off from etcd."""
     if changed:
         parts = ", ".join(changed) if len(changed) <= MAX_NAMED else f"{len(changed)} parts"
         print(f"The secrets of {parts} changed.")
     if (network := load_network(layout)).takeover:
-        _await_hosts(layout, network)
+        _await_hosts(layout, network, excused)
     else:
         print("Export the files to each other machine, and run `entlink reload` there.")
 
 
-def _await_hosts(layout: Layout, network: Network) -> None:
+def _await_hosts(layout: Layout, network: Network, excused: Container[str]) -> None:
     board, number = Board(layout, network), network.revision.number
     deadline_s = time.monotonic() + TIMEOUT_S
     while True:
         hosts = views(network, notices := board.notices())
         behind = [host for host in hosts if (host.version or 0) < number]
-        late = [host for host in behind if host.name in running_hosts(network, notices)]
+        running = running_hosts(network, notices)
+        late = [
+            h for h in behind if h.state == "up" or (h.name in running and h.name not in excused)
+        ]
         if not late or time.monotonic() > deadline_s:
             break
         time.sleep(5 * POLL_S)

@@ -10,15 +10,16 @@ every application must have its rewritten credential.
 
 import argparse
 import time
+from functools import partial
 
+from entlink.cli import revocation
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, layout_of
-from entlink.cli.reload import announce
 from entlink.monitor.hosts import survey_hosts
 from entlink.runtime.config.board import COMMAND_TIMEOUT_S
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.rotation import Phase, rotate
-from entlink.runtime.config.vault import load_rotation
+from entlink.runtime.config.vault import load_rotation, readable_keyrings
 
 _NOTICED_WITHIN_S = 2.0
 
@@ -30,9 +31,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     layout = layout_of(args)
+    retired = {}
     if args.phase == Phase.RETIRE:
         _check_exports(layout)
-    announce(layout, rotate(layout, Phase(args.phase)))
+        for part, keyring in readable_keyrings(layout, layout.parts_with_secrets()).items():
+            retired[part] = [old for _, *rest in keyring.token_digests.values() for old in rest]
+    revocation.revoke(
+        layout, partial(rotate, layout, Phase(args.phase)), retired, only_tokens=False
+    )
     return 0
 
 

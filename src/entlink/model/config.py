@@ -138,10 +138,6 @@ class NodeConfig(Struct, frozen=True):
     incarnation: int = 0
     last_generation: int = 0
     """The highest that any application had been given when these files were written."""
-    last_reloaded: int = 0
-    """The same, at the last reload of the node's folder."""
-    first_generations: tuple[tuple[str, int], ...] = ()
-    """Those above 0, by application, and also of the removed ones."""
     start: Start = Start()
     clock: str = ""
     """The name of the node's clock, if a client can tell that it reads the same one."""

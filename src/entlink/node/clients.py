@@ -1,9 +1,11 @@
 """Who is connected to a node, and which of them will receive an order."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from hashlib import sha256
 from hmac import compare_digest
+
+from msgspec.structs import replace
 
 from entlink.link.load import Load
 from entlink.model.config import NodeConfig
@@ -16,7 +18,17 @@ from entlink.model.time import SECOND
 from entlink.node.connection import ClientConnection, Outbox, wildcards_in
 from entlink.node.histogram import WaitHistogram
 from entlink.node.lags import Lags
-from entlink.wire.client_messages import VERSION, Accept, Error, Hello, Request, ShowToken, Welcome
+from entlink.wire.client_messages import (
+    VERSION,
+    Accept,
+    Error,
+    Hello,
+    Ok,
+    Request,
+    Revoke,
+    ShowToken,
+    Welcome,
+)
 
 ALWAYS_SEATED = 4
 """An application may have so many connections, however full the node is."""
@@ -74,6 +86,8 @@ class Clients(metaclass=Slotted):
         self.lags = Lags(self._by_app, load)
         self.waits = WaitHistogram()
         """How long fulfilled stored orders took on all links, including removed ones."""
+        self.save_revocation: Callable[[frozenset[bytes]], str | None] = lambda _: None
+        """It returns why it could not."""
 
     @property
     def wake_at(self) -> int:
@@ -161,6 +175,22 @@ class Clients(metaclass=Slotted):
                 connection.reject(Error("busy", "this token has been withdrawn"))
             connection.has_old_token = False
         self.ask_for_new_tokens(now)
+
+    def revoke(self, connection: ClientConnection, request: Revoke, now: int) -> None:
+        if not self.is_operator(connection):
+            connection.send(Error("denied", "only an operator may ask this", request.ref))
+            return
+        digests = frozenset(map(bytes.fromhex, request.digests))
+        if why := self.save_revocation(digests):
+            why = f"a restart could undo this, as the disk fails: {why}"
+        connection.send(Error("invalid", why, request.ref) if why else Ok(request.ref))
+        applications = {
+            name: replace(
+                app, token_digests=tuple(d for d in app.token_digests if d not in digests)
+            )
+            for name, app in self.config.applications.items()
+        }
+        self.reconfigure(replace(self.config, applications=applications), now)
 
     def ask_for_new_tokens(self, now: int) -> None:
         """A connection that shows its new token during a rotation outlasts the old one."""

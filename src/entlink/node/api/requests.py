@@ -66,6 +66,7 @@ class Requests:
             client.Inspect: _contained(console.handle),
             client.GetUsage: console.handle,
             client.Drain: console.handle,
+            client.Revoke: clients.revoke,
             client.Hello: _refuse_hello,
         }
 

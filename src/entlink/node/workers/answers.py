@@ -13,7 +13,7 @@ from entlink.wire.client_messages import Error, Links, Ok, Report, Status
 
 Question = (
     client.Accept | client.Sync | client.Drain | client.GetLinks | client.Inspect | client.LookUp
-    | client.Cancel
+    | client.Cancel | client.Revoke
 )  # fmt: skip
 Answer = Ok | Error | Links | Report | Status
 

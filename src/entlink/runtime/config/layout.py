@@ -61,6 +61,10 @@ class Layout:
     def successors(self) -> list[Path]:
         return matching(self.directory, "replaced/*.json")
 
+    def revocations(self, node: str) -> Path:
+        """A folder with a file for each token that an operator has revoked at the node itself."""
+        return self.directory / "revoked" / node
+
     def version(self, number: int) -> Path:
         """A version of the network file, as it was in etcd."""
         return self.directory / "versions" / f"{number:010}.json"
@@ -104,7 +108,7 @@ class Layout:
 
     def drafts(self) -> list[Path]:
         """The files that are being written, or whose writers have crashed."""
-        folders = "secrets credentials/* takeover versions holds replaced run"
+        folders = "secrets credentials/* takeover versions holds replaced revoked/* run"
         patterns = ".*.draft", *(f"{folder}/.*.draft" for folder in folders.split())
         return [path for pattern in patterns for path in matching(self.directory, pattern)]
 

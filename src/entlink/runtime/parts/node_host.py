@@ -10,7 +10,7 @@ from entlink.model.machine import Machine
 from entlink.model.time import SECOND
 from entlink.node.api import reports
 from entlink.node.node import Node, Output
-from entlink.runtime.config import files, upkeep
+from entlink.runtime.config import files, revocations, upkeep
 from entlink.runtime.config.addresses import listening_address
 from entlink.runtime.config.keyring import hosts_of_links
 from entlink.runtime.config.layout import Layout, is_lasting
@@ -65,6 +65,7 @@ class NodeHost:
         if is_restored:
             self._node.note_restored(self._remove_mark)
         self._node.links.inherit(settings.baton.last)
+        self._node.use_revocations(self._save_revocation)
         self._node.use_lifelines(lifeline.is_alive)
         self._node.use_kept_drains(self._end_kept_drain, self._note_move)
         self._loans: dict[str, bool] = {}
@@ -178,6 +179,14 @@ class NodeHost:
         try:
             life = upkeep.life_of(layout, self._settings.network, name) if is_moving else None
             move_notes.keep(layout, name, life)
+        except (OSError, NetworkError) as error:
+            return str(error)
+        return None
+
+    def _save_revocation(self, digests: frozenset[bytes]) -> str | None:
+        self._settings = self._settings._replace(revoked=self._settings.revoked | digests)
+        try:
+            revocations.save(self._layout, self._settings.name, digests)
         except (OSError, NetworkError) as error:
             return str(error)
         return None

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from entlink.model.config import NodeConfig, Start
-from entlink.runtime.config import application_ids, upkeep
+from entlink.runtime.config import application_ids, revocations, upkeep
 from entlink.runtime.config.addresses import Endpoint, is_loopback
 from entlink.runtime.config.incarnations import check_is_current
 from entlink.runtime.config.keyring import Keyring, Locate, load_keyring, node_config
@@ -29,6 +29,8 @@ class NodeSettings(NamedTuple):
     network: Network
     keyring: Keyring
     ids: application_ids.ApplicationIds
+    revoked: frozenset[bytes]
+    """The digests of tokens that it refuses, whatever its files say."""
     address: Endpoint
     """Where it listens, which changes only with a restart."""
     tls: ssl.SSLContext | None
@@ -44,7 +46,10 @@ class NodeSettings(NamedTuple):
         config = node_config(self.network, self.name, self.keyring, locate, self.baton.unused_since)
         for name, app in config.applications.items():
             first, last = self.ids.by_name[name]
-            config.applications[name] = replace(app, generation=last, first_generation=first)
+            digests = tuple(each for each in app.token_digests if each not in self.revoked)
+            config.applications[name] = replace(
+                app, token_digests=digests, generation=last, first_generation=first
+            )
         return replace(
             config,
             start=self.start,
@@ -83,7 +88,10 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     ids = application_ids.in_version(
         application_ids.load(layout, name, held), network, name, held, keyring
     )
-    if old is None:
+    revoked = revocations.load(layout, name)
+    if old:  # Its disk may have failed to save one.
+        revoked |= old.revoked & {each for some in held.token_digests.values() for each in some}
+    else:
         with suppress(OSError):  # Only the monitor reads it.
             layout.last_host(name).write_text(entry.host)
     kept = old.tls if old and old.keyring.identities == keyring.identities else None
@@ -94,4 +102,6 @@ def read_node_settings(layout: Layout, name: str, old: NodeSettings | None = Non
     drained = exists(layout.hold(name, "drained"))
     moving = exists(layout.move_note(name, upkeep.life_of(layout, network, name)))
     at_start = (old.cpus, old.workers, old.baton, old.start) if old else ()
-    return NodeSettings(name, network, keyring, ids, address, tls, drained, moving, *at_start)
+    return NodeSettings(
+        name, network, keyring, ids, revoked, address, tls, drained, moving, *at_start
+    )

@@ -291,6 +291,15 @@ class GetLinks(_Question):
     pass
 
 
+class Revoke(_Question):
+    """Operators only: refuse these tokens from now on, also after a restart."""
+
+    digests: Annotated[
+        list[Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]], Meta(max_length=1024)
+    ]
+    """SHA-256 of each."""
+
+
 class Inspect(_Question, omit_defaults=True):
     """Operators only: the node's state and counters, with one link's queue and memory if named."""
 
@@ -330,5 +339,5 @@ Request = (
     Hello | ShowToken | Pong
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
-    | GetUsage | Choose | GetReceiver
+    | GetUsage | Choose | GetReceiver | Revoke
 )  # fmt: skip
