@@ -1,6 +1,8 @@
 """Each alert fires for its own trouble and for no other, on the metrics that the monitor writes."""
 
 import re
+import time
+from copy import deepcopy
 
 import pytest
 from msgspec.structs import replace
@@ -12,23 +14,28 @@ from entlink.monitor.hosts import HostView, TakeoverView
 from entlink.monitor.metrics import exposition
 from entlink.monitor.overview import assess
 from entlink.monitor.probe import STOPPED, NoAnswer
+from entlink.monitor.recorders import RecorderReading
 from entlink.monitor.watch import NetworkSnapshot
+from entlink.runtime.config.network import RecorderEntry
+from entlink.runtime.recorder.lines import Health
 from entlink.runtime.setup import plan_network
 from entlink.wire.client_messages import Inspect, Setbacks
+from entlink.wire.queries import StoreState
 from tests.support.alerts import RULES, assert_fired, promtool
 from tests.support.cluster import FAST
 from tests.support.groups import group_terms, run_groups, star, successes
 from tests.support.monitor import link_report, report
 
 PAIR = plan_network({("a", "b"): FAST}, {})
+PAIR.recorders = {f"recorder.{n}": RecorderEntry("127.0.0.1", 9000 + n) for n in range(2)}
 GONE = NoAnswer("gone")
 
 
-def snapshot(b=None, takeover=None, restarts=0, **at_a):
+def snapshot(b=None, takeover=None, restarts=0, stores=None, **at_a):
     """`at_a` are the fields of a's report on the link."""
     a = report("a", replace(link_report("b"), **at_a))
     readings = {"a": a, "b": b or report("b", link_report("a"))}
-    overview = assess(PAIR, readings, takeover=takeover)
+    overview = assess(PAIR, readings, takeover=takeover, stores=stores)
     return NetworkSnapshot(0, 1, overview, {}, (), readings, (), {"a": restarts})
 
 
@@ -55,7 +62,17 @@ def refusing(minute, reason=Reason.OVERLOADED, cause=None, pairs=0):
     return scrape(counters={"pairs": pairs * minute}, setbacks=[refused])
 
 
-WELL = [scrape()] * 10
+def stores(store=None, **health):
+    """The facts are the first recorder's. Its twin is sound."""
+    sound = StoreState("records.db", 95, 100, 1, {"a:b": int(time.time())}, 0, 0, None, 0)
+    own = None if "trouble" in health else replace(sound, **store or {})
+    return {
+        "recorder.0": RecorderReading(Health(**{"twin": "recorder.1"} | health), own),
+        "recorder.1": RecorderReading(Health(twin="recorder.0", twin_lag_s=10), sound),
+    }
+
+
+WELL = [scrape(stores=stores())] * 10
 HOUR = range(60)
 TROUBLES = {
     "Unwatched": [""] * 60,
@@ -79,6 +96,11 @@ TROUBLES = {
     "HostNeedsSecrets": [scrape(takeover=hosts(needs_secrets=True))] * 60,
     "StandbyUnfit": [scrape(takeover=hosts("unseen", is_unfit=True))] * 60,
     "NoTakeOver": [scrape(takeover=TakeoverView(1, [], "etcd is down"))] * 60,
+    "RecorderDown": [scrape(stores=stores(trouble="its disk is full"))] * 60,
+    "RecorderDamaged": [scrape(stores=stores(trouble="it is damaged", is_damaged=True))] * 60,
+    "RecorderBehind": [scrape(stores=stores(absent={"a": "it has other secrets"}))] * 60,
+    "RecorderWithoutTwin": [scrape(stores=stores(twin=None))] * 60,
+    "RecorderPruning": [scrape(stores=stores({"pruned_early": int(time.time()) // 3600}))] * 60,
 }
 WORK = {
     "a drained node": {"b": report("b", link_report("a"), draining=True)},
@@ -144,6 +166,30 @@ def test_a_dead_lead_fires_no_alert_for_its_link(tmp_path):
 )
 def test_refusals_fire_only_if_a_link_should_deliver_and_does_not(tmp_path, facts, alerts):
     assert_fired(tmp_path, [refusing(minute, **facts) for minute in HOUR], alerts)
+
+
+@pytest.mark.parametrize(
+    ("facts", "state"),
+    [
+        ({"stores": stores(set_aside="damaged.db")}, "damaged"),
+        ({"stores": stores({"through_s": {"a:b": 1}})}, "behind"),
+        ({"stores": stores({"through_s": {"a:b": 1}}, absent={"b": "gone"}), "b": GONE}, "up"),
+        ({"stores": stores(twin_lag_s=900, twin_trouble="it does not answer")}, "no_twin"),
+        ({"stores": stores({"pruned_early": 1})}, "up"),
+        ({"stores": stores({"pruned_early": 1 << 24, "max_bytes": 1000})}, "up"),
+        ({"stores": stores(trouble="gone"), "takeover": hosts("stopped")}, "stopped"),
+    ],
+)
+def test_a_recorder_is_blamed_only_for_its_own_present_trouble(facts, state):
+    assert snapshot(**facts).overview.recorders[0].state == state
+
+
+def test_twins_on_one_of_several_hosts_are_no_twins():
+    network = deepcopy(PAIR)
+    network.nodes["b"] = replace(network.nodes["b"], host="other")
+    for states in ["no_twin"] * 2, ["up"] * 2:
+        assert [each.state for each in assess(network, {}, stores=stores()).recorders] == states
+        network.recorders["recorder.1"] = RecorderEntry("other", 9001)
 
 
 def test_one_sound_reading_does_not_end_a_disks_alert(tmp_path):

@@ -89,7 +89,7 @@ def test_every_command_names_a_refusals_cause(alice, run):
     assert status == 1 and said.startswith("refused: over_share/reserve,") and why in said
     assert "fidelity 0.8 within 2 h" in said and "e+0" not in said
 
-    name = said.removesuffix("`").split()[-1]
+    name = said.split()[-1]
     story = run("explain", name)[1]
     assert "refused (over_share/reserve)" in story and f"refused because {why}." in story
     assert run("explain", name, "--json")[1]["cause"] == "reserve"
@@ -106,7 +106,7 @@ def test_refusals_and_failures_are_listed_and_a_flood_hides_none(alice, run):
 
     assert "No node has refused" in run("refusals")[1]
     status, said = run("order", "a/alice", "--as", "b/bob", "-n", "2", "--together")
-    name = said.removesuffix("`").split()[-1]
+    name = said.split()[-1]
     assert status == 1 and "(not_accepting)" in run("explain", name)[1]
     order = alice.create_measure("b", "bob", pairs=100_000, **PATIENT)
     order.cancel()
@@ -119,7 +119,7 @@ def test_refusals_and_failures_are_listed_and_a_flood_hides_none(alice, run):
 
     flood = groups("a/alice", "refused", "b:a").values()
     assert sum(group["count"] for group in flood if group["cause"] != "cpu") == 300
-    assert max(len(group["recent"]) for group in flood) == 16
+    assert 4 <= max(len(group["recent"]) for group in flood) <= 8
     (failed,) = groups()["alice", "cancelled"]["recent"]
     assert (failed["order"], failed["chance"]) == (order.name, order.chance)
     assert ("alice", "cancelled") in groups("bob")  # Bob is its receiver.

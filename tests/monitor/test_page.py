@@ -478,3 +478,33 @@ def test_find_brings_its_panel_into_sight_on_a_phone(dashboard, page):
     page.get_by_label("Find a node or link").fill("a:b")
     page.keyboard.press("Enter")
     expect(page.locator("#focus h2")).to_be_in_viewport(ratio=0.99)
+
+
+def test_typing_an_application_s_name_shows_its_service(cluster, alice, dashboard, page):
+    terms = {"min_fidelity": 0.5, "deadline_ms": 600_000}
+    assert sum(map(len, alice.create_keep("b", "bob", pairs=2, **terms))) == 2
+    for _ in range(3):
+        with pytest.raises(Refused):
+            alice.create_keep("b", "bob", pairs=21, together=True, **terms)
+    recorded = partial(dashboard.json, "api/levels/day/alice")
+    eventually(
+        lambda: (total := recorded()["total"]) and total["fulfilled"] and total["refused"] == 3
+    )
+    sign_in(page, dashboard)
+    subject, periods = page.get_by_label("Service levels of"), set()
+    subject.fill("alice")
+    for span in "hour", "day", "week":
+        page.get_by_label("Period").select_option(span)
+        expect(page.locator("#levels dd")).to_contain_text(["4", "375%", "125%", "00%"])
+        periods.add(page.locator("#levels h2 small").text_content())
+    assert len(periods) == 3
+    expect(page.locator("#levels .pill")).to_have_text("3 refused: too few qubits")
+    expect(page.locator("#levels td")).to_contain_text(["a/alice", "a:b", "4", "3", "1", "0"])
+    expect(page.locator("#levels td").first).to_be_in_viewport()
+    subject.fill("<i>x")
+    expect(page.locator("#levels .scroll")).to_contain_text("No orders of “<i>x”")
+    cluster.supervisor.kill("recorder.0")
+    expect(page.locator("#health.overloaded")).to_have_text("All links serving · recorder.0: down")
+    expect(page.locator("#hosts .warning")).to_contain_text("recorder.0 at")
+    subject.fill("b:a")
+    expect(page.locator("#levels dd").first).to_have_text("4")

@@ -33,10 +33,12 @@ COMMANDS = {
     },
     "Watch a running network": {
         "status": "show the state of every node and link",
-        "refusals": "list recent refusals and failures, by application, link and reason",
+        "refusals": "list refusals and failures, by application, link and reason",
         "explain": "tell an order's story: why it was refused, or why it failed",
         "alerts": "print alerting rules for Prometheus",
         "usage": "show each application's orders, pairs and qubit time, by link and hour",
+        "orders": "list recorded orders, or feed them to another system",
+        "levels": "show the service that each application or link got in some period",
         "dashboard": "serve a live page, Prometheus metrics and a health check",
     },
     "Change a running network": {

@@ -1,6 +1,6 @@
-"""Tell an order's story as both of its ends know it: why it was refused, or why it failed.
+"""Tell an order's story as its ends and the store know it: why it was refused, or why it failed.
 
-Exit status: 0 if a node knows the order, whatever became of it; 1 if none that answered does.
+Exit status: 0 if the order is known, whatever became of it; 1 if nobody that answered knows it.
 """
 
 import argparse
@@ -8,7 +8,7 @@ import asyncio
 
 from entlink.cli.asking import add_network_options, as_json
 from entlink.cli.options import layout_of
-from entlink.monitor.story import investigate
+from entlink.monitor.story import completed_from_store, investigate
 from entlink.monitor.wording import tell
 
 
@@ -19,6 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
-    story = asyncio.run(investigate(layout_of(args), args.order, args.timeout))
+    story = asyncio.run(investigate(layout := layout_of(args), args.order, args.timeout))
+    story = completed_from_store(story, layout, args.timeout)
     print(as_json(story) if args.json else tell(story))
     return int(story.outcome == "unknown")

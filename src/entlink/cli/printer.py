@@ -54,7 +54,7 @@ class Printer:
             change = "" if confidence == asked.confidence else f", at confidence {confidence:g}"
             lines.append(f"  or ask for {offer.terms}{change} (chance {offer.chance:.4g})")
         if order:
-            lines.append(f"  an operator can run `entlink explain {order}`")
+            lines.append(f"  its name is {order}")
         kind = "refused" if reason else "quote"
         self.say(kind, "\n".join(lines), order=order, **msgspec.structs.asdict(quote))
 

@@ -2,12 +2,18 @@
 
 import argparse
 import re
+from contextlib import suppress
 from datetime import UTC, datetime
 
 from entlink.cli.errors import CommandError
 from entlink.model.names import NAME_PATTERN, ends_of, link_name
+from entlink.monitor.usage_report import some
+from entlink.records.selecting import links_in
+from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
-from entlink.wire.queries import END_HOUR, FIRST_HOUR, Selection
+from entlink.runtime.config.network_file import load_network
+from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore
+from entlink.wire.queries import END_HOUR, FIRST_HOUR, GetUsage, Selection, UsageAnswer
 from entlink.wire.usage import HOUR_S
 
 
@@ -50,13 +56,27 @@ def selection_of(args: argparse.Namespace) -> Selection:
     return Selection(*period_of(args), links, (*args.node,), (*args.app,), (*args.receiver,))
 
 
-def check_names(selection: Selection, network: Network) -> None:
-    """Call if the store has found nothing. It may know links that the network's file lacks."""
+def check_names(of: Selection, network: Network, store: BlockingStoreClient) -> None:
+    """An earlier or edited network file may lack a link that the store has."""
     known = {*network.links, *network.removals}
-    for link in sorted({*selection.links} - known):
+    if not (known >= {*of.links} and network.nodes.keys() >= {*of.nodes}):
+        with suppress(NoStore):
+            known |= {each.link for each in store.ask(GetUsage(has_rows=False), UsageAnswer).links}
+    for link in sorted({*of.links} - known):
         raise CommandError(f"the network has never had a link {link!r}")
-    for node in sorted({*selection.nodes} - {end for link in known for end in ends_of(link)}):
+    for node in sorted({*of.nodes} - {end for link in known for end in ends_of(link)}):
         network.node(node)
+
+
+def doubts_about(of: Selection, layout: Layout, store: BlockingStoreClient) -> list[str]:
+    """Checks the names, and says if the store may lack some of the selected orders."""
+    check_names(of, network := load_network(layout), store)
+    found = store.ask(GetUsage(of, has_rows=False), UsageAnswer).links
+    states = {each.link: each.state for each in found}
+    expected = {*states, *links_in(of, network.links)}
+    lacking = sorted(link for link in expected if states.get(link) not in ("complete", "presumed"))
+    doubt = f"The store may lack orders of {some(lacking)}. `entlink usage` says when, and why."
+    return [doubt] if lacking else []
 
 
 def _hour(text: str) -> int:

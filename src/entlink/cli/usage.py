@@ -12,8 +12,7 @@ link's ends cannot tell once they have restarted together.
 
 import argparse
 import sys
-from collections.abc import Iterator
-from contextlib import suppress
+from itertools import chain
 from typing import get_args
 
 from msgspec.structs import replace
@@ -24,11 +23,11 @@ from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.model.names import ends_of
 from entlink.monitor.hosts import survey_hosts
+from entlink.monitor.records import pages
 from entlink.monitor.usage_report import UsageReport
-from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore, asking_store
-from entlink.wire.queries import FIRST_HOUR, GetUsage, Per, Selection, UsageAnswer
+from entlink.runtime.recorder.asking import asking_store
+from entlink.wire.queries import GetUsage, Per, UsageAnswer
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -56,37 +55,16 @@ def run(args: argparse.Namespace) -> int:
     expected = sorted(filter(is_chosen, {*network.links, *network.removals, *of.links}))
     with asking_store(layout, network, args.timeout, links=of.links or None) as store:
         nodes = (args.at, *of.nodes) if args.at else of.nodes
-        _check_names(store, network, replace(of, nodes=nodes))
+        selecting.check_names(replace(of, nodes=nodes), network, store)
         question = GetUsage(replace(of, nodes=(args.at,)) if args.at else of, args.per)
-        first = store.ask(question, UsageAnswer)
+        first = next(answers := pages(store, question, UsageAnswer))
         assert store.client.recorder
         recorder, unanswered = store.client.recorder, store.client.unanswered
         report = UsageReport(question, recorder.name, unanswered, recorder.health.trouble)
         write = report.write_csv if args.csv else report.write_table
-        links = report.links_in(_pages(store, question, first), expected, is_chosen)
+        links = report.links_in(chain([first], answers), expected, is_chosen)
         (report.write_json if args.json else write)(links, sys.stdout)
     sys.stdout.flush()
     for note in report.notes():
         print(note, file=sys.stderr)
     return {"complete": 0, "presumed": 3}.get(report.state, 1)
-
-
-def _pages(
-    store: BlockingStoreClient, question: GetUsage, page: UsageAnswer
-) -> Iterator[UsageAnswer]:
-    yield page
-    while page.next:
-        yield (page := store.ask(replace(question, after=page.next), UsageAnswer))
-
-
-def _check_names(store: BlockingStoreClient, network: Network, named: Selection) -> None:
-    """An earlier or edited network file may lack a link that the store has."""
-    if network.links.keys() >= {*named.links} and network.nodes.keys() >= {*named.nodes}:
-        return
-    stored: set[str] = set()
-    with suppress(NoStore):
-        no_rows = GetUsage(Selection(until=FIRST_HOUR + 1))
-        stored = {each.link for each in store.ask(no_rows, UsageAnswer).links}
-    ends = {end for link in stored for end in ends_of(link)}
-    links, nodes = tuple({*named.links} - stored), tuple({*named.nodes} - ends)
-    selecting.check_names(Selection(links=links, nodes=nodes), network)

@@ -184,3 +184,43 @@ groups:
         annotations:
           summary: etcd is down, is full or has lost data, so no host can be taken over.
           action: "`entlink status` says which it is."
+
+      - alert: EntlinkRecorderDown
+        expr: entlink_recorder_trouble{trouble="down"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.recorder }} does not answer, or its store takes no records."
+          action: "`entlink status` says why. Orders go on, and the nodes keep their records for a while."
+
+      - alert: EntlinkRecorderDamaged
+        expr: entlink_recorder_trouble{trouble="damaged"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store of {{ $labels.recorder }} is damaged, or was until it was replaced."
+          action: "Check its disk. `entlink status` says whether to restore a backup, or only to delete the old file."
+
+      - alert: EntlinkRecorderBehind
+        expr: entlink_recorder_trouble{trouble="behind"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.recorder }} does not get the orders of some working nodes, or gets them late."
+          action: "`entlink status` says why. Mend its connections, or give it a faster disk or CPU."
+
+      - alert: EntlinkRecorderWithoutTwin
+        expr: entlink_recorder_trouble{trouble="no_twin"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of the host of {{ $labels.recorder }} would lose bills."
+          action: "`entlink status` says whether to add a recorder, move one, or mend their connection."
+
+      - alert: EntlinkRecorderPruning
+        expr: entlink_recorder_trouble{trouble="pruning"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store of {{ $labels.recorder }} is at its bound, and prunes rows before their 35 days are over."
+          action: "Give it more room, or export the rows with `entlink orders`. The bills are kept."

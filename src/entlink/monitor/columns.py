@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-_NUMBER = re.compile(r"[-?]|[\d.,e+-]+( [a-z]+|%)?")
+_NUMBER = re.compile(r"[-?]|[\d.,e+-]+( [a-zA-Z]+|%)?")
 
 
 def columns(headings: Sequence[str], rows: Sequence[Sequence[str]]) -> list[str]:

@@ -1,7 +1,7 @@
 """A snapshot as Prometheus's metrics."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import accumulate
 from typing import get_args
 
@@ -18,10 +18,12 @@ from entlink.monitor.overview import (
     Overview,
     by_reason,
 )
+from entlink.monitor.recorders import RecorderView, Trouble
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import NetworkSnapshot
 from entlink.runtime.config.network import UNREADY_STATES
 from entlink.wire.client_messages import WAIT_BUCKETS, Report
+from entlink.wire.queries import ServiceLevel
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -45,6 +47,11 @@ _MEASURED = {
 _LOSS = {
     "fidelity_loss": ("link_fidelity_loss", "How far below calibration the bounds are lowered."),
 }
+_OF_A_STORE = {
+    "size_bytes": "The size of its store.",
+    "max_bytes": "Near this size it prunes rows early.",
+    "two_outcomes": "Orders that old disks have called both fulfilled and failed.",
+}
 
 
 class _Figures(Collector):
@@ -59,9 +66,10 @@ def exposition(snapshot: NetworkSnapshot, *, traffic: bool) -> bytes:
     """Without `traffic`, nothing in it depends on anybody's orders."""
     reports = [reading for reading in snapshot.readings.values() if isinstance(reading, Report)]
     families = [*_health(snapshot, reports), *_upkeep(snapshot), *_places(snapshot.overview)]
+    families += _recorders(snapshot.overview.recorders, traffic=traffic)
     if traffic:
         families += [*_measurements(snapshot, _MEASURED), *_load(snapshot)]
-        families += [*_nodes(reports), *_link_ends(reports)]
+        families += [*_nodes(reports), *_link_ends(reports), *_levels(snapshot.levels)]
     return generate_latest(_Figures(families))
 
 
@@ -125,6 +133,56 @@ def _places(overview: Overview) -> Iterator[Metric]:
         yield _family("host_needs_secrets", "1 if it needs an export.", "host", needy)
         unfit = (([host.name], host.is_unfit) for host in takeover.hosts)
         yield _family("host_unfit", "1 if it is a standby that could not take over.", "host", unfit)
+
+
+def _recorders(views: list[RecorderView], *, traffic: bool) -> Iterator[Metric]:
+    """Only traffic fills a store, or shows that it is behind."""
+    kinds = get_args(Trouble) if traffic else ("down", "damaged", "no_twin")
+    troubles = (([view.name, kind], kind in view.troubles) for view in views for kind in kinds)
+    yield _family("recorder_trouble", "1 if it has this trouble.", "recorder trouble", troubles)
+    for field, meaning in _OF_A_STORE.items() if traffic else ():
+        values = (([view.name], getattr(view, field)) for view in views if view.max_bytes)
+        yield _family(f"recorder_{field}", meaning, "recorder", values)
+
+
+def _levels(levels: Collection[ServiceLevel]) -> Iterator[Metric]:
+    """These come from the record store, so no restart resets them."""
+    subjects = {
+        ("application", "application node"): [([s.app, s.node], s) for s in levels if s.app],
+        ("link", "link"): [([s.link], s) for s in levels if s.link],
+    }
+    for (kind, labels), own in subjects.items():
+        for name, (meaning, more, series_of) in _OF_A_LEVEL.items():
+            series = (([*who, *what], n) for who, level in own for what, n in series_of(level))
+            yield _family(
+                f"{kind}_day_{name}", f"{meaning} in the last day.", labels + more, series
+            )
+
+
+def _orders_of(level: ServiceLevel) -> Iterator[_Series]:
+    for outcome in "fulfilled", "unconfirmed", "running":
+        yield [outcome, "", ""], getattr(level, outcome)
+    for outcome, counts in ("refused", level.refused_by), ("failed", level.failed_by):
+        yield from (([outcome, *why.partition(":")[::2]], n) for why, n in counts.items())
+
+
+def _periods_of(level: ServiceLevel) -> Iterator[_Series]:
+    if level.periods_due:
+        yield ["served"], level.periods_served
+        yield ["missed"], level.periods_due - level.periods_served
+
+
+def _waits_of(level: ServiceLevel) -> Iterator[_Series]:
+    if waits := level.waits:
+        for quantile, wait_ms in ("0.5", waits.p50_ms), ("0.99", waits.p99_ms), ("1", waits.max_ms):
+            yield [quantile], wait_ms / 1000
+
+
+_OF_A_LEVEL = {
+    "orders": ("Orders asked for", " outcome reason cause", _orders_of),
+    "periods": ("Periods of standing orders", " outcome", _periods_of),
+    "wait_seconds": ("Waits of fulfilled stored orders", " share", _waits_of),
+}
 
 
 def _measurements(

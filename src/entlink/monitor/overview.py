@@ -24,6 +24,7 @@ from entlink.monitor.probe import (
     watched_nodes,
 )
 from entlink.monitor.processors import ProcessorState, processor_states
+from entlink.monitor.recorders import RecorderReading, RecorderView, read_recorders, recorder_views
 from entlink.monitor.sweep import sweep
 from entlink.runtime.config.incarnations import why_replaced
 from entlink.runtime.config.layout import Layout
@@ -108,6 +109,8 @@ class Overview(Struct, frozen=True):
     takeover: TakeoverView | None = None
     hosts: list[places.HostSummary] = []
     moves: list[places.Move] = []
+    recorders: list[RecorderView] = []
+    """No order depends on one either."""
     version: int = VERSION
 
     def around(self, names: Collection[str]) -> "Overview":
@@ -144,7 +147,8 @@ def survey(
     for node, reading in readings.items():
         if isinstance(reading, NoAnswer) and (why := _why_replaced_here(layout, network, node)):
             readings[node] = NoAnswer(why)
-    overview = assess(network, readings, takeover=takeover)
+    stores = {} if nodes else asyncio.run(read_recorders(layout, network, timeout_s))
+    overview = assess(network, readings, takeover=takeover, stores=stores)
     processors = asyncio.run(processor_states(layout, network, readings, timeout_s))
     overview = overview.around(nodes) if nodes else overview
     return replace(overview, processors=processors, takeover=takeover), readings
@@ -159,6 +163,7 @@ def assess(
     readings: Mapping[str, Reading],
     working: Collection[str] = (),
     takeover: TakeoverView | None = None,
+    stores: Mapping[str, RecorderReading] | None = None,
 ) -> Overview:
     """`working` links count as busy even if the poll fell between two of their orders."""
     reports = {
@@ -190,11 +195,14 @@ def assess(
     }
     exposed, silent = exposed_links(network), (n.name for n in nodes if n.state in UNANSWERED)
     health: Health = "down" if not unwatched and _are_dead(nodes) else _health(nodes, views)
+    serving = {name for name, link in links.items() if link.state in SERVING}
+    serving |= {node.name for node in nodes if node.state in SERVING}
     return Overview(
         *(health, nodes, views, unwatched, exposed, sorted(replaced_heard)),
         takeover=takeover,
         hosts=places.host_summaries(network, silent, exposed),
         moves=places.moves(network),
+        recorders=recorder_views(network, stores or {}, serving, takeover),
     )
 
 

@@ -11,9 +11,11 @@ import msgspec
 from entlink.monitor import metrics
 from entlink.monitor.activity import WINDOW_S
 from entlink.monitor.detail import LinkDetail
+from entlink.monitor.levels import SPANS
 from entlink.monitor.overview import SERVING, UNANSWERED, VERSION, Overview
 from entlink.monitor.setbacks import groups_in
 from entlink.monitor.watch import NetworkSnapshot, TooManyDetails
+from entlink.runtime.errors import NetworkError
 
 MAX_GROUPS = 100
 OPEN_ROUTES = ("metrics", "healthz")
@@ -38,9 +40,11 @@ class Routes:
         self,
         snapshot: Callable[[], NetworkSnapshot | None],
         detail: Callable[[str], LinkDetail | None],
+        levels: Callable[[str, str], object] = lambda *_: None,
     ) -> None:
         self._snapshot = snapshot
         self._detail = detail
+        self._levels = levels
         self._assets = {
             f"/{file.name}": Response(HTTPStatus.OK, content_type, file.read_bytes())
             for file in (resources.files(__package__) / "static").iterdir()
@@ -60,6 +64,17 @@ class Routes:
         snapshot = self._snapshot()
         if snapshot is None:
             return error(HTTPStatus.SERVICE_UNAVAILABLE, "a round of polls has yet to end")
+        try:
+            answer = self._answer(route, snapshot, trusted=trusted)
+        except TooManyDetails as refusal:
+            return error(HTTPStatus.TOO_MANY_REQUESTS, str(refusal))
+        except NetworkError as failure:
+            return error(HTTPStatus.BAD_GATEWAY, str(failure))
+        return answer or error(HTTPStatus.NOT_FOUND, f"there is nothing at {path}")
+
+    def _answer(
+        self, route: list[str], snapshot: NetworkSnapshot, *, trusted: bool
+    ) -> Response | None:
         match route:
             case ["metrics"]:
                 text = metrics.exposition(snapshot, traffic=trusted)
@@ -76,17 +91,12 @@ class Routes:
                 silent = [node.name for node in snapshot.overview.nodes if node.state in UNANSWERED]
                 return _json({"version": VERSION, **listed, "silent": silent})
             case ["api", "links", link]:
-                return self._link(link)
-        return error(HTTPStatus.NOT_FOUND, f"there is nothing at {path}")
-
-    def _link(self, link: str) -> Response:
-        try:
-            detail = self._detail(link)
-        except TooManyDetails as refusal:
-            return error(HTTPStatus.TOO_MANY_REQUESTS, str(refusal))
-        return (
-            _json(detail) if detail else error(HTTPStatus.NOT_FOUND, f"no link {link} is watched")
-        )
+                if detail := self._detail(link):
+                    return _json(detail)
+                return error(HTTPStatus.NOT_FOUND, f"no link {link} is watched")
+            case ["api", "levels", span, *name] if span in SPANS:
+                return _json(self._levels(span, "/".join(name)))
+        return None
 
 
 def error(status: HTTPStatus, message: str) -> Response:

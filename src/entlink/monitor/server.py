@@ -38,8 +38,11 @@ async def serve(
     def detail(link: str) -> LinkDetail | None:
         return asyncio.run_coroutine_threadsafe(watcher.detail(link), loop).result()
 
+    def levels(span: str, name: str) -> object:
+        return asyncio.run_coroutine_threadsafe(watcher.levels_of(span, name), loop).result()
+
     try:
-        server = _Server(host, port, token, Routes(watcher.fresh_snapshot, detail))
+        server = _Server(host, port, token, Routes(watcher.fresh_snapshot, detail, levels))
     except OSError as failure:
         raise NetworkError(f"cannot listen on {host} port {port}: {failure.strerror}") from failure
     with server:

@@ -1,18 +1,21 @@
-"""Recent refusals and failures, by application, link, reason and cause."""
+"""Refusals and failures, by application, link, reason and cause."""
 
 import math
 import re
-from collections.abc import Collection, Iterable, Mapping
+import time
+from collections.abc import Collection, Iterator, Mapping
 
 from msgspec import Struct
 
 from entlink.model.names import ends_of, link_name
 from entlink.model.orders import Cause, Reason
 from entlink.monitor.meanings import label, meaning
-from entlink.monitor.probe import NoAnswer, NodeProbe, Reading, ask_each, watched_nodes
-from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network_file import load_network
-from entlink.wire.client_messages import LinkReport, Report, Setback
+from entlink.monitor.probe import Reading
+from entlink.monitor.records import pages
+from entlink.runtime.recorder.asking import BlockingStoreClient
+from entlink.wire.client_messages import Report, Setback, Setbacks
+from entlink.wire.queries import GetRefusals, RefusalsAnswer, Selection
+from entlink.wire.queries import Setbacks as RecordedSetbacks
 
 _SPELT_REASON = re.compile(
     "|".join(rf"\b{reason}\b".replace("_", r"\s+") for reason in Reason if "_" in reason),
@@ -22,7 +25,7 @@ _SPELT_REASON = re.compile(
 
 
 class Group(Struct, frozen=True):
-    """The orders of `app` at `node` that ended in the same way, since that node started."""
+    """The orders of `app` at `node` that ended in the same way."""
 
     node: str
     app: str
@@ -48,16 +51,21 @@ class Group(Struct, frozen=True):
 
 
 def groups_in(readings: Mapping[str, Reading], words: Collection[str] = ()) -> list[Group]:
-    """Those that match all the words, the most recent first."""
+    """What the nodes have counted since they started."""
     groups = [
-        group
-        for reading in readings.values()
+        _group(node, link_name(node, link.peer), each, each.recent, each.receivers)
+        for node, reading in readings.items()
         if isinstance(reading, Report)
-        for link in _links_in(reading)
-        for group in _groups_of(reading.node, link)
+        for link in reading.links + reading.removed_links
+        for each in link.setbacks
     ]
+    return chosen(groups, words, _nodes_in(readings))
+
+
+def chosen(groups: list[Group], words: Collection[str], nodes: set[str]) -> list[Group]:
+    """Those that match all the words, the most recent first."""
     if words:
-        groups = _matching(groups, words, _nodes_in(readings))
+        groups = _matching(groups, words, nodes)
     return sorted(groups, key=lambda group: group.recent[0].age_s if group.recent else math.inf)
 
 
@@ -80,38 +88,23 @@ def _nodes_in(readings: Mapping[str, Reading]) -> set[str]:
     return {*readings, *(link.peer for report in reports for link in report.links)}
 
 
-async def gather(
-    layout: Layout, words: Collection[str], timeout_s: float, *, each: bool = False
-) -> tuple[list[Group], list[str], list[str]]:
-    """The matching groups, the silent nodes, and those that were not asked.
-
-    With words or `each`, a group has all its recent orders.
-    """
-
-    async def ask(probe: NodeProbe) -> Reading:
-        report = await probe.inspect()
-        if (words or each) and isinstance(report, Report):
-            for link in (link for link in _links_in(report) if link.setbacks):
-                closer = await probe.inspect(link.peer)
-                if isinstance(closer, NoAnswer):
-                    return closer
-                same = (end.setbacks for end in _links_in(closer) if end.peer == link.peer)
-                link.setbacks = next(same, [])
-        return report
-
-    network = load_network(layout)
-    readings = await ask_each(layout, watched_nodes(layout, network), ask, timeout_s)
-    silent = [node for node, reading in readings.items() if isinstance(reading, NoAnswer)]
-    return groups_in(readings, words), silent, sorted(network.nodes.keys() - readings.keys())
+def recorded_groups(store: BlockingStoreClient, of: Selection) -> Iterator[Group]:
+    for page in pages(store, GetRefusals(of), RefusalsAnswer):
+        for each in page.groups:
+            recent = [
+                Setback(one.order, one.terms, one.quote.chance, _age_s(one.at_ms))
+                for one in each.recent
+            ]
+            receivers = sorted({one.receiver for one in each.recent})
+            yield _group(each.node, each.link, each, recent, receivers)
 
 
-def _links_in(report: Report) -> list[LinkReport]:
-    return report.links + report.removed_links
+def _age_s(at_ms: int) -> float:
+    return max(time.time() - at_ms / 1000, 0)
 
 
-def _groups_of(node: str, link: LinkReport) -> Iterable[Group]:
-    for each in link.setbacks:
-        words = meaning(each.reason, each.cause) if each.reason else None
-        fate = each.outcome, each.reason, each.cause, words
-        orders = each.count, each.recent, each.receivers
-        yield Group(node, each.app, link_name(node, link.peer), *fate, *orders)
+def _group(
+    node: str, link: str, of: Setbacks | RecordedSetbacks, recent: list[Setback], to: list[str]
+) -> Group:
+    fate = of.outcome, of.reason, of.cause, meaning(of.reason, of.cause) if of.reason else None
+    return Group(node, of.app, link, *fate, of.count, recent, to)

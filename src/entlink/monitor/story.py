@@ -1,21 +1,25 @@
-"""An order's story, pieced together from what both of its ends know."""
+"""An order's story, pieced together from what its two ends and the record store know."""
 
 import asyncio
 import re
 from collections.abc import Mapping
-from typing import Literal
+from typing import Literal, cast
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.model.names import NAME_PATTERN, ORDER_ID_PATTERN, ends_of, links_at
 from entlink.model.orders import Cause, Reason
 from entlink.model.refusals import GIVEN_UP
 from entlink.monitor.overview import VERSION
 from entlink.monitor.probe import NoAnswer, ask
+from entlink.monitor.records import store_of
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.recorder.asking import NoStore
 from entlink.wire.client_messages import Status
+from entlink.wire.queries import FindOrder, OrderRow, OrdersAnswer, Refusal
 
 Outcome = Literal[
     "fulfilled", "failed", "refused", "unconfirmed", "undecided", "running", "unknown"
@@ -33,6 +37,7 @@ _BY_FINALITY: tuple[Outcome, ...] = (
 """A verdict reaches the two ends at different times, and a refused ID may be used again."""
 _LATE_REFUSALS = (Reason.NOT_ACCEPTING, Reason.OVER_RECEIVER_LIMIT, *GIVEN_UP)
 """The nodes record these as failures, but the application was never acknowledged."""
+_OF_A_ROW: dict[str, Outcome] = {"running": "undecided", "failed_or_refused": "failed"}
 _REMOVED = NoAnswer("it has been removed from the network")
 
 
@@ -53,6 +58,49 @@ class Explanation(Struct, frozen=True):
     ends: list[Testimony]
     cause: Cause | None = None
     version: int = VERSION
+    recorded: OrderRow | Refusal | None = None
+    """What the record store has. It is asked only if the nodes cannot tell how the order ended."""
+    no_store: str | None = None
+
+
+def completed_from_store(story: Explanation, layout: Layout, timeout_s: float) -> Explanation:
+    if story.outcome not in ("unknown", "undecided"):
+        return story
+    try:
+        with store_of(layout, timeout_s, fresh=False) as store:
+            return with_record(story, store.ask(FindOrder(story.order), OrdersAnswer))
+    except NoStore as error:
+        return replace(story, no_store=str(error))
+
+
+def with_record(story: Explanation, found: OrdersAnswer) -> Explanation:
+    """The latest use of a name counts. A node's refusal also explains a late admission's row."""
+    row, refusal = next(iter(found.rows), None), found.refusal
+    is_later = refusal and row and refusal.at_ms > (row.admitted_ms or 0)
+    is_reuse = refusal and is_later and refusal.quote.reason is not Reason.ID_IN_USE
+    if refusal and (not row or row.outcome == "refused" or is_reuse):
+        recorded: OrderRow | Refusal = refusal
+        status = Status(story.order, "unknown", terms=refusal.terms, refusal=refusal.quote)
+        outcome, reason, cause = outcome_of(status), refusal.quote.reason, refusal.quote.cause
+    elif row:
+        recorded, status = row, Status(story.order, "unknown", terms=row.terms, chance=row.chance)
+        outcome, reason, cause = (
+            _OF_A_ROW.get(row.outcome, cast(Outcome, row.outcome)),
+            row.reason,
+            None,
+        )
+    else:
+        return story
+    if story.status and story.status.opened != getattr(recorded, "opened", None):
+        return story  # The nodes know a later order of that name.
+    peer = next(end for end in ends_of(recorded.link) if end != _origin_of(story.order))
+    status.peer, status.receiver = peer or None, recorded.receiver
+    ends = [
+        replace(end, role="receiver") if end.node == peer else end
+        for end in story.ends
+        if end.node == peer or end.role == "requester"
+    ]
+    return Explanation(story.order, outcome, reason, status, ends, cause, recorded=recorded)
 
 
 async def investigate(layout: Layout, order: str, timeout_s: float) -> Explanation:

@@ -19,6 +19,7 @@ from entlink.monitor.overview import (
     Overview,
     by_reason,
 )
+from entlink.monitor.recorders import RecorderView
 from entlink.monitor.setbacks import Group
 from entlink.monitor.wording import percent
 
@@ -30,6 +31,7 @@ View = TypeVar("View", NodeView, LinkView)
 
 _NODE_HEADINGS = ("NODE", "STATE", "UP", "CLIENTS", "WORKERS", "HOST", "")
 _HOST_HEADINGS = ("HOST", "NODES", "SILENT", "STATIONS", "EXPOSED LINKS")
+_RECORDER_HEADINGS = ("RECORDER", "STATE", "SIZE", "BOUND", "HOST", "")
 _LINK_HEADINGS = (
     "LINK",
     "STATE",
@@ -73,6 +75,7 @@ def as_text(overview: Overview, groups: Sequence[Group] = (), *, everything: boo
     sections = [
         summary,
         host_table(takeover.hosts) if takeover and takeover.hosts else _hosts(overview),
+        columns(_RECORDER_HEADINGS, [_recorder_row(each) for each in overview.recorders]),
         columns(_NODE_HEADINGS, [_node_row(node) for node in nodes]),
         columns(_LINK_HEADINGS, [_link_row(link) for link in links]),
     ]
@@ -144,7 +147,7 @@ def _groups(groups: Sequence[Group]) -> list[str]:
     for group in groups:
         latest = next(((_duration(last.age_s), last.order) for last in group.recent), ("-", ""))
         who = f"{group.node}/{group.app}"
-        rows.append([who, group.link, _fate(group), f"{group.count:,}", *latest])
+        rows.append([who, group.link or "-", _fate(group), f"{group.count:,}", *latest])
     return columns(("APPLICATION", "LINK", "OUTCOME", "ORDERS", "AGO", "LATEST"), rows)
 
 
@@ -174,6 +177,13 @@ def _node_row(node: NodeView) -> list[str]:
     clients = "-" if node.clients is None else f"{node.clients:,}"
     place = str(node.workers or "-"), node.host or "-"
     return [node.name, _words(node.state), uptime, clients, *place, node.why or ""]
+
+
+def _recorder_row(view: RecorderView) -> list[str]:
+    sizes = ("-" if n is None else f"{n / 1e9:,.2f} GB" for n in (view.size_bytes, view.max_bytes))
+    notes = [*view.troubles.values()]
+    notes += [f"old disks gave {view.two_outcomes:,} orders two outcomes"] * bool(view.two_outcomes)
+    return [view.name, _words(view.state), *sizes, view.host or "-", "; ".join(notes)]
 
 
 def _link_row(link: LinkView) -> list[str]:

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from entlink.model.names import ends_of, links_at
-from entlink.monitor import activity
+from entlink.monitor import activity, levels
 from entlink.monitor.activity import ActivitySample, Rates, Window
 from entlink.monitor.detail import LinkDetail, link_detail
 from entlink.monitor.events import Events, NetworkEvent, has_restarted
@@ -26,10 +26,12 @@ from entlink.monitor.probe import (
     has_moved_away,
     watched_nodes,
 )
+from entlink.monitor.recorders import RecorderReading, read_recorders
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.wire.client_messages import Report
+from entlink.wire.queries import ServiceLevel
 
 POLLS_PER_S = 100
 """By default, over all nodes."""
@@ -45,6 +47,9 @@ STALE_S = 5
 """A snapshot is withheld once the next is this late, as after a pause of the dashboard."""
 _PAUSED_S = 2
 _ETCD_EVERY_S = 2
+_RECORDERS_EVERY, _LEVELS_EVERY = 3, 60
+"""In rounds of polls."""
+_LEVELS_AT_ONCE = 4
 _STEPS = 5
 
 logger = logging.getLogger("entlink.monitor")
@@ -65,6 +70,8 @@ class NetworkSnapshot(Struct, frozen=True):
     unrest: dict[str, Counter[str]] = {}
     overdue: tuple[str, ...] = ()
     """Nodes whose states are from before a poll that they have yet to answer."""
+    levels: tuple[ServiceLevel, ...] = ()
+    """Of the last day. There are none while no store answers."""
 
 
 @dataclass
@@ -94,7 +101,7 @@ async def _become_overdue() -> None:
 
 
 class TooManyDetails(Exception):
-    """Too many different links are being looked at."""
+    """Too many different things are being looked at."""
 
 
 class Watcher:
@@ -116,6 +123,9 @@ class Watcher:
         self._history: deque[ActivitySample] = deque(maxlen=HISTORY_SAMPLES)
         self._events = Events()
         self._takeover: TakeoverView | None = None
+        self._stores: dict[str, RecorderReading] = {}
+        self._levels: tuple[ServiceLevel, ...] = ()
+        self._asking_levels = asyncio.Semaphore(_LEVELS_AT_ONCE)
         self._hubs: dict[str, set[str]] = {}
         """The neighbours of each silent node that may have several workers."""
         self._details: dict[str, asyncio.Task[LinkDetail]] = {}
@@ -131,7 +141,8 @@ class Watcher:
     async def run(self) -> None:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._poll_etcd())
+            for poll in self._poll_etcd, self._poll_recorders, self._poll_levels:
+                group.create_task(poll())
             while True:
                 self._match_pollers(group)
                 due_s = time.monotonic() + self.interval_s
@@ -181,6 +192,32 @@ class Watcher:
                     asking = asyncio.to_thread(survey_hosts, self._layout, self._timeout_s)
                     self._takeover = await asking
             await asyncio.sleep(min(self.interval_s, _ETCD_EVERY_S))
+
+    async def _poll_recorders(self) -> None:
+        while True:
+            self._stores = await read_recorders(self._layout, self._network, self._timeout_s)
+            await asyncio.sleep(_RECORDERS_EVERY * self.interval_s)
+
+    async def _poll_levels(self) -> None:
+        """The store sums up the running hour for each question, so it is asked seldom."""
+        while True:
+            began_s = time.monotonic()
+            try:
+                self._levels = await levels.of_last_day(
+                    self._layout, self._network, self._timeout_s
+                )
+            except NetworkError:
+                self._levels = ()
+            await asyncio.sleep(
+                _LEVELS_EVERY * max(self.interval_s, (time.monotonic() - began_s) / 3)
+            )
+
+    async def levels_of(self, span: str, name: str) -> dict[str, object]:
+        """Raises a `NetworkError` if no store answers."""
+        if self._asking_levels.locked():
+            raise TooManyDetails("the store is busy with other pages' questions")
+        async with self._asking_levels:
+            return await levels.of_subject(self._layout, self._network, self._timeout_s, span, name)
 
     async def _read(self, node: str, probe: NodeProbe, last: Report | None) -> Reading:
         """If a hub is silent, only its neighbours can tell which of its links still serve."""
@@ -251,7 +288,7 @@ class Watcher:
             for link, own in end.by_link.items()
             if "acknowledged" in own or "pairs" in own
         }
-        overview = assess(self._network, self._readings, working, self._takeover)
+        overview = assess(self._network, self._readings, working, self._takeover, self._stores)
         unsettled = {link.name for link in overview.links if not self._is_sure(link.name, steady_s)}
         self._events.follow(overview, now_s, unsettled)
         past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
@@ -259,7 +296,7 @@ class Watcher:
         answering = (node for node, said in self._readings.items() if isinstance(said, Report))
         overdue = tuple(node for node in answering if pollings[node].is_overdue(steady_s))
         self.snapshot = NetworkSnapshot(
-            now_s, self.interval_s, overview, rates, *past, *counts, overdue
+            now_s, self.interval_s, overview, rates, *past, *counts, overdue, self._levels
         )
         self._stale_s = time.monotonic() + self.interval_s + STALE_S
 

@@ -6,9 +6,12 @@ from collections.abc import Iterable
 from entlink.model.orders import Lost, Quote, Reason, Terms
 from entlink.model.runs import count_between, union
 from entlink.model.time import in_words
+from entlink.monitor.forms import moment
 from entlink.monitor.meanings import label, meaning
+from entlink.monitor.order_forms import admitted
 from entlink.monitor.story import Explanation, Testimony, outcome_of
 from entlink.wire.client_messages import Status
+from entlink.wire.queries import OrderRow
 
 WIDTH = 96
 
@@ -17,9 +20,8 @@ _VERDICTS = {
     "unconfirmed": "Only the requesting client could know the outcome, and it left without saying.",
     "undecided": "It has stopped, or its deadline seems to have passed, and the nodes cannot tell "
     "yet how it ended. They are waiting for the requesting client, or for each other.",
-    "unknown": "No node that answered knows it. It was never placed, or it ended longer ago than "
-    "the network keeps outcomes, or it was refused: a node remembers only each link's latest "
-    "refusals, and none from before its restart.",
+    "unknown": "No node that answered knows it. It was never placed, or its row has been pruned, "
+    "or it was refused: only the latest few refusals of each kind are kept by name.",
 }
 _PERIODIC = ("fulfilled", "failed", "running")
 
@@ -27,7 +29,8 @@ _PERIODIC = ("fulfilled", "failed", "running")
 def tell(story: Explanation) -> str:
     why = f" ({label(story.reason, story.cause)})" if story.reason else ""
     headline = f"{story.order}: {story.outcome}{why}"
-    sections = [[headline], [*_request(story), *_fate(story)], [*map(_account, story.ends)]]
+    accounts = [*map(_account, story.ends), *_account_of_store(story)]
+    sections = [[headline], [*_request(story), *_fate(story)], accounts]
     return "\n\n".join("\n".join(map(_wrap, lines)) for lines in sections)
 
 
@@ -35,7 +38,8 @@ def _request(story: Explanation) -> Iterable[str]:
     status = story.status
     if status and status.terms:
         node, app, _ = story.order.split("/")
-        peer = next(end.node for end in story.ends if end.role == "receiver")
+        peer = next((end.node for end in story.ends if end.role == "receiver"), status.peer)
+        peer = peer or "a node that is no neighbour"
         whom = f"{status.receiver} at {peer}" if status.receiver else peer
         yield f"{app} at {node} asked {whom} for {status.terms}."
         if story.outcome != "refused" and status.chance is not None:
@@ -45,7 +49,9 @@ def _request(story: Explanation) -> Iterable[str]:
 def _fate(story: Explanation) -> Iterable[str]:
     status = story.status
     because = f" because {meaning(story.reason, story.cause)}" if story.reason else ""
-    if status and status.terms and status.terms.periods and story.outcome in _PERIODIC:
+    if isinstance(row := story.recorded, OrderRow):
+        yield from _fate_of_row(story, row, because)
+    elif status and status.terms and status.terms.periods and story.outcome in _PERIODIC:
         yield from _fate_of_standing(story, status, status.terms, because)
     elif story.outcome == "unknown" and any(map(_cannot_say, story.ends)):
         yield "No node that answered knows it, and the one where it would be placed cannot say."
@@ -66,6 +72,33 @@ def _fate(story: Explanation) -> Iterable[str]:
             yield f"The link has made {made}. The requesting client has yet to give its verdict."
         else:
             yield f"The link has made {made}, with {_left(status)} to go."
+
+
+def _fate_of_row(story: Explanation, row: OrderRow, because: str) -> Iterable[str]:
+    if row.outcome in ("failed", "failed_or_refused", "refused"):
+        fate = {"failed": "failed", "refused": "was refused"}.get(
+            row.outcome, "failed or was refused"
+        )
+        yield f"It {fate}{because}."
+    elif row.outcome == "fulfilled":
+        yield "It ran to its end." if row.terms.periods else _VERDICTS["fulfilled"]
+    else:
+        yield f"Its outcome is not known{because}."
+    if row.terms.periods:
+        yield f"Both applications got a set in {row.periods_served} of {row.periods_due} periods."
+
+
+def _account_of_store(story: Explanation) -> Iterable[str]:
+    if story.no_store:
+        yield f"Older orders are not known, as {story.no_store}."
+    elif isinstance(row := story.recorded, OrderRow):
+        when = f"admitted at {admitted(row)}; " if row.admitted_ms else ""
+        pairs = f"{row.pairs} pairs delivered, {row.pairs_lost} lost, {row.pairs_in_doubt} in doubt"
+        yield f"The record store says {row.outcome}: {when}{pairs}."
+        if row.two_outcomes:
+            yield "Old disks have called it both fulfilled and failed."
+    elif row:
+        yield f"The record store says {story.outcome}, at {moment(row.at_ms / 1000)}."
 
 
 def _cannot_say(end: Testimony) -> bool:

@@ -43,7 +43,8 @@ class Reading:
                 coverage.misdated_days = self._misdated(coverage, days)
                 answer.links.append(coverage)
             since = max(of.since, resume) if link == last_link else of.since
-            for (name, start, end), parts in self._periods(link, "usage", question.per, since):
+            periods = self._periods(link, "usage", question.per, since) if question.has_rows else ()
+            for (name, start, end), parts in periods:
                 amounts: dict[sums.Account, list[Amount]] = defaultdict(list)
                 for each in parts:
                     for account, amount in each.usage:

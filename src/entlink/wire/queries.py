@@ -63,6 +63,8 @@ class GetUsage(_Message):
     after: Cursor = ""
     limit: Limit = MAX_PAGE
     """A page ends with the link's period in which it reaches so many rows."""
+    has_rows: bool = True
+    """Without them it tells only what is known of each link, which takes far less work."""
 
 
 class UsageRow(Struct):

@@ -1,4 +1,4 @@
-// The hosts, the parts that have moved between them, and the nodes that run as several workers.
+// The hosts, the recorders, the parts that have moved, and the nodes that run as several workers.
 
 import { anchor, byId, html, patch, pill, table } from "./dom.js";
 import { hostTrait } from "./network.js";
@@ -9,9 +9,10 @@ const MAX_NAMED = 3;
 export const arrival = ({ moves, taken_from }) => (taken_from ? `taken over from ${taken_from}` : plural(moves, "move"));
 
 /** `only` is the trait by which links are singled out, or null. */
-export function showHosts({ overview: { hosts, moves, nodes, takeover }, named }, only) {
+export function showHosts({ overview: { hosts, moves, nodes, takeover, recorders }, named }, only) {
   const card = byId("hosts"), hubs = nodes.filter((node) => node.workers > 1);
-  card.hidden = hosts.length < 2 && !hubs.length && !moves.length;
+  const troubles = recorders.flatMap(({ name, troubles }) => Object.values(troubles).map((why) => (why.startsWith(name) ? `${why}.` : `${name}: ${why}.`)));
+  card.hidden = hosts.length < 2 && !hubs.length && !moves.length && !troubles.length;
   card.querySelector("small").textContent = takeover ? `version ${takeover.version} of the network file` : "";
   const leases = new Map(takeover?.hosts.map((host) => [host.name, host]));
   const concern = (host) => host.silent + (leases.get(host.name)?.state === "lost");
@@ -24,6 +25,7 @@ export function showHosts({ overview: { hosts, moves, nodes, takeover }, named }
   const warnings = [
     takeover?.trouble && `No host can be taken over, as ${takeover.trouble}.`,
     ...[...leases.values()].map((host) => host.why && `${host.name}: ${host.why}.`),
+    ...troubles,
   ].filter(Boolean);
   const part = (name) => (named.has(name) ? anchor(name) : html("code", {}, name));
   patch(
@@ -31,6 +33,7 @@ export function showHosts({ overview: { hosts, moves, nodes, takeover }, named }
     ...warnings.map((text) => html("p", { class: "warning overloaded" }, text)),
     ...line("Workers", hubs, (node) => html("span", {}, `${node.workers} at `, anchor(node.name))),
     ...line("Moved", moves, (move) => html("span", { title: arrival(move) }, part(move.part), ` to ${move.host}`)),
+    ...line("Recorders", recorders, ({ name, host, state }) => html("span", {}, `${name} on ${host} `, pill(state))),
     table(["", "", "Nodes", "Silent", "Stations", "Exposed links"], rows),
   );
 }

@@ -3,6 +3,7 @@
 
 import { anchor, byId, hideTip, html, patch, set, showTip, words } from "./dom.js";
 import { showHosts } from "./hosts.js";
+import { showLevels } from "./levels.js";
 import { showEvents, showSetbacks } from "./lists.js";
 import { NetworkMap } from "./map.js";
 import { LINK_STATES, MARKS, PLANNED, RECENT_S, has, search, update } from "./network.js";
@@ -13,6 +14,8 @@ import { Trends } from "./trends.js";
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 10_000;
 const STALE_MS = 2000;
+const LEVELS_MS = 30_000;
+const TYPING_MS = 400;
 const MAX_FOUND = 24;
 const HEALTH = {
   ok: ["busy", "All links serving"],
@@ -26,6 +29,7 @@ let shownAt = null;
 let detail = null;
 let only = null;
 let events = [];
+let typing = null;
 
 const trends = new Trends();
 const map = new NetworkMap(byId("map"), {
@@ -50,10 +54,10 @@ function singleOut(trait) {
 const selected = () => network?.named.get(location.hash.slice(1)) ?? null;
 
 /** An error has the `status` of the answer, if there was one. */
-async function get(path) {
+async function get(path, patience_ms = PATIENCE_MS) {
   if (!sessionStorage.token) throw new Error("not signed in");
   const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.token)}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(patience_ms) });
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
@@ -83,6 +87,7 @@ async function refreshNetwork() {
     lost && `${plural(lost, "host")} lost`,
     behind && `${plural(behind, "host")} not upgraded`,
     takeover?.trouble && "no host can be taken over",
+    ...answer.overview.recorders.filter(({ state }) => !["up", "stopped"].includes(state)).map(({ name, state }) => `${name}: ${words(state)}`),
     failing && `orders failing on ${plural(failing, "link")}`,
     stalling && `repeated stalls of ${plural(stalling, "node")}`,
     lately,
@@ -161,6 +166,22 @@ async function refreshSetbacks() {
   if (asked === filter()) showSetbacks(answer, asked);
 }
 
+const subject = () => [byId("span").value, byId("subject").value.trim()];
+
+/** The store works hard for each answer, so it is asked seldom. */
+async function refreshLevels() {
+  const [span, name] = subject();
+  const failed = ({ message }) => ({ notice: `Could not ask the record store: ${message}` });
+  const answer = name ? await get(`api/levels/${span}/${encodeURIComponent(name)}`, LEVELS_MS).catch(failed) : null;
+  if (`${subject()}` === `${[span, name]}`) showLevels(answer, name);
+}
+
+function changeSubject() {
+  clearTimeout(typing);
+  showLevels(subject()[1] ? { notice: "Asking the record store" } : null);
+  typing = setTimeout(() => refreshLevels().then(() => byId("levels").scrollIntoView({ block: "nearest" })), TYPING_MS);
+}
+
 function find(text, open = (address) => location.assign(address)) {
   const names = text && network ? search(network, text) : [];
   if (names.length === 1) {
@@ -204,10 +225,10 @@ function renderFocus() {
 }
 
 /** A hidden tab asks for nothing. */
-async function repeat(refresh) {
+async function repeat(refresh, every_ms = REFRESH_MS) {
   for (;;) {
     if (!document.hidden) await refresh();
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+    await new Promise((resolve) => setTimeout(resolve, every_ms));
   }
 }
 
@@ -217,6 +238,7 @@ byId("fit").addEventListener("click", () => map.fit());
 byId("find").addEventListener("change", ({ target }) => find(target.value.trim()));
 byId("find").addEventListener("input", () => find(""));
 byId("filter").addEventListener("input", refreshSetbacks);
+for (const id of ["subject", "span"]) byId(id).addEventListener("input", changeSubject);
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(byId("token").value.trim());
@@ -238,3 +260,4 @@ signIn(sessionStorage.token ?? "");
 takeToken();
 repeat(refreshNetwork);
 repeat(refreshLink);
+repeat(refreshLevels, LEVELS_MS);

@@ -34,11 +34,12 @@ class Ordering:
         unchecked: tuple[str, ...] = (),
     ) -> None:
         """`unchecked` has the other workers' neighbours that may have an order of this name."""
+        ticket = self._ticket(name, connection, request.terms, request.receiver, request.bases)
         if link is None:
-            connection.send(client.Refused(name, refusal(Reason.NO_SUCH_LINK)))
+            connection.send(client.Refused(name, no_link := refusal(Reason.NO_SUCH_LINK)))
+            self._links.totals.refused("", connection.flow, ticket, no_link, now)
             return
         links, end, terms, submitted = self._links, link.end, request.terms, request.submitted
-        ticket = self._ticket(name, connection, terms, request.receiver, request.bases)
         deadline = min(submitted, request.now) + terms.deadline_ns
         used_on, clock = links.asked_on(name) or links.of_order(name), connection.clock
         is_made_up = MADE_UP in request.id

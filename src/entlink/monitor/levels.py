@@ -1,0 +1,100 @@
+"""Service levels: what applications asked of links in some period, and what they got."""
+
+import csv
+import sys
+import time
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from entlink.model.names import ends_of, link_name
+from entlink.monitor.columns import columns
+from entlink.monitor.forms import as_text, cell
+from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.network import Network
+from entlink.runtime.recorder.asking import StoreClient
+from entlink.wire.queries import GetLevels, LevelsAnswer, Selection, ServiceLevel
+from entlink.wire.usage import HOUR_S
+
+SPANS = {"hour": 1, "day": 24, "week": 168}
+"""In hours. The store has whole hours, so the running one comes on top of these."""
+MAX_PARTS = 50
+
+_NAMES = "period", "link", "node", "app", "state"
+_COUNTS = "asked", "refused", "fulfilled", "failed", "unconfirmed", "running"
+_PERIODS = "periods_served", "periods_due"
+_WAITS = "mean_ms", "p50_ms", "p90_ms", "p99_ms", "max_ms"
+
+
+def first_hour_of_last(span: str) -> int:
+    return int(time.time() // HOUR_S) - SPANS[span]
+
+
+async def of_last_day(
+    layout: Layout, network: Network, timeout_s: float
+) -> tuple[ServiceLevel, ...]:
+    """Each application's level, and then each link's."""
+    of = Selection(first_hour_of_last("day"))
+    with closing(StoreClient(layout, network, timeout_s)) as store:
+        of_apps = await _all(store, GetLevels(of, by_app=True))
+        return *of_apps, *await _all(store, GetLevels(of, by_link=True))
+
+
+async def of_subject(
+    layout: Layout, network: Network, timeout_s: float, span: str, name: str
+) -> dict[str, object]:
+    """An application's or a link's level, and its busiest parts."""
+    since, is_link = first_hour_of_last(span), ":" in name
+    of = Selection(
+        since, links=(link_name(*ends_of(name)),) * is_link, apps=(name,) * (not is_link)
+    )
+    with closing(StoreClient(layout, network, timeout_s)) as store:
+        total = next(iter(await _all(store, GetLevels(of))), None)
+        parts = await _all(store, GetLevels(of, by_link=True, by_app=True)) if total else []
+    busiest = sorted(parts, key=lambda level: -level.asked)[:MAX_PARTS]
+    return {"since_s": since * HOUR_S, "total": total, "parts": busiest, "count": len(parts)}
+
+
+async def _all(store: StoreClient, question: GetLevels) -> list[ServiceLevel]:
+    page = await store.ask(question, LevelsAnswer)
+    return page.levels + (
+        await _all(store, replace(question, after=page.next)) if page.next else []
+    )
+
+
+def table(found: list[ServiceLevel]) -> str:
+    """A column that says nothing is left out."""
+    headings = ("PERIOD", "LINK", "APPLICATION", "STATE", *(name.upper() for name in _COUNTS))
+    headings += "PERIODS SERVED", "WAIT P50", "P99", "MAX", "REFUSED FOR", "FAILED FOR"
+    every = zip(headings, *map(_line, found), strict=True)
+    shown = [column for column in every if {*column[1:]} - {"", "-"} and column[1] != "total"]
+    head, *rows = [*zip(*shown, strict=True)] or [()]
+    return "\n".join(columns(head, rows)) or "No recorded order matches."
+
+
+def _line(level: ServiceLevel) -> list[str]:
+    waits = level.waits and (level.waits.p50_ms, level.waits.p99_ms, level.waits.max_ms)
+    return [
+        *(level.period, level.link or "-", level.app and f"{level.node}/{level.app}", level.state),
+        *(cell(getattr(level, name)) for name in _COUNTS),
+        f"{level.periods_served:,} of {level.periods_due:,}" if level.periods_due else "-",
+        *([f"{wait:,.1f} ms" for wait in waits] if waits else "---"),
+        *map(_by_reason, (level.refused_by, level.failed_by)),
+    ]
+
+
+def _by_reason(counts: dict[str, int]) -> str:
+    commonest = sorted(counts, key=lambda why: -counts[why])
+    return ", ".join(f"{why.replace(':', '/') or 'unknown'} {counts[why]}" for why in commonest)
+
+
+def write_csv(found: list[ServiceLevel]) -> None:
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    waits = (f"wait_{name}" for name in _WAITS)
+    writer.writerow((*_NAMES, *_COUNTS, *_PERIODS, *waits, "refused_by", "failed_by"))
+    for level in found:
+        names = level.period, *map(as_text, (level.link, level.node, level.app)), level.state
+        counts = (getattr(level, name) for name in _COUNTS + _PERIODS)
+        waits = (getattr(level.waits, name, "") for name in _WAITS)
+        reasons = map(_by_reason, (level.refused_by, level.failed_by))
+        writer.writerow((*names, *counts, *waits, *reasons))
