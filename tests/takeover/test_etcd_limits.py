@@ -1,4 +1,4 @@
-"""A version of any size fits etcd's default limits, and a refused edit leaves nothing behind."""
+"""entlink works within etcd's limits, and an edit that etcd refuses leaves nothing behind."""
 
 import random
 from contextlib import ExitStack
@@ -7,14 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from entlink.runtime.config import changes, pieces
+from entlink.runtime.config.addresses import free_ports
 from entlink.runtime.config.board import Board, HostReport, Version
-from entlink.runtime.config.etcd import Etcd, EtcdRefused, Put
+from entlink.runtime.config.etcd import Etcd, EtcdRefused, Put, _range
 from entlink.runtime.config.network import ApplicationEntry, Takeover
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.setup import TakeoverPlan, create_network
 from entlink.wire import header
-from tests.support.cluster import APPS, CHAIN, PATIENCE_S
+from tests.support.cluster import APPS, CHAIN, FAST, PATIENCE_S
 from tests.support.commands import command
 from tests.support.sites import AN_HOUR, A, B, start_etcd
 
@@ -207,3 +208,41 @@ def test_a_refusal_names_its_cause(make_first, option, cause):
     with pytest.raises(NetworkError, match=cause) as raised:
         make_first(option)
     assert "does not answer" not in str(raised.value)
+
+
+def test_an_etcd_that_asks_for_a_user_can_be_used(site, tmp_path, capsys):
+    etcd, user = site.board._etcd, tmp_path / "user"
+    for name in ("root", "entlink", "other"):
+        etcd._post("/auth/user/add", name=name, password="a:secret")
+        etcd._post("/auth/role/add", name=name)
+        etcd._post("/auth/user/grant", user=name, role=name)
+    etcd._post("/auth/role/grant", name="entlink", perm={"permType": 2, **_range("/entlink/")})
+    etcd._post("/auth/enable")
+    assert "name one with `--etcd-user`" in site.said(capsys, "app", "add", "carol", status=2)
+    for line, said in [
+        ("entlink", "as NAME:PASSWORD"),
+        ("entlink:wrong", "invalid user ID or password"),
+        ("other:a:secret", "the prefix /entlink/"),
+    ]:
+        user.write_text(line)
+        assert said in site.said(capsys, "takeover", "setup", "--etcd-user", user, status=2)
+        assert not site.first.etcd_user.exists()
+    user.write_text("entlink:a:secret\n")
+    assert command(site.first, "takeover", "setup", "--etcd-user", user) == 0
+    site.export(*site.running)
+    site.etcd.kill()  # It forgets its tokens.
+    site.etcd.start()
+    assert "4 of 4 hosts have" in site.said(capsys, "app", "add", "carol", "c", status=0)
+    site.lose(B)
+    assert "etcd" not in site.said(capsys, "status")
+
+
+def test_every_port_follows_the_base_port(tmp_path):
+    base = next(free_ports(A, B))
+    with start_etcd(tmp_path / "etcd") as etcd:
+        plan = TakeoverPlan(Takeover((etcd.url,)))
+        first = create_network(tmp_path / "net", CHAIN, hosts=(A, B), base_port=base, takeover=plan)
+        changes.add_links(first, {("c", "d"): FAST})
+    network = load_network(first)
+    ports = [each.port for each in (*network.parts.values(), *network.hosts.values())]
+    assert len({*ports}) == len(ports) and base == min(ports) and max(ports) < base + 500

@@ -25,7 +25,7 @@ from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.setup import TakeoverPlan
 
-OPTIONS = "etcd", "standby", "capacity", "etcd_ca", "etcd_cert", "etcd_key"
+OPTIONS = "etcd", "standby", "capacity", "etcd_ca", "etcd_cert", "etcd_key", "etcd_user"
 _ANSWER_WITHIN_S = 30
 
 
@@ -61,6 +61,7 @@ def add_takeover_options(parser: argparse.ArgumentParser) -> None:
         ("ca", "the authority of etcd's certificates (default: the public ones)"),
         ("cert", "a client certificate for etcd"),
         ("key", "that certificate's key"),
+        ("user", "a file with NAME:PASSWORD, if etcd asks for a user"),
     ):
         group.add_argument(f"--etcd-{name}", type=Path, metavar="FILE", help=text)
 
@@ -77,7 +78,7 @@ def plan_of(args: argparse.Namespace, present: Takeover | None = None) -> Takeov
     settings = present or Takeover(())
     settings = replace(settings, etcd=tuple(args.etcd or settings.etcd))
     tls_files = args.etcd_ca, args.etcd_cert, args.etcd_key
-    return TakeoverPlan(settings, args.standby, args.capacity, tls_files)
+    return TakeoverPlan(settings, args.standby, args.capacity, tls_files, args.etcd_user)
 
 
 def network_with_takeover(layout: Layout) -> Network:

@@ -16,6 +16,7 @@ from entlink.model.physics import Calibration
 from entlink.model.processor import DEFAULT_PROCESSOR, ProcessorSettings
 from entlink.runtime.config import (
     addresses,
+    etcd,
     files,
     incarnations,
     placement,
@@ -62,9 +63,12 @@ class TakeoverPlan(NamedTuple):
     capacity: int | None = None
     tls_files: tuple[Path | None, Path | None, Path | None] = None, None, None
     """They are copied to `Layout.etcd_tls_files`."""
+    user_file: Path | None = None
 
     def connect(self, network: Network) -> None:
         self._check_tls_files()
+        if self.user_file:
+            etcd.read_user(self.user_file)
         network.takeover = self.settings
         check_network(replace(network, hosts=dict.fromkeys(self.spares or (), HostEntry(1))))
 
@@ -76,7 +80,10 @@ class TakeoverPlan(NamedTuple):
             entry.capacity = self.capacity or entry.capacity
 
     def write_files(self, layout: Layout) -> None:
-        given = zip(layout.etcd_tls_files, self.tls_files, strict=True)
+        given = (
+            *zip(layout.etcd_tls_files, self.tls_files, strict=True),
+            (layout.etcd_user, self.user_file),
+        )
         contents = {target: files.read_bytes(source) for target, source in given if source}
         if not exists(layout.hosts_key):
             contents[layout.hosts_key] = os.urandom(SECRET_BYTES).hex().encode()

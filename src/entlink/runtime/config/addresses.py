@@ -6,7 +6,7 @@ import itertools
 import random
 import re
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -95,10 +95,10 @@ class Resolver:
         return self._known[host], endpoint.port
 
 
-def free_ports(*hosts: str) -> Iterator[int]:
+def free_ports(*hosts: str, among: Iterable[int] | None = None) -> Iterator[int]:
     """Ports that are free now on these loopback hosts. No other search finds them for a minute."""
     start = random.SystemRandom().randrange(len(FREE_PORTS))
-    for port in itertools.chain(FREE_PORTS[start:], FREE_PORTS[:start]):
+    for port in among or itertools.chain(FREE_PORTS[start:], FREE_PORTS[:start]):
         try:
             for host in hosts:
                 _reserve((host, port))

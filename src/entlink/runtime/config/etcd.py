@@ -10,10 +10,12 @@ import time
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from pathlib import Path
 from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
+from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.errors import NetworkError
 from entlink.system.paths import exists
@@ -34,10 +36,16 @@ _REFUSALS = {
     "larger than max": "takes too small requests: give `--max-request-bytes` its default",
     "too many operations": "takes too few operations at once: give `--max-txn-ops` its default",
     "404 page not found": "has no HTTP gateway there: set `enable-grpc-gateway: true` in its file",
+    "user name is empty": "asks for a user: name one with `--etcd-user`",
+    "CommonName": "takes no client certificate with a common name while it asks for users",
+    "permission denied": "does not let that user read and write the prefix /entlink/",
 }
+_ASKS_FOR_LOGIN = "user name is empty", "invalid auth token", "auth store is old"
 
 _failed_at_s: dict[str, float] = {}
 """By URL, when each member last failed any client of this process."""
+_tokens: dict[tuple[str, ...], str] = {}
+"""By URL, user and password. A login takes etcd a tenth of a second."""
 
 
 class EtcdDown(NetworkError):
@@ -58,6 +66,7 @@ class Put(NamedTuple):
 class Etcd:
     def __init__(self, layout: Layout, urls: Iterable[str], timeout_s: float) -> None:
         self._members = [(url, _client(layout, url, timeout_s)) for url in urls]
+        self._user_file = layout.etcd_user
 
     def get(self, key: str) -> bytes | None:
         return next(iter(self._ask(lambda client: client.get(key))), None)
@@ -152,7 +161,7 @@ class Etcd:
         troubles, refusals, is_pending, earlier = [], [], False, sys.exception()
         for url, client in sorted(self._members, key=lambda each: _failed_at_s.get(each[0], 0)):
             try:
-                return request(client)
+                return self._as_user(url, client, request)
             except (Etcd3Exception, OSError, ValueError, KeyError) as error:
                 first = _first_cause(error, earlier)
                 troubles.append(f"{url}: {(said := _words_of(first))}")
@@ -166,6 +175,34 @@ class Etcd:
                     is_pending |= not isinstance(first, ConnectionRefusedError)
         why = f"{min(refusals, default='etcd does not answer')} ({'; '.join(sorted(troubles))})"
         raise EtcdDown(why) if is_pending else EtcdRefused(why)
+
+    def _as_user(self, url: str, client: "Etcd3Client", request: Callable[["Etcd3Client"], T]) -> T:
+        """It logs in only when etcd asks, so the user can be given before etcd has any."""
+        from etcd3gw.exceptions import Etcd3Exception
+
+        if not exists(self._user_file):
+            return request(client)
+        headers, user = client.session.headers, read_user(self._user_file)
+        if token := _tokens.get(key := (url, *user.values())):
+            headers["Authorization"] = token
+        try:
+            return request(client)
+        except Etcd3Exception as error:
+            if not any(words in _words_of(error) for words in _ASKS_FOR_LOGIN):
+                raise
+        headers.pop("Authorization", None)
+        answer = client.post(client.get_url("/auth/authenticate"), json=user)
+        headers["Authorization"] = _tokens[key] = answer["token"]
+        return request(client)
+
+
+def read_user(path: Path) -> dict[str, str]:
+    name, _, password = (
+        files.read_bytes(path).decode(errors="replace").rstrip("\r\n").partition(":")
+    )
+    if not (name and password):
+        raise NetworkError(f"{path} must have a user of etcd, as NAME:PASSWORD")
+    return {"name": name, "password": password}
 
 
 def _client(layout: Layout, url: str, timeout_s: float) -> "Etcd3Client":

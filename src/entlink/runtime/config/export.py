@@ -64,7 +64,8 @@ def _export_secrets(layout: Layout, network: Network, host: str, directory: Path
         network.placed_on(host)
     parts = network.parts_held_by(host)
     incarnations.note_export(layout, network, parts)
-    private = [*filter(exists, (layout.generations, layout.hosts_key, *layout.etcd_tls_files))]
+    common = layout.generations, layout.hosts_key, layout.etcd_user, *layout.etcd_tls_files
+    private = [*filter(exists, common)]
     if any(network.recorders[name].database for name in network.recorders.keys() & parts):
         private.append(layout.database_url)
     for node in network.nodes.keys() & parts:

@@ -83,6 +83,11 @@ class Layout:
         names = "etcd-ca.pem", "etcd-client.pem", "etcd-client.key"
         return tuple(self.directory / "takeover" / name for name in names)
 
+    @property
+    def etcd_user(self) -> Path:
+        """It has `NAME:PASSWORD`, if etcd asks for them."""
+        return self.directory / "takeover" / "etcd-user"
+
     def secrets(self, part: str) -> Path:
         return self.directory / "secrets" / f"{part}.json"
 

@@ -48,10 +48,12 @@ def spare_ports(network: Network, more_hosts: Iterable[str] = ()) -> Iterator[in
     parts = network.parts.values()
     taken = {part.port for part in parts} | {entry.port for entry in network.hosts.values()}
     hosts = {*network.hosts, *more_hosts, *(part.host for part in parts)}
-    ports: Iterable[int] = range(min(taken), 65536)
+    ports = (port for port in range(min(taken), 65536) if port not in taken)
     if all(map(addresses.is_loopback, hosts)):
-        ports = addresses.free_ports(*hosts)
-    yield from (port for port in ports if port not in taken)
+        if min(taken) in (free := addresses.FREE_PORTS):
+            ports = (p for p in (*range(min(taken), free.stop), *free) if p not in taken)
+        yield from addresses.free_ports(*hosts, among=ports)
+    yield from ports
     raise NetworkError("no port is left: give a lower base port")
 
 
