@@ -6,6 +6,7 @@ entlink init links.csv --hosts 10.0.0.1,10.0.0.2 --standby 10.0.0.3 --etcd https
 """
 
 import argparse
+import sys
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -23,7 +24,9 @@ from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.placement import exposed_links
-from entlink.runtime.config.recorders import without_secrets
+from entlink.runtime.config.recorders import share_a_host, without_secrets
+from entlink.runtime.errors import NetworkError
+from entlink.runtime.recorder.stores import try_database
 
 DEFAULT_APP = "app"
 
@@ -136,6 +139,7 @@ def create(args: argparse.Namespace) -> Layout:
     weights = dict(args.weight or ())
     if unknown := weights.keys() - {app for apps in applications.values() for app in apps}:
         raise CommandError(f"--weight names {min(unknown)!r}, which no --app does")
+    check_database(args.records, is_here=all(map(addresses.is_loopback, args.hosts or ())))
     return setup.create_network(
         args.dir,
         links,
@@ -150,6 +154,18 @@ def create(args: argparse.Namespace) -> Layout:
         takeover=takeover.plan_of(args),
         records=args.records or "",
     )
+
+
+def check_database(url: str | None, *, is_here: bool) -> None:
+    """A recorder on another machine may reach a database that this one cannot."""
+    if url is not None:
+        without_secrets(url)
+        try:
+            try_database(url)
+        except NetworkError as error:
+            if is_here:
+                raise
+            print(f"From this machine, {error}.", file=sys.stderr)
 
 
 def read_calibrations(path: Path) -> dict[tuple[str, str], Calibration]:
@@ -168,6 +184,8 @@ def describe(network: Network) -> str:
 def warn_of_exposed_links(network: Network) -> None:
     if links := exposed_links(network):
         print(exposure(links))
+    if share_a_host(network):
+        print("All record stores are on one host, so its loss would lose the bills: move one.")
 
 
 def _applications(options: Iterable[str], nodes: Iterable[str]) -> dict[str, list[str]]:

@@ -40,6 +40,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.departure import Depth, left_by_force
 from entlink.runtime.errors import listed
 from entlink.runtime.linux import raise_open_file_limit
+from entlink.runtime.recorder.leaving import records_at_stake
 from entlink.wire.client_messages import LinkReport, Report
 
 _ANSWER_WITHIN_S = 5
@@ -51,7 +52,7 @@ _CARRY_IT = (
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("parts", nargs="*", metavar="PART", help="a node or a station")
+    parser.add_argument("parts", nargs="*", metavar="PART", help="a node, station or recorder")
     parser.add_argument("--from", dest="source", metavar="HOST", help="move all of its parts")
     parser.add_argument(
         "--to", metavar="HOST", help="default: their standbys, or hosts without their neighbours"
@@ -89,6 +90,12 @@ def run(args: argparse.Namespace) -> int:
     were_held = [node for node in hosts if node in readings and _is_held(readings[node])]
     moving = hosts.keys() & have_run
     waiting, left = _check(network, moving, readings, is_forced=args.force)
+    at_stake = records_at_stake(layout, network, {*running} | moving - network.nodes.keys())
+    if at_stake and not args.force:
+        raise CommandError(
+            f"nothing was moved. {listed(at_stake)}.\nStart a recorder, and move the recorders in "
+            "turn. To leave these records behind instead, add --force."
+        )
     silent = sorted(moving & network.nodes.keys() - {*running})
     if not (args.now or args.force):
         _check_are_lost(layout, network, {node: readings[node] for node in silent})
@@ -110,7 +117,7 @@ def run(args: argparse.Namespace) -> int:
                     changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
-    for problem in left:
+    for problem in (*left, *at_stake):
         print(f"Despite this: {problem}.")
     if were_held and not network.takeover:
         print(f"The drain or stop of {', '.join(were_held)} does not go along to another host.")
@@ -316,6 +323,9 @@ def _destinations(network: Network, parts: list[str], to: str | None) -> dict[st
     if not others:
         raise CommandError("the network has no other host with nodes: name one with --to")
     host_of = fixed | placement.place(network.links, others, fixed)
+    for part in network.recorders.keys() & parts:
+        twins = [host_of.get(name, at.host) for name, at in network.recorders.items()]
+        host_of[part] = min(others, key=twins.count)
     for part in parts:
         leads = (ends_of(name)[0] for name, link in network.links.items() if link.station == part)
         votes = Counter(host_of[lead] for lead in leads)

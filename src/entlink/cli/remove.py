@@ -15,6 +15,8 @@ from entlink.runtime.config import changes
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
+from entlink.runtime.errors import listed
+from entlink.runtime.recorder.leaving import records_at_stake
 from entlink.wire.client_messages import Report
 
 
@@ -31,7 +33,7 @@ def run(args: argparse.Namespace) -> int:
 
 
 def check_none_copies(layout: Layout, network: Network, leaving: set[str]) -> None:
-    """Raise while a neighbour copies from one of these nodes. One that is silent may be lost."""
+    """Raise while a neighbour or the store needs one of these nodes. A silent one may be lost."""
     links = [{*ends_of(link)} for link in (*network.links, *network.removed_links)]
     near = sorted({end for ends in links if ends & leaving for end in ends})
     readings = sweep(layout, near, DEFAULT_TIMEOUT_S) if near else {}
@@ -45,3 +47,8 @@ def check_none_copies(layout: Layout, network: Network, leaving: set[str]) -> No
                 f"nothing was changed, as {copier} has yet to copy finished orders from "
                 f"{lender}. Wait for that, or stop {lender} to give them up"
             )
+    if at_stake := records_at_stake(layout, network, leaving & reports.keys()):
+        raise CommandError(
+            f"nothing was changed. {listed(at_stake)}.\nStart a recorder, or stop the node to "
+            "give them up"
+        )

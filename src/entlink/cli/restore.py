@@ -3,6 +3,8 @@
 A running node is drained and stopped first, and runs again afterwards. The command then waits
 until it has learnt from its neighbours what has happened since the copy. The disk that it replaces
 is kept, as it may hold the only record of something.
+
+With a recorder's name, it adds a backup's records to that store, which loses none of its own.
 """
 
 import argparse
@@ -11,15 +13,17 @@ import time
 from pathlib import Path
 
 from entlink.cli import steering
+from entlink.cli.backup import own_store, scratch_in
 from entlink.cli.errors import CommandError
 from entlink.cli.options import layout_of
 from entlink.model.names import ends_of, links_at
 from entlink.runtime.config import files
 from entlink.runtime.config.layout import RESTORES_HOLD, Layout, is_lasting
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import RECORDER_PREFIX, Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import disk_swap, locks
 from entlink.runtime.parts.desk import DeskAnswer
+from entlink.runtime.recorder import backups as store_backups
 from entlink.runtime.supervision import backups
 from entlink.runtime.supervision.disks import Snapshot
 from entlink.system.paths import exists
@@ -34,6 +38,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> int:
+    if args.node.startswith(RECORDER_PREFIX):
+        return _restore_store(args)
     layout, node = layout_of(args), args.node
     network, disk = load_network(layout), layout.node_disk(node)
     if not steering.is_placed_here(layout, node):
@@ -68,6 +74,15 @@ def run(args: argparse.Namespace) -> int:
                     f"Disks that were replaced earlier are in {', '.join(earlier)}. If this "
                     "restore repeats one that was cut short, the way back may be among those."
                 )
+    return 0
+
+
+def _restore_store(args: argparse.Namespace) -> int:
+    place = own_store(layout := layout_of(args), args.node)
+    with scratch_in(layout.store_file(args.node).parent, args.node) as scratch:
+        if store_backups.restore(args.file, place, scratch):
+            print(f"The store was damaged, and is kept as {place.damaged_file}.")
+    print(f"{place.shown} now has all records of {args.file}.")
     return 0
 
 

@@ -24,11 +24,12 @@ from entlink.model.names import link_name
 from entlink.runtime.config import changes
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import Network
+from entlink.runtime.config.network import RECORDER_PREFIX, Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
-from entlink.runtime.parts import locks
+from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.control import SWITCH_STATUS, Baton
+from entlink.runtime.parts.desk import DeskAnswer
 from entlink.runtime.supervision.batons import new_mark
 from entlink.runtime.supervision.launcher import PRELOADED
 from entlink.runtime.supervisor import Supervisor
@@ -110,6 +111,7 @@ def _watch(supervisor: Supervisor, args: argparse.Namespace, started_s: float) -
     _reload_on_sighup(supervisor)
     with suppress(LauncherEnded):
         _await_links(supervisor)
+        _tell_of_stores(supervisor.layout)
         print(
             f"Ready in {time.monotonic() - started_s:.1f} s. Credentials are in "
             f"{args.dir / 'credentials'}, logs in {args.dir / 'logs'}. Ctrl-C stops it.",
@@ -143,6 +145,12 @@ def _await_links(supervisor: Supervisor) -> None:
                 print(f"{failure}. It will be tried again, and the rest run on.", file=sys.stderr)
         else:
             return
+
+
+def _tell_of_stores(layout: Layout) -> None:
+    for name in filter(lambda name: name.startswith(RECORDER_PREFIX), locks.running(layout)):
+        for note in (desk.ask(layout, name, desk.Question("report"), 1) or DeskAnswer()).notes:
+            print(f"{name}: {note}. Orders do not wait for it.", file=sys.stderr)
 
 
 def _find_or_create(args: argparse.Namespace) -> Layout:

@@ -14,9 +14,12 @@ from contextlib import suppress
 from entlink.cli import numbers, steering
 from entlink.cli.errors import CommandError
 from entlink.cli.options import add_directory, first_layout_of
+from entlink.cli.reload import announce
 from entlink.cli.takeover import network_with_takeover
+from entlink.runtime.config import changes
 from entlink.runtime.config.board import LOST_VERSIONS, Board, HostReport, Upgrade
 from entlink.runtime.config.etcd import EtcdDown
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import listed
 
 _OF_0_5_0 = 5
@@ -71,6 +74,9 @@ def run(args: argparse.Namespace) -> int:
         with suppress(EtcdDown):
             board.announce(afterwards, _STARTING_S)
     print(f"All have restarted with it, within {time.monotonic() - began_s:.1f} s.")
+    if not load_network(layout).recorders:
+        changes.add_recorders(layout)
+        announce(layout, [])
     return 0
 
 

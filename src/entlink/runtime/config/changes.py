@@ -20,6 +20,7 @@ from entlink.runtime import setup
 from entlink.runtime.config import (
     addresses,
     files,
+    hosts_keys,
     incarnations,
     publishing,
     recorders,
@@ -424,7 +425,9 @@ def _save_secrets(
 ) -> list[str]:
     """Add those that `network` needs, and name the parts that got any."""
     old = load_keyrings(layout, before)
-    vault = issue_secrets(network, os.urandom, old, renewed)
+    is_upgrade = before.takeover and not before.recorders
+    given = recorders.first_secrets(network, hosts_keys.read_keys(layout)[0]) if is_upgrade else {}
+    vault = issue_secrets(network, os.urandom, old, renewed, given)
     both = {part: _joined(old.get(part, new), new) for part, new in vault.keyrings.items()}
     save_credentials(layout, network, vault)
     return save_keyrings(layout, both, old)

@@ -63,6 +63,20 @@ def twin_of(network: Network, recorder: str) -> str | None:
     return min(others, key=lambda each: (store_of(network, each) < own, each), default=None)
 
 
+def share_a_host(network: Network) -> bool:
+    """Whether one of several hosts has every store."""
+    entries = network.recorders.values()
+    hosts = {machine(part.host) for part in network.parts.values()}
+    is_one = len({machine(at.host) for at in entries}) == 1
+    return is_one and len(hosts) > 1 and not any(at.database for at in entries)
+
+
+def first_secrets(network: Network, hosts_key: bytes) -> dict[str, bytes]:
+    """With take-over, a network from before 0.6.0 derives these, so its hosts need no export."""
+    keys = (key for key, *_ in recorder_keys(network))
+    return {key: hmac.digest(hosts_key, f"first {key}".encode(), "sha256") for key in keys}
+
+
 def recorder_configs(network: Network, node: str, shared: Shared) -> dict[str, RecorderConfig]:
     """In a network from before 0.6.0, a node keeps its records for the recorders to come."""
     configs = {}

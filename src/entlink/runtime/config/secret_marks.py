@@ -4,6 +4,7 @@ It reaches a host at once, and the secrets only with an export. So a host can te
 still lacks, and which of its own have been withdrawn.
 """
 
+import copy
 import hashlib
 import hmac
 import os
@@ -20,7 +21,7 @@ from entlink.runtime.config.keyring import (
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import OPERATOR, Network
 from entlink.runtime.config.processors import processor_key
-from entlink.runtime.config.recorders import recorder_key
+from entlink.runtime.config.recorders import first_secrets, recorder_key, recorder_keys
 
 _MARK_BYTES = 4
 _NOBODYS = os.urandom(32)
@@ -82,6 +83,22 @@ def first_awaited(network: Network, keyrings: Mapping[str, Keyring]) -> dict[str
         if later and len(later) == len(_named(network, part) - _marks_in(keyring)):
             found[part] = min(later)
     return found
+
+
+def with_first_secrets(
+    network: Network, parts: list[str], keyrings: Mapping[str, Keyring], hosts_keys: list[bytes]
+) -> dict[str, Keyring]:
+    """The keyrings that gain recorders' secrets which the version names, and a host can derive."""
+    gained: dict[str, Keyring] = {}
+    pairs = {key: {*pair}.intersection(parts) for key, *pair in recorder_keys(network)}
+    new = Keyring(exported_with=network.revision.number)
+    named = {part: _named(network, part) for part in parts}
+    for key, secret in (each for at in hosts_keys for each in first_secrets(network, at).items()):
+        for part in (part for part in pairs[key] if mark(secret) in named[part]):
+            had = keyrings.get(part, None if part in network.nodes else new)
+            if had and key not in had.shared:
+                gained.setdefault(part, copy.deepcopy(had)).shared[key] = (secret,)
+    return gained
 
 
 def load_usable_keyring(layout: Layout, network: Network, part: str) -> Keyring:

@@ -3,7 +3,7 @@
 import base64
 import hashlib
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from enum import StrEnum
 
@@ -61,10 +61,12 @@ def issue_secrets(
     random_bytes: Callable[[int], bytes],
     old: dict[str, Keyring] | None = None,
     renewed: Container[tuple[str, str]] = (),
+    given: Mapping[str, bytes] | None = None,
 ) -> Vault:
     """Exactly the secrets that `network` needs: those of `old`, and new ones for the rest.
 
     The `renewed` applications, each with its node first, get new tokens and keep their IDs.
+    A new shared secret is the `given` one of its key, if there is any.
     This does no I/O, and without TLS it draws only on `random_bytes`.
     """
     had = defaultdict(Keyring, old or {})
@@ -75,6 +77,7 @@ def issue_secrets(
         for link in network.removed_links
         if network.takeover
     }
+    derived |= {key: (secret,) for key, secret in (given or {}).items()}
     for key, end, other in shared_keys(network):
         kept = had[end].shared.get(key) if other in (old or ()) else ()  # not a former part's
         secrets = kept or derived.get(key) or (random_bytes(SECRET_BYTES),)

@@ -4,13 +4,15 @@ import asyncio
 import logging
 import os
 from contextlib import closing, suppress
+from functools import partial
 from typing import cast
 
 from msgspec import DecodeError, msgpack
 
-from entlink.model.names import links_at
+from entlink.model.names import ends_of, links_at
 from entlink.records.answers import answer
 from entlink.records.database import StoreError
+from entlink.records.recorder import Recorder
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder import stores
 from entlink.runtime.recorder.keeper import Keeper, now_s
@@ -28,11 +30,13 @@ from entlink.wire.queries import (
     Question,
     StoreState,
 )
+from entlink.wire.recording import Span
 
 REOPEN_S = 0.1, 5
 """The pause doubles within these bounds."""
 SOUND_AFTER_S = 5
-CHECK_S = 600, 86_400
+ORPHANS_EVERY_S = 5
+CHECK_S = 60, 86_400
 """When a whole file is first read for damage, and how often."""
 APPLICATIONS_PATIENCE_S = 1
 _FAILURE = msgpack.encode(Failure(""))[1:14]
@@ -88,6 +92,7 @@ class Service:
         )
         self._has_tried.set()
         tasks.create_task(self._look_for_damage())
+        tasks.create_task(self._close_orphans(self._shift[1]))
         await wait_for(keeper.has_failed, SOUND_AFTER_S)
         keeper.recover()
         await keeper.has_failed.wait()
@@ -115,15 +120,27 @@ class Service:
 
     async def _look_for_damage(self) -> None:
         """Otherwise old pages could rot unseen, until the twin's had too."""
-
-        def check(place: stores.Place) -> None:
-            with closing(stores.connect(place)) as store:
-                store.check()
-
         await asyncio.sleep(CHECK_S[0])
         while self.keeper.place.file:
-            await asyncio.to_thread(check, self.keeper.place)
+            await asyncio.to_thread(stores.check, self.keeper.place)
             await asyncio.sleep(CHECK_S[1])
+
+    async def _close_orphans(self, following: Following) -> None:
+        """Once both its nodes have left, a link's records have a gap up to now, and then end."""
+
+        def close(links: list[str], core: Recorder) -> None:
+            with core.store.writing(now := now_s()) as writer:
+                for link, known in writer.known(core.store.known().keys() & links).items():
+                    if known.covered and not known.latest.is_removed:
+                        at_ms = max(1000 * now, known.through_ms + 1)
+                        known.add_span(Span(link, at_ms, at_ms + 1, at_ms, [], True), now)
+
+        while True:
+            await asyncio.sleep(ORPHANS_EVERY_S)
+            network = self.settings.network
+            links = [n for n in network.removals if network.nodes.keys().isdisjoint(ends_of(n))]
+            if links and not following.is_filling:
+                await self.keeper.call(partial(close, links))
 
     def health(self) -> Health:
         trouble, aside = self.keeper.stuck or self.keeper.failure, self.keeper.place.damaged_file

@@ -19,7 +19,16 @@ from entlink.runtime.recorder import lines
 from entlink.runtime.recorder.keeper import Keeper, now_s
 from entlink.runtime.recorder.settings import Settings
 from entlink.wire import recording
-from entlink.wire.recording import AskName, AskOpen, Denied, FromRecorder, Query, Reply
+from entlink.wire.recording import (
+    AskName,
+    AskOpen,
+    Copies,
+    Denied,
+    FromRecorder,
+    Query,
+    Reply,
+    Stored,
+)
 
 COMMIT_EVERY_S = 2
 LEAST_COMMIT_GAP_S = 0.02
@@ -78,7 +87,7 @@ class Shipping:
             if contact.task and contact.address != addresses.get(node):
                 del self._contacts[node]
                 contact.task.cancel()
-                self._tasks.create_task(self._keeper.call(partial(Recorder.forget, node=node)))
+                self._tasks.create_task(self._part_with(node))
         for node in addresses.keys() - self._contacts.keys():
             self._contacts[node] = contact = _Contact(addresses[node])
             contact.task = self._tasks.create_task(self._keep_in_touch(node, contact))
@@ -130,9 +139,19 @@ class Shipping:
             if away_s > WARN_AFTER_S and told != contact.why_absent:
                 log.warning("cannot fetch the records of %s: %s", node, told := contact.why_absent)
             contact.is_wanted.clear()
-            await self._keeper.call(lambda core: core.forget(node))
+            await self._part_with(node)
             pause_s = min(REDIAL_S[0] + away_s / 10, REDIAL_S[1]) * random.uniform(0.5, 1)
             await wait_for(contact.is_wanted, pause_s)
+
+    async def _part_with(self, node: str) -> None:
+        """Its last batches are stored first, as its disk may be gone."""
+
+        def part(core: Recorder) -> list[tuple[str, Stored | Copies]]:
+            replies = core.commit(now_s()) if core.links(node) else []
+            core.forget(node)
+            return replies
+
+        self._send(await self._keeper.call(part))
 
     async def _converse(self, node: str, contact: _Contact, names: BackgroundResolver) -> None:
         name, secrets = self._settings.name, self._settings.secrets_with(node)

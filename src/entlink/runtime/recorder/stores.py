@@ -4,6 +4,8 @@ import os
 import secrets
 import time
 import zlib
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,6 +14,7 @@ from entlink.records.store import Store
 from entlink.runtime.config import files, recorders
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
+from entlink.runtime.errors import NetworkError
 
 _COMPANIONS = "", "-wal", "-shm"
 
@@ -50,6 +53,20 @@ def place_of(layout: Layout, network: Network, recorder: str) -> Place:
     return Place(str(where), network.id, round(entry.max_gb * 1e9) if entry.max_gb else None)
 
 
+@contextmanager
+def named_errors() -> Iterator[None]:
+    """A command reports only a `NetworkError`."""
+    try:
+        yield
+    except StoreError as error:
+        raise NetworkError(str(error)) from None
+
+
+@named_errors()
+def try_database(url: str) -> None:
+    connect(Place(url)).close()
+
+
 def connect(place: Place) -> Store:
     return Store.open(place.where, run=secrets.randbits(63), max_bytes=place.max_bytes)
 
@@ -68,28 +85,34 @@ def open_store(place: Place) -> Store:
     try:
         if not check_owner(store, place.network):
             with store.writing(int(time.time())) as writer:
-                writer.counts["network"] = _mark(place.network)
+                writer.counts["network"] = mark_of(place.network)
     except StoreError:
         store.close()
         raise
     return store
 
 
+def check(place: Place) -> None:
+    """Read a whole file, and raise `StoreError` if it is damaged."""
+    with closing(connect(place)) as store:
+        store.check()
+
+
 def check_owner(store: Store, network: str) -> bool:
     """Returns whether it has one."""
     with store.db.transaction(writes=False):
         owner = store.counts()["network"]
-    if owner not in (0, _mark(network)):
+    if owner not in (0, mark_of(network)):
         raise StoreError(store.db.place, "it holds the records of another network")
     return bool(owner)
 
 
-def _mark(network: str) -> int:
+def mark_of(network: str) -> int:
     return 1 + zlib.crc32(network.encode())
 
 
 def set_aside(place: Place) -> None:
-    """It takes the place of any that was set aside before. Nobody may have it open."""
+    """It takes the place of any that was set aside before."""
     for ending in reversed(_COMPANIONS):
         Path(f"{place.damaged_file}{ending}").unlink(missing_ok=True)
         if os.path.exists(place.where + ending):

@@ -452,7 +452,7 @@ class Fleet:
 
 
 def _workers(part: str, child: _Child) -> list[int]:
-    return linux.children(child.pid) if is_node(part) else []
+    return [] if is_hardware(part) else linux.children(child.pid)
 
 
 def _has_ended(ended: int, deadline_s: float) -> bool:

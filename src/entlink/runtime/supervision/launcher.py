@@ -25,6 +25,7 @@ PRELOADED = (
     "entlink.runtime.workers.start",
     "entlink.runtime.parts.processor_host",
     "entlink.runtime.parts.station_host",
+    "entlink.runtime.recorder.host",
     "entlink.simulator.driver",
     "encodings.idna",
 )

@@ -11,6 +11,7 @@ from entlink.runtime.config.board import Version
 from entlink.runtime.config.keyring import load_keyring
 from entlink.runtime.config.layout import HOLDS, Hold, Layout, is_lasting
 from entlink.runtime.config.network import Arrival
+from entlink.runtime.config.vault import readable_keyrings, save_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.parts import control
 from entlink.runtime.takeover import recall
@@ -53,6 +54,7 @@ class Custody:
     def adopt(self, version: Version) -> None:
         assert version.revision.descends_from(self.version.revision)
         self._carry_holds(version)
+        self._derive_secrets(version)
         self._save(version)
         with self._noting:
             if not self._is_in_doubt:
@@ -110,6 +112,15 @@ class Custody:
         if not is_saved:
             versions.keep(self._layout, version, version.data)
         self._file_stamp = files.stamp(self._layout.network_file)
+
+    def _derive_secrets(self, version: Version) -> None:
+        """The version that gives an upgraded network its recorders needs no export."""
+        if version.network.recorders and not (self.version.network.recorders and self.is_confirmed):
+            layout, held = self._layout, version.network.parts_held_by(self._host)
+            with suppress(NetworkError):
+                had, keys = readable_keyrings(layout, held), hosts_keys.read_keys(layout)[:2]
+                gained = secret_marks.with_first_secrets(version.network, held, had, keys)
+                save_keyrings(layout, gained, old={})
 
     def _carry_holds(self, version: Version) -> None:
         """A node's holds go with it, so its former host drops them."""
