@@ -65,6 +65,11 @@ def assert_stored(layout, orders, recorders=FIRST_TWINS, states=("complete",)):
     eventually(lambda: all(map(has_them, recorders)))
 
 
+def back_up(layout, recorder, path):
+    assert command(layout, "backup", recorder, path) == 0
+    return path
+
+
 def forget_at_nodes(cluster):
     """Only the stores then have the orders so far."""
     for node in "ab":
@@ -149,7 +154,7 @@ def test_a_long_query_does_not_stall_the_shipping(billed):
 @pytest.mark.parametrize("fault", ["deleted", "damaged", "old"])
 def test_each_store_in_turn_fills_itself_from_its_twin(billed, tmp_path, fault):
     layout, supervisor = billed.layout, billed.supervisor
-    assert command(layout, "backup", FIRST, old := tmp_path / "old.db") == 0
+    old = back_up(layout, FIRST, tmp_path / "old.db")
     assert_serves(layout)
     assert_stored(layout, 2)
     forget_at_nodes(billed)
@@ -172,7 +177,7 @@ def test_each_store_in_turn_fills_itself_from_its_twin(billed, tmp_path, fault):
 
 def test_two_damaged_stores_are_named_and_kept_until_a_restore(billed, capsys, tmp_path):
     layout = billed.layout
-    assert command(layout, "backup", SECOND, backup := tmp_path / "records.db") == 0
+    backup = back_up(layout, SECOND, tmp_path / "records.db")
     forget_at_nodes(billed)
     billed.supervisor.kill(SECOND)
     for recorder in FIRST_TWINS:
@@ -189,9 +194,9 @@ def test_two_damaged_stores_are_named_and_kept_until_a_restore(billed, capsys, t
 
 def test_a_restore_loses_nothing_that_the_store_has(billed, tmp_path):
     layout = billed.layout
-    assert command(layout, "backup", FIRST, backup := tmp_path / "records.db") == 0
+    backup = back_up(layout, FIRST, tmp_path / "records.db")
     assert_serves(layout)
-    assert command(layout, "backup", FIRST, later := tmp_path / "later.db") == 0
+    later = back_up(layout, FIRST, tmp_path / "later.db")
     billed.supervisor.kill(SECOND)
     forget_at_nodes(billed)
     assert command(layout, "restore", FIRST, backup) == 0
@@ -203,8 +208,8 @@ def test_a_restore_loses_nothing_that_the_store_has(billed, tmp_path):
 
 def test_backup_and_restore_refuse_other_files(billed, make_cluster, capsys, tmp_path):
     layout, other = billed.layout, make_cluster(PAIR).layout
-    assert command(other, "backup", FIRST, theirs := tmp_path / "theirs.db") == 0
-    assert command(layout, "backup", FIRST, cut := tmp_path / "cut.db") == 0
+    theirs = back_up(other, FIRST, tmp_path / "theirs.db")
+    cut = back_up(layout, FIRST, tmp_path / "cut.db")
     cut.write_bytes(cut.read_bytes()[:-4096] + b"\xa5" * 4096)
     (text := tmp_path / "text").write_text("no store")
     for words, cause in {
@@ -291,6 +296,7 @@ def test_a_recorder_that_moves_gets_its_bills_from_its_twin(billed, tmp_path):
     for recorder in FIRST_TWINS:
         assert_stored(layout, 1, [recorder], ("incomplete",))
     assert command(layout, "move", FIRST, "--to", "127.0.0.2") == 0
+    billed.supervisor.kill(FIRST)  # This one runs the parts of all hosts.
     with Supervisor(export_host(layout, "127.0.0.2", tmp_path / "other"), "127.0.0.2"):
         assert_serves(layout)
         assert_stored(layout, 2, states=("incomplete",))
@@ -340,7 +346,7 @@ def test_bills_move_to_a_database_which_two_recorders_then_share(postgres, bille
         assert command(layout, "recorder", "remove", recorder) == 0
         billed.supervisor.reload()
     assert_serves(layout)
-    assert command(layout, "backup", "recorder.2", backup := tmp_path / "records.db") == 0
+    backup = back_up(layout, "recorder.2", tmp_path / "records.db")
     assert_stored(layout, 2, ["recorder.2", "recorder.3"], ("incomplete",))
     layout.database_url.write_text(postgres.new_database())
     billed.supervisor.reload()

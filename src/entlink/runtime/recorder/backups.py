@@ -8,6 +8,7 @@ from pathlib import Path
 from entlink.records import feed
 from entlink.records.database import StoreError
 from entlink.records.store import Store
+from entlink.records.tables import COUNTS
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder import stores
 from entlink.runtime.recorder.keeper import now_s
@@ -71,7 +72,7 @@ def _is_damaged(place: Place) -> bool:
 def _owner_of(path: Path, how: str = "immutable=1") -> int | None:
     address = f"{path.absolute().as_uri()}?{how}"
     with suppress(sqlite3.Error), closing(sqlite3.connect(address, uri=True)) as db:
-        return dict[str, int](db.execute("SELECT * FROM counts")).get("network")
+        return dict[str, int](db.execute(f"SELECT * FROM {COUNTS.name}")).get("network")
     return None
 
 
