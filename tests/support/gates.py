@@ -13,7 +13,9 @@ from tests.support.cluster import PATIENCE_S
 class Gate:
     """A held write reaches etcd when it is let through, even if its sender has long gone."""
 
-    def __init__(self, etcd):
+    def __init__(self, etcd, least_lease_s=0):
+        """etcd would lengthen leases itself for a long election timeout, but then starts slowly."""
+        self._least_lease_s = least_lease_s
         self.etcd, self.is_held, self._is_open, self._is_through = etcd, Event(), Event(), Event()
         self._holds = None
         gate = self
@@ -53,7 +55,10 @@ class Gate:
         assert self._is_through.wait(PATIENCE_S)
 
     def _forward(self, path, body):
-        puts = filter(None, (op.get("request_put") for op in json.loads(body).get("success", ())))
+        request = json.loads(body)
+        if path.endswith("/grant"):
+            body = json.dumps(request | {"TTL": max(request["TTL"], self._least_lease_s)})
+        puts = filter(None, (op.get("request_put") for op in request.get("success", ())))
         if is_held := bool((holds := self._holds) and any(map(holds, puts))):
             self._holds = None
             self.is_held.set()

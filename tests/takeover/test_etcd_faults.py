@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from datetime import UTC, datetime
 from unittest.mock import Mock
 
@@ -17,6 +18,7 @@ from entlink.runtime.config.network_file import load_network
 from entlink.runtime.takeover.timers import Timers
 from tests.support.cluster import PATIENCE_S, eventually
 from tests.support.commands import await_link, command
+from tests.support.gates import Gate
 from tests.support.sites import SPARE, A, B, C, start_etcd
 from tests.takeover.test_etcd import is_admitted, links_file
 from tests.takeover.test_lost_hosts import TRIANGLE, waits
@@ -71,6 +73,24 @@ def test_a_lease_that_is_shortened_is_renewed_in_time(site):
         return before and int(left[lease].get("TTL", 0)) > int(before.get("TTL", 0))
 
     eventually(is_renewed)
+
+
+def test_a_take_over_does_not_wait_for_a_lease_that_etcd_has_lengthened(make_site, monkeypatch):
+    monkeypatch.setattr("tests.support.sites.start_etcd", lambda at: Gate(start_etcd(at), 600))
+    site = make_site(lease_s=5)
+    assert site.board.term_s(site.board.notices().leases[C]) > 2 * PATIENCE_S
+    await_link(site.first, "b", "c")
+    site.kill(C)
+    eventually(lambda: site.latest.nodes["c"].host == SPARE)
+
+
+def test_a_lease_is_never_taken_for_older_than_it_is(site):
+    etcd, ages_s = etcd_of(site), []
+    lease, since_s = etcd.grant(600), time.monotonic()
+    assert etcd.renew(lease)
+    while not ages_s or ages_s[-1] < 2:
+        ages_s.append(etcd.unrenewed_s(lease))
+        assert ages_s[-1] <= time.monotonic() - since_s < PATIENCE_S
 
 
 def test_a_timer_ends_on_time_however_often_etcd_restarts_it():
