@@ -17,7 +17,7 @@ class Gate:
         """etcd would lengthen leases itself for a long election timeout, but then starts slowly."""
         self._least_lease_s = least_lease_s
         self.etcd, self.is_held, self._is_open, self._is_through = etcd, Event(), Event(), Event()
-        self._holds = None
+        self._holds, self._is_answered = None, True
         gate = self
 
         class Handler(BaseHTTPRequestHandler):
@@ -50,6 +50,11 @@ class Gate:
         """The next write of a key and a value that contain these."""
         self._holds = lambda put: key in b64decode(put["key"]) and value in b64decode(put["value"])
 
+    def lose_answer(self, key):
+        self.hold(key)
+        self._is_answered = False
+        self._is_open.set()
+
     def let_through(self):
         self._is_open.set()
         assert self._is_through.wait(PATIENCE_S)
@@ -68,4 +73,6 @@ class Gate:
             answer = (response := connection.getresponse()).read()
         if is_held:
             self._is_through.set()
+            if not self._is_answered:
+                raise ConnectionResetError
         return response.status, answer

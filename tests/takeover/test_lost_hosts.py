@@ -217,7 +217,7 @@ def test_a_move_is_given_up_if_a_neighbour_changes_hosts_just_before_it(site, ca
 
     publish = publishing.publish
     monkeypatch.setattr(publishing, "publish", publish_too_late)
-    assert "b has just moved" in site.said(capsys, "move", "c", status=2)
+    assert "b has just moved" in site.said(capsys, "move", "c", "--now", status=2)
     assert command(site.first, "reload") == 0
     assert site.latest.nodes["c"].hosts == [C, SPARE] and not site.report("c").draining
     await_link(site.first, "b", "c")
@@ -229,7 +229,7 @@ def test_a_move_that_etcd_fails_to_take_is_not_made_later(site, capsys, monkeypa
 
     with monkeypatch.context() as patch:
         patch.setattr(Board, "append", fail)
-        assert "etcd is full" in site.said(capsys, "move", "c", status=2)
+        assert "etcd is full" in site.said(capsys, "move", "c", "--now", status=2)
     assert command(site.first, "reload") == 0
     assert site.latest.nodes["c"].host == C
 
@@ -252,5 +252,5 @@ def test_a_warden_that_dies_is_replaced(site):
 def test_a_move_succeeds_if_etcd_takes_it_and_refuses_the_repeat(site, monkeypatch, capsys):
     append = Board.append
     monkeypatch.setattr(Board, "append", lambda *args, **how: append(*args, **how) and False)
-    assert "b moves from" in site.said(capsys, "move", "b", "--force")
+    assert "b moves from" in site.said(capsys, "move", "b", "--force", "--now")
     assert site.latest.incarnation("b").number == 1

@@ -11,9 +11,10 @@ import pytest
 
 from entlink.cli import wishes
 from entlink.runtime import linux
+from entlink.runtime.config.board import Version
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.parts import locks
-from entlink.runtime.takeover import recall
+from entlink.runtime.takeover import recall, rules
 from tests.runtime.test_draining import HELD
 from tests.runtime.test_moves import client
 from tests.support import sites
@@ -209,6 +210,25 @@ def test_each_host_moves_its_own_nodes_when_they_are_ready(site):
         assert move.wait() == 2 and b"the other parts have not moved" in move.stderr.read()
     assert_serves_on(site, C, 0)
     assert load_network(site.first).nodes["a"].standby == A
+
+
+@pytest.mark.parametrize("first", ["b", "a"])
+def test_another_version_ends_a_move_only_if_it_concerns_a_neighbour(gated, first):
+    (site := gated).etcd.hold(*WRITES["version"])
+    with moving(site, "c") as move:
+        assert site.etcd.is_held.wait(PATIENCE_S)
+        head = site.latest
+        assert site.board.append(Version.of(rules.after_move(head, [first], {})), head.revision)
+        site.etcd.let_through()
+        if (status := move.wait()) and b"etcd does not answer" in move.stderr.read():
+            first = "b"  # This machine is so slow that the warden has given up on its write.
+    assert (status, site.latest.nodes["c"].host) == ((2, C) if first == "b" else (0, SPARE))
+
+
+def test_a_move_stands_if_etcd_makes_it_and_its_answer_is_lost(gated):
+    (site := gated).etcd.lose_answer(*WRITES["version"])
+    assert command(site.first, "move", "c") == 0
+    assert_serves_on(site, SPARE, 1)
 
 
 def test_no_node_moves_to_a_standby_that_is_lost_during_the_drain(site):

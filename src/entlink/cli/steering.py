@@ -17,7 +17,7 @@ from entlink.cli.options import add_directory, credential_of, layout_of
 from entlink.cli.signals import tidying_on_signals
 from entlink.client.credential import CredentialSource
 from entlink.model.config import History
-from entlink.runtime.config.layout import Layout
+from entlink.runtime.config.layout import Layout, is_lasting
 from entlink.runtime.config.network import OPERATOR
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.departure import Departure, Depth, connected, credential
@@ -131,7 +131,7 @@ def have_it_end(layout: Layout, node: str, wish: StopWish) -> bool:
     An interrupt withdraws the wish. If this process is killed or suspended, the node carries on.
     """
     pid = locks.holder(layout, node)
-    if (caller := desk.call(layout, node, Question("stop", wish=wish))) is None:
+    if (caller := desk.call(layout, node, Question("leave", wish=wish))) is None:
         return False
     patience_s, has_begun = 2 * wish.timeout_s + _ANSWER_WITHIN_S, False
     with closing(caller), tidying_on_signals():
@@ -190,6 +190,8 @@ def await_start(layout: Layout, args: argparse.Namespace) -> None:
     def obstacle() -> list[str]:
         if report(layout, args.node, args.timeout):
             return []
+        if is_lasting(layout.hold(args.node, "stopped")):
+            raise CommandError(f"another command has meanwhile stopped {args.node}")
         for name in filter(locks.is_supervisor, locks.running(layout)):
             if (answer := report(layout, name, 0)) and args.node in answer.failing:
                 return [answer.failing[args.node]]

@@ -29,7 +29,7 @@ def run(args: argparse.Namespace) -> int:
             if not args.now and locks.is_running(layout, args.node):
                 return ["see its log, or add --now"]
             # The node's turn comes only if this command is killed in its own.
-            if caller := desk.call(layout, args.node, Question("stop", wish=wish)):
+            if caller := desk.call(layout, args.node, Question("leave", wish=wish)):
                 caller.close()
             upkeep.keep_hold(layout, args.node, "stopped", life)
             steering.end(layout, args.node, args.timeout)

@@ -40,11 +40,13 @@ class StopWish(Struct):
 
 
 class Question(Struct):
-    what: Literal["report", "reload", "stand_still", "stop", "trust", "withhold", "release"]
+    what: Literal[
+        "report", "reload", "stand_still", "stop", "leave", "trust", "withhold", "release"
+    ]
     seconds: float = 0
     """How long to stand still, at most."""
     wish: StopWish | None = None
-    """Without one, a stop is at once."""
+    """How a node is to leave."""
     nodes: dict[str, int] = {}
     """The incarnations that a supervisor is to withhold for their move, or to release."""
     since_ns: int = 0
