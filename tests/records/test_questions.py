@@ -1,5 +1,7 @@
 """Filters, service levels, refusals, and who may read what."""
 
+from base64 import urlsafe_b64decode
+
 import pytest
 
 from entlink.model.orders import Cause, Quote, Reason
@@ -63,6 +65,12 @@ def test_an_application_finds_nothing_of_its_namesake(busy):
         assert bool(busy.ask(queries.FindOrder("a/alice/no-1", party)).refusal) == count
         assert len(busy.ask(queries.GetRefusals(Selection(party=party))).groups) == count
     assert not busy.ask(queries.FindOrder("a/alice/no-1", Party("b", "bob", (0, 9)))).refusal
+
+
+def test_no_cursor_names_an_order_of_a_namesake(busy):
+    page = busy.ask(queries.ListOrders(Selection(party=Party("a", "alice", (6, 6))), limit=1))
+    assert [row.order for row in page.rows] == ["a/alice/order-2"]
+    assert b"a/alice/order-2" in urlsafe_b64decode(page.next)
 
 
 def test_a_row_has_the_terms_times_and_outcome(host):

@@ -25,8 +25,8 @@ def need_postgres():
 
 
 class LocalPostgres:
-    def __init__(self, *settings):
-        self.folder = Path(tempfile.mkdtemp(prefix="entlink-postgres-"))
+    def __init__(self, *settings, within=None):
+        self.folder = Path(tempfile.mkdtemp(prefix="entlink-postgres-", dir=within))
         self._settings = "listen_addresses=", f"unix_socket_directories={self.folder}", *settings
         self._numbers = itertools.count()
         self._how = {"cwd": self.folder, "stdout": subprocess.DEVNULL}

@@ -11,7 +11,7 @@ from entlink.records import feed, tables
 from entlink.records.coverage import HOUR_MS
 from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, NOBODY, Row
-from entlink.records.selecting import bookmark, is_in, links_in, narrowing, place_of
+from entlink.records.selecting import bookmark, condition, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
 from entlink.wire import queries
 from entlink.wire.queries import OrderRow, OrdersAnswer, Refusal, Selection
@@ -28,23 +28,22 @@ _decode_refused = msgpack.Decoder(RefusedOrder).decode
 
 def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
     db, of, is_reversed = store.db, question.of, question.newest_first
-    links, (condition, values) = links_in(of, store.known()), narrowing(of, question.outcomes)
+    links, (wanted, values) = links_in(of, store.known()), condition(of, question.outcomes)
     way, past, step = ("DESC", "<", -1) if is_reversed else ("ASC", ">", 1)
     hour, *last = place_of(question.after, _Place) or ((of.since, of.until - 1)[is_reversed], "")
     answer = OrdersAnswer([], feed.cursor(store, store.counts()["changes"]))
     nearest = f"SELECT hour FROM orders WHERE hour {past}= ? ORDER BY hour {way} LIMIT 1"
-    read = 0
     for _ in range(1 + _LINK_HOURS_A_PAGE // (1 + len(links))):
         if (found_hour := db.one(nearest, hour)) is None or not of.since <= found_hour < of.until:
             return answer
         last = last if found_hour == hour and last[0] else []
         left = [link for link in links if not last or (link <= last[0], link >= last[0])[step > 0]]
-        sql = f"SELECT * FROM orders WHERE hour = ? AND link IN {marks(len(left))} AND {condition}"
+        sql = f"SELECT * FROM orders WHERE hour = ? AND link IN {marks(len(left))} AND {wanted}"
         sql += f" AND (link, opened, name) {past} (?, ?, ?)" if last else ""
-        sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {question.limit - read}"
+        sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {question.limit - len(answer.rows)}"
         rows = list(map(Row._make, db.run(sql, found_hour, *left, *values, *last)))
-        answer.rows += [_shown(row) for row in rows if is_in(of, row[4:9])]
-        if (read := read + len(rows)) == question.limit:
+        answer.rows += map(_shown, rows)
+        if len(answer.rows) == question.limit:
             answer.next = bookmark(found_hour, rows[-1].link, rows[-1].opened, rows[-1].name)
             return answer
         hour, last = found_hour + step, [""]
@@ -55,14 +54,14 @@ def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
 
 def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
     of, (after,) = question.of, feed.position(store, question.after)
-    head, (condition, values) = store.counts()["changes"], narrowing(of, question.outcomes)
+    head, (wanted, values) = store.counts()["changes"], condition(of, question.outcomes)
     through = min(head, after + _CHANGES_A_PAGE)
     later = "SELECT * FROM orders WHERE change > ? AND change <= ? ORDER BY change LIMIT ?"
-    sql = f"SELECT * FROM ({later}) later WHERE {condition} ORDER BY change LIMIT {question.limit}"
+    sql = f"SELECT * FROM ({later}) later WHERE {wanted} ORDER BY change LIMIT {question.limit}"
     rows = list(map(Row._make, store.db.run(sql, after, through, _CHANGES_A_PAGE, *values)))
     through = rows[-1].change if len(rows) == question.limit else through
     links, cursor = set(links_in(of, {row.link for row in rows})), feed.cursor(store, through)
-    shown = [_shown(row) for row in rows if row.link in links and is_in(of, row[4:9])]
+    shown = [_shown(row) for row in rows if row.link in links]
     return OrdersAnswer(shown, cursor, cursor if through < head else None)
 
 

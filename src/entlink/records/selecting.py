@@ -34,18 +34,22 @@ def is_in(of: Selection, account: Account) -> bool:
     return is_placer and (not of.receivers or receiver in of.receivers)
 
 
-def narrowing(of: Selection, outcomes: tuple[str, ...]) -> tuple[str, list[object]]:
-    """A condition in SQL that spares `is_in` most of the other rows, and its values."""
-    apps = [app.rpartition("/")[2] for app in of.apps]
+def condition(of: Selection, outcomes: tuple[str, ...]) -> tuple[str, list[object]]:
+    """The same as `is_in` in SQL, with the hours and outcomes, and the values for it."""
     sql, values = ["hour >= ? AND hour < ?"], list[object]((of.since, of.until))
-    for column, names in ("app", apps), ("receiver", of.receivers), ("outcome", outcomes):
+    for columns, names in (
+        (["app", "node || '/' || app"], of.apps),
+        (["receiver"], of.receivers),
+        (["outcome"], outcomes),
+    ):
         if names:
-            sql.append(f"{column} IN {marks(len(names))}")
-            values += names
-    if of.party:
-        sql.append("? IN (app, receiver)")
-        values.append(of.party.app)
-    return " AND ".join(sql), values
+            sql.append(" OR ".join(f"{column} IN {marks(len(names))}" for column in columns))
+            values += names * len(columns)
+    if party := of.party:
+        placed = "node = ? AND app = ? AND app_id BETWEEN ? AND ?"
+        sql.append(f"{placed} OR node <> ? AND receiver = ? AND receiver_id BETWEEN ? AND ?")
+        values += (party.node, party.app, *party.ids) * 2
+    return " AND ".join(f"({each})" for each in sql), values
 
 
 def bookmark(*place: object) -> str:
