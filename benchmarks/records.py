@@ -11,6 +11,7 @@ The exit status is 1 if a figure misses its target.
 """
 
 import argparse
+import gc
 import multiprocessing
 import resource
 import sys
@@ -24,6 +25,7 @@ from random import Random
 
 from entlink.model.names import ends_of, link_name
 from entlink.records import sums, tables
+from entlink.runtime.parts.part import GC_THRESHOLD
 from entlink.wire import queries
 from entlink.wire.recording import Batch, HoldTotal, Totals, from_node, line_of
 from entlink.wire.records import Notes, Seat
@@ -92,7 +94,7 @@ class Metro:
         return self.rng.sample(lines, len(lines))
 
     def check(self, host):
-        rows = host.usage(links=tuple(self.links))
+        rows = host.usage()
         assert sum(row.fulfilled + row.failed + row.running for row in rows) == self.orders
         assert {row.state for row in rows} == {"complete"}
 
@@ -105,44 +107,34 @@ def receive(host, lines):
     host.recorder.commit(host.now_s)
 
 
-def _record(place, share, recorders, rate, orders, barrier, times):
-    metro = Metro(LINKS[share::recorders], rate / recorders)
-    turns = [metro.turn() for _ in range(max(1, round(orders / rate / TURN_S)))]
-    with closing(Host(place, now_s=metro.now_ms // 1000)) as host:
+def _record(place, turns, now_s, barrier):
+    with closing(Host(place, now_s=now_s)) as host:
         barrier.wait()
-        start = time.monotonic()
         for lines in turns:
             receive(host, lines)
             host.keep_house()
-        end = time.monotonic()
         barrier.wait()
-        metro.check(host)
-        times.put((start, end, metro.orders))
 
 
 def throughput(label, place, recorders, target, orders):
-    barrier, times = multiprocessing.Barrier(recorders), multiprocessing.SimpleQueue()
-    processes = [
-        multiprocessing.Process(
-            target=_record, args=(place, n, recorders, target, orders, barrier, times)
-        )
-        for n in range(recorders)
-    ]
-    for process in processes:
-        process.start()
-    for process in processes:
-        process.join()
-        assert process.exitcode == 0
-    starts, ends, counts = zip(*(times.get() for _ in processes), strict=True)
-    rate = sum(counts) / (max(ends) - min(starts))
-    with closing(Host(place, now_s=START_MS // 1000 + 1800)) as host:
-        size = host.ask(queries.GetState()).size_bytes / sum(counts)
+    """Each recorder has some of the nodes, so a link's ends may reach different ones."""
+    metro, barrier = Metro(LINKS, target), multiprocessing.Barrier(recorders + 1, timeout=3600)
+    turns = [metro.turn() for _ in range(max(1, orders // (target * TURN_S)))]
+    now_s = metro.now_ms // 1000
+    for n in range(recorders):
+        own = [[line for line in lines if int(line[0][1:]) % recorders == n] for lines in turns]
+        multiprocessing.Process(target=_record, args=(place, own, now_s, barrier)).start()
+    barrier.wait()
+    start = time.monotonic()
+    barrier.wait()
+    rate = metro.orders / (time.monotonic() - start)
+    with closing(Host(place, now_s=now_s)) as host:
+        size = host.ask(queries.GetState()).size_bytes / metro.orders
         start = time.monotonic()
-        host.usage()
-        print(
-            f"{label}, {recorders} recording: {rate:,.0f} orders/s (target {target:,}), {size:.0f} B each. "
-            f"Usage of the running hour's {sum(counts):,}: {time.monotonic() - start:.2f} s"
-        )
+        metro.check(host)
+        took_s = time.monotonic() - start
+    print(f"{label}, {recorders} recording: {rate:,.0f} orders/s (target {target:,})")
+    print(f"  {size:.0f} B an order, and {took_s:.2f} s for the usage of an hour that still runs")
     return rate >= target
 
 
@@ -186,7 +178,7 @@ def month(label, place):
 
 
 def cpu(folder, minutes):
-    """Each twin commits every 2 s, and follows the other every 12 s. The last hour's sums count."""
+    """Each twin commits every 2 s, and follows the other once a minute. The hour's sums count too."""
     metro, twins = Metro(LINKS, METRO_RATE), [Host(folder / f"twin{n}.db") for n in range(2)]
     used_s, written = 0.0, resource.getrusage(resource.RUSAGE_SELF).ru_oublock
     for turn in range(minutes * 60 // TURN_S):
@@ -196,7 +188,7 @@ def cpu(folder, minutes):
             receive(host, lines[::2])
             receive(host, lines[1::2])
             host.keep_house()
-        for host, twin in zip(twins, twins[::-1], strict=True) if turn % 3 == 2 else ():
+        for host, twin in zip(twins, twins[::-1], strict=True) if turn % 15 == 14 else ():
             host.fill_from(twin)
         used_s += time.process_time() - start
     metro.check(twins[1])
@@ -221,6 +213,8 @@ def main():
     parser.add_argument("--recorders", type=int, default=2, help="for PostgreSQL")
     parser.add_argument("--minutes", type=int, default=10, help="of the metro's time, for `cpu`")
     args, met = parser.parse_args(), []
+    gc.freeze()
+    gc.set_threshold(GC_THRESHOLD)  # as in every part
     with tempfile.TemporaryDirectory(dir=args.folder) as name:
         folder = Path(name)
         if args.only in (None, "sqlite"):

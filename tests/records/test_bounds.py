@@ -109,3 +109,20 @@ def test_a_store_leaves_the_nodes_their_part_of_the_disk(open_host, tmp_path, mo
     host.keep_house()
     host.send(*(order(10**6 + n, at_ms=host.now_s * 1000) for n in range(400)))
     assert host.usage()[0].fulfilled == stored + 400
+
+
+def test_a_gap_in_pruned_time_spares_a_twin_that_has_it_all(open_host):
+    host, twin = open_host(max_bytes=1), open_host(now_s=START_MS // 1000 + 5400)
+    twin.send(order(5), order(6))
+    twin.vouch()
+    host.now_s = twin.now_s
+    host.fill_from(twin, limit=1, pages=1)
+    host.keep_house()
+    for taker, giver in (host, twin), (twin, host):
+        taker.fill_from(giver)
+    assert (host.coverage().state, twin.coverage().state) == ("incomplete", "complete")
+    twin.store.max_bytes = 1
+    twin.keep_house()
+    host.fill_from(twin)
+    for each in host, twin:
+        assert [(row.fulfilled, row.state) for row in each.usage()] == [(2, "complete")]

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from entlink.records.coverage import Known
 from entlink.wire import queries
@@ -97,3 +98,9 @@ def test_too_many_spans_never_make_a_hole_complete(seed):
     named = {s for times in coverage.gaps + coverage.presumed for s in range(*times)}
     assert named >= set(range(min(covered), max(covered))) - covered
     assert max(len(known.covered), len(known.losses)) == 256
+
+
+def test_a_store_that_lost_everything_names_the_time_since_the_link_began(host):
+    began_ms = START_MS - 24 * HOUR_MS
+    host.send(spans=[replace(span(START_MS, host.now_s * 1000), began_ms=began_ms)])
+    assert host.coverage().gaps == [(began_ms // 1000, START_S)]

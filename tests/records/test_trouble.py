@@ -9,8 +9,9 @@ import pytest
 
 from entlink.records.database import StoreError
 from entlink.wire import queries
+from entlink.wire.recording import HoldTotal, Totals
 from tests.support.postgres import LocalPostgres, need_postgres
-from tests.support.recording import MEASURED, order
+from tests.support.recording import HOUR, MEASURED, START_MS, order, span
 
 
 def test_a_file_that_is_no_store_is_named_and_left_alone(open_host, tmp_path):
@@ -100,3 +101,26 @@ def test_several_recorders_write_at_once_and_a_follower_misses_nothing(open_host
             followed, cursor = followed | {row.order: row.pairs for row in page.rows}, page.feed
     assert list(followed.values()) == [3] * 200
     assert [(row.unconfirmed, row.pairs) for row in follower.usage()] == [(200, 600)]
+
+
+def test_what_a_failed_commit_had_is_not_taken_for_a_repeat(host):
+    def send():
+        holds = Totals(1, [HoldTotal("a:b", HOUR, "a/alice", 0, "bob", 0, 8, 10**6)], [])
+        return host.send(order(1), notes=[holds], spans=[span(START_MS, host.now_s * 1000)])
+
+    host.store.db.run("ALTER TABLE cursors RENAME TO elsewhere")
+    with pytest.raises(StoreError):
+        send()
+    host.store.db.run("ALTER TABLE elsewhere RENAME TO cursors")
+    assert host.recorder.commit(host.now_s) == host.usage() == []
+    assert send()
+    assert [(r.fulfilled, r.qubit_s_held, r.state) for r in host.usage()] == [(1, 1, "complete")]
+
+
+def test_recorders_that_take_turns_keep_each_others_notes(open_host, new_place):
+    hosts = [open_host(place := new_place()), open_host(place)]
+    for n in range(4):
+        holds = Totals(1, [HoldTotal("a:b", HOUR, f"a/app{n}", 0, "bob", 0, 8, 10**6)], [])
+        second = span(START_MS + 1000 * n, START_MS + 1000 * (n + 1))
+        hosts[n % 2].send(notes=[holds], spans=[second])
+    assert [(row.qubit_s_held, row.state) for row in hosts[0].usage()] == [(1, "complete")] * 4

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from entlink.wire import queries
+from entlink.wire.recording import Batch
 from tests.support.recording import MEASURED, order
 
 
@@ -79,3 +80,14 @@ def test_the_cursors_of_nodes_are_not_copied(open_host):
     twin.send(order(1), cursor=b"the twin's")
     host.fill_from(twin)
     assert host.recorder.hello("a", "recorder.0", "token").cursors == []
+
+
+def test_a_row_that_waits_for_its_commit_is_stored_with_the_twins_span(restorable, open_host):
+    twin = open_host()
+    twin.send(order(1))
+    twin.vouch()
+    restorable.receive("a", Batch(0, 1, b"", [("a:b", order(1))]))
+    restorable.fill_from(twin)
+    restorable.close()
+    restorable.open()
+    assert [(row.fulfilled, row.state) for row in restorable.usage()] == [(1, "complete")]

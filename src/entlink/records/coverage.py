@@ -37,6 +37,10 @@ class Known(Struct, array_like=True):
     incomplete: Times = ()
     presumed: Times = ()
     """These two hold whatever covers them."""
+    pruned_short: Times = ()
+    """Their sums were frozen without some orders, so no later span can make them `complete`..."""
+    pruned_whole: Times = ()
+    """...unless a twin has frozen them with all."""
     first_ms: int = NEVER
     """The link is known to have served by then."""
     dropped_ms: int = -NEVER
@@ -46,6 +50,7 @@ class Known(Struct, array_like=True):
     def add_span(self, span: Span, now_s: int) -> None:
         until_ms, last = min(span.until_ms, (now_s + 1) * 1000), self.latest
         self.covered = _longest(self.covered, ((span.since_ms, until_ms),))
+        self.first_ms = min(self.first_ms, span.began_ms or NEVER)
         if span.lost_ms:
             self.losses = widened(self.losses, ((span.lost_ms - 1, span.lost_ms),))
         latest = Latest(until_ms, span.is_removed, tuple(span.open), now_s)
@@ -58,6 +63,8 @@ class Known(Struct, array_like=True):
         self.presumed = widened(self.presumed, _in_ms(old.presumed))
 
     def join(self, twins: "Known") -> None:
+        self.pruned_short = widened(self.pruned_short, _without(twins.pruned_short, self.covered))
+        self.pruned_whole = _longest(self.pruned_whole, twins.pruned_whole)
         self.covered = _longest(self.covered, twins.covered)
         self.losses = widened(self.losses, twins.losses)
         self.incomplete = widened(self.incomplete, twins.incomplete)
@@ -86,13 +93,12 @@ class Known(Struct, array_like=True):
         before = [(self.began_ms, span[0]) for span in self.covered[:1]]
         return (*before, *lost), tuple(hole for hole in holes if hole not in lost)
 
-    def seal(self, hour: int, *, has_open_orders: bool) -> None:
-        """The hour's sums are frozen, so no later span can make it any more complete."""
-        whole, (lost, others) = (hour * HOUR_MS, (hour + 1) * HOUR_MS), self._holes()
-        tail = () if self.latest.is_removed else ((self.through_ms, NEVER),)
-        gaps = (whole,) if has_open_orders else _within(lost + tail, *whole)
-        self.incomplete = widened(self.incomplete, gaps)
-        self.presumed = widened(self.presumed, _within(others, *whole))
+    def note_pruned(self, hour: int, *, has_open_orders: bool) -> None:
+        whole = hour * HOUR_MS, (hour + 1) * HOUR_MS
+        short = _without((whole,), () if has_open_orders else self.covered)
+        self.pruned_short = widened(self.pruned_short, short)
+        if not _within(self.pruned_short, *whole):
+            self.pruned_whole = _longest(self.pruned_whole, (whole,))
 
     def coverage(self, link: str, of: Selection, now_s: int, heard_since_s: int) -> Coverage:
         """The running hour is complete so far if the ends have been heard since the given time."""
@@ -101,7 +107,13 @@ class Known(Struct, array_like=True):
         (lost, others), began_ms, until_ms = self._holes(), self.began_ms, of.until * HOUR_MS
         since_ms = max(began_ms, self.dropped_ms)
         from_ms = since_ms if of.since == FIRST_HOUR else max(of.since * HOUR_MS, began_ms)
-        gaps = (*lost, *self.incomplete, (began_ms, self.dropped_ms))
+        short = _without(self.pruned_short, _fused(self.pruned_whole + others))
+        gaps = (
+            *lost,
+            *_within(short, began_ms, self.through_ms),
+            *self.incomplete,
+            (began_ms, self.dropped_ms),
+        )
         presumed = others + self.presumed
         is_due = until_ms <= now_s * 1000 or self.latest.heard_s < heard_since_s
         is_silent = is_due and not self.latest.is_removed
@@ -161,6 +173,12 @@ def _fused(times: Times) -> Times:
 def _within(times: Times, since: int, until: int) -> Times:
     cut = ((max(start, since), min(end, until)) for start, end in times)
     return tuple((start, end) for start, end in cut if start < end)
+
+
+def _without(times: Times, others: Times) -> Times:
+    edges = (-NEVER, -NEVER), *others, (NEVER, NEVER)
+    between = (_within(times, one[1], other[0]) for one, other in pairwise(edges))
+    return tuple(part for parts in between for part in parts)
 
 
 def _in_ms(times: tuple[Period, ...]) -> Times:

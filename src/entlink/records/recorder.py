@@ -7,17 +7,31 @@ the nodes then send again whatever was not confirmed.
 import logging
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
 
 from entlink.model.names import ends_of, origin_of
 from entlink.model.orders import MAX_DEADLINE_MS, Reason
 from entlink.records import feed, rows, tables, upkeep
 from entlink.records.coverage import HOUR_MS
+from entlink.records.repeats import Repeats
 from entlink.records.rows import FINISHED, NO_HOUR, OPEN, Row
 from entlink.records.store import Store, Writer
 from entlink.records.tables import HOLDS, REFUSALS, REFUSED, SHEET, Entries, NoteKey
 from entlink.wire import recording
 from entlink.wire.queries import Changes, GetChanges
-from entlink.wire.recording import AskName, AskOpen, Copies, Copy, Hello, Hurry, OldUsage, Stored
+from entlink.wire.recording import (
+    AskName,
+    AskOpen,
+    Copies,
+    Copy,
+    Hello,
+    Hurry,
+    OldUsage,
+    Span,
+    Stored,
+)
 from entlink.wire.records import Record
 from entlink.wire.usage import HOURS_A_DAY
 
@@ -36,7 +50,11 @@ class Recorder:
         self.backlog = 0
         self.is_urgent = False
         """Whether somebody waits for the next `commit`, or the backlog is full."""
-        self._batches: dict[str, list[Batch]] = defaultdict(list)
+        self._rows: list[Row] = []
+        self._notes: list[tuple[NoteKey, Entries]] = []
+        self._spans: list[Span | OldUsage] = []
+        self._repeats = Repeats()
+        self._unconfirmed: dict[str, list[Batch]] = defaultdict(list)  # without their records
         self._questions: dict[str, list[AskOpen | AskName]] = defaultdict(list)
         self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
         self._hurries = 0
@@ -48,12 +66,13 @@ class Recorder:
     def hello(self, node: str, recorder: str, token: str) -> Hello:
         """The first line of a new connection."""
         self.forget(node)
+        self._repeats = Repeats()  # The store may have lost them.
         cursors, self._links[node] = self._cursors(node), {}
         return Hello(recorder, token, cursors)
 
     def forget(self, node: str) -> None:
         """The node's connection has ended. Its batches must not be confirmed on the next."""
-        for by_node in self._batches, self._questions, self._links:
+        for by_node in self._unconfirmed, self._questions, self._links:
             by_node.pop(node, None)
 
     def links(self, node: str) -> list[str]:
@@ -65,7 +84,8 @@ class Recorder:
             self._questions[node].append(message)
             self.is_urgent = True
             return
-        self._batches[node].append(message)
+        self._take(node, message)
+        self._unconfirmed[node].append(replace(message, finished=[], open=[], notes=[], spans=[]))
         if message.links is not None:
             own = [link for link in message.links if self._is_own(node, link)]
             self._links.setdefault(node, {})[message.worker] = own
@@ -74,18 +94,13 @@ class Recorder:
 
     def commit(self, now_s: int) -> list[tuple[str, Stored | Copies]]:
         """Store all that has been received in one transaction. Returns what to send to whom."""
-        batches = [(node, batch) for node, each in self._batches.items() for batch in each]
+        batches = [(node, batch) for node, each in self._unconfirmed.items() for batch in each]
         questions, self._questions = self._questions, defaultdict(list)
-        self._batches.clear()
+        self._unconfirmed.clear()
         self.backlog, self.is_urgent = 0, False
         last = {(node, batch.worker): batch for node, batch in batches}
-        if batches:
-            copies = [row for node, batch in batches for row in self._rows(node, batch)]
-            notes = [note for node, batch in batches for note in self._notes(node, batch)]
-            with self.store.writing(now_s) as writer:
-                writer.add_rows(copies)
-                writer.add_notes(notes)
-                self._add_spans(writer, batches, now_s)
+        if batches or self._rows or self._notes or self._spans:
+            with self._writing(now_s) as writer:
                 writer.db.put(tables.CURSORS, [(*key, each.cursor) for key, each in last.items()])
         for node, batch in batches:
             for each in (each for each in batch.hurried if self._is_own(node, each.link)):
@@ -120,8 +135,13 @@ class Recorder:
 
     def take_from_twin(self, changes: Changes, now_s: int) -> None:
         """The cursor is stored with the rows, so a restored store asks again for what it lost."""
-        with self.store.writing(now_s) as writer:
-            feed.take(writer, changes)
+        with self.store.db.named_errors():
+            copies, notes, spans = feed.unpacked(changes)
+        self._rows += (row for row in copies if not self._repeats.has_row(row))
+        self._notes += notes
+        with self._writing(now_s) as writer:
+            for link, known in writer.known(spans).items():
+                known.join(spans[link])
             writer.db.put(tables.CURSORS, [(*_TWIN, changes.feed.encode())])
 
     def keep_house(self, now_s: int) -> bool:
@@ -140,30 +160,39 @@ class Recorder:
             _log.warning("%s speaks of %r, which is not its link. That is ignored", node, link)
         return is_own
 
-    def _rows(self, node: str, batch: Batch) -> Iterator[Row]:
+    def _take(self, node: str, batch: Batch) -> None:
         for phase, copies in (FINISHED, batch.finished), (OPEN, batch.open):
             for link, record in copies:
-                if self._is_own(node, link):
-                    yield rows.row_of(link, record, phase)
-
-    def _notes(self, node: str, batch: Batch) -> Iterator[tuple[NoteKey, Entries]]:
+                if self._is_own(node, link) and not self._repeats.has_record(link, record):
+                    self._rows.append(row := rows.row_of(link, record, phase))
+                    self._repeats.add(row)
         for note in batch.notes:
             said = _sheet(note) if isinstance(note, OldUsage) else _totals(node, note)
-            yield from (each for each in said if self._is_own(node, each[0][2]))
+            self._notes += (each for each in said if self._is_own(node, each[0][2]))
+        old = (note for note in batch.notes if isinstance(note, OldUsage))
+        self._spans += (each for each in (*old, *batch.spans) if self._is_own(node, each.link))
 
-    def _add_spans(self, writer: Writer, batches: list[tuple[str, Batch]], now_s: int) -> None:
-        said = [
-            each
-            for node, batch in batches
-            for each in (*batch.notes, *batch.spans)
-            if not isinstance(each, recording.Totals) and self._is_own(node, each.link)
-        ]
-        known = writer.known(each.link for each in said)
-        for each in said:
-            if isinstance(each, OldUsage):
-                known[each.link].add_old(each)
-            else:
-                known[each.link].add_span(each, now_s)
+    @contextmanager
+    def _writing(self, now_s: int) -> Iterator[Writer]:
+        """Each transaction stores all that was received, as its repeats have been left out."""
+        copies, notes, spans = self._rows, self._notes, self._spans
+        self._rows, self._notes, self._spans = [], [], []
+        try:
+            draft = self.store.draft(copies)
+            with self.store.writing(now_s) as writer:
+                known = writer.known(each.link for each in spans)
+                writer.add_rows(draft)
+                writer.add_notes(notes)
+                for each in spans:
+                    if isinstance(each, OldUsage):
+                        known[each.link].add_old(each)
+                    else:
+                        known[each.link].add_span(each, now_s)
+                yield writer
+        except BaseException:
+            self._repeats = Repeats()
+            self._unconfirmed.clear()
+            raise
 
     # What an end asks
 
@@ -204,9 +233,11 @@ def _sheet(old: OldUsage) -> Iterator[tuple[NoteKey, Entries]]:
 
 def _totals(node: str, totals: recording.Totals) -> Iterator[tuple[NoteKey, Entries]]:
     run = f"{totals.run:x}"
+    holds: dict[NoteKey, Entries] = defaultdict(dict)
     for hold in totals.holds:
         account = *hold.requester.split("/"), hold.requester_id, hold.receiver, hold.receiver_id
-        yield (HOLDS, hold.hour, hold.link, run), {account: [hold.qubits, hold.held_us]}
+        holds[HOLDS, hold.hour, hold.link, run][account] = [hold.qubits, hold.held_us]
+    yield from holds.items()
     for each in (each for each in totals.refusals if origin_of(each.requester) == node):
         link, day = each.link or f"{node}:", each.hour - each.hour % HOURS_A_DAY
         outcome = "failed" if each.reason is Reason.DEADLINE else "refused"

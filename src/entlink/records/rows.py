@@ -20,11 +20,12 @@ OPEN, LAPSED, FINISHED = range(3)
 OUTCOMES: tuple[Outcome, ...] = get_args(Outcome)
 """The first five are in the order of `Figures`."""
 _MAX_WAIT_US = 1 << 40
+_DEADLINE = Terms.__struct_fields__.index("deadline_ms")
 
 _encode = msgpack.Encoder().encode
 _decode_record = msgpack.Decoder(Record).decode
 _decode_request = msgpack.Decoder(tuple[int | None, float, tuple[Any, ...]]).decode
-_FULFILLED, _UNCONFIRMED = RecordedVerdict("fulfilled"), RecordedVerdict("unconfirmed")
+FULFILLED, _UNCONFIRMED = RecordedVerdict("fulfilled"), RecordedVerdict("unconfirmed")
 
 
 class Row(NamedTuple):
@@ -66,6 +67,10 @@ class Row(NamedTuple):
     @property
     def submitted(self) -> int | None:
         return _decode_request(self.request)[0]
+
+    @property
+    def deadline_ms(self) -> int:
+        return int(_decode_request(self.request)[2][_DEADLINE])
 
     @property
     def chance_and_terms(self) -> tuple[float, Terms]:
@@ -177,7 +182,7 @@ def record_of(row: Row) -> Record:
         ended=True,
         receiver_bases=(),
         cursors=(AckCursor(row.pairs), AckCursor(row.pairs)),
-        verdict=_FULFILLED,
+        verdict=FULFILLED,
         submitted=row.submitted,
         notes=Notes(receiver_generation=row.receiver_id),
         hour=None if row.hour == NO_HOUR else row.hour,

@@ -1,6 +1,6 @@
 """Opens a store, and joins news into it. A repeat of any news changes nothing."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Self
@@ -8,19 +8,30 @@ from typing import Self
 from msgspec import msgpack
 
 from entlink.model.names import origin_of
-from entlink.records import rows, tables
+from entlink.records import tables
 from entlink.records.coverage import HOUR_MS, Known, widened
-from entlink.records.database import Database, StoreError, marks, without_password
+from entlink.records.database import Database, StoreError, Table, Values, marks, without_password
+from entlink.records.joining import Change, Draft, changes_from, changes_of_phase
 from entlink.records.rows import LAPSED, NO_HOUR, OPEN, Row
 from entlink.records.sqlite import Sqlite
-from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
+from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, NoteKey
 from entlink.wire.usage import HOURS_A_DAY
 
 _KEPT_RUNS = 1000
+_REMEMBERED_NOTES = 8000
 RECENT_REFUSALS = 8
 """So many of each kind are kept for each day."""
 
 decode_known = msgpack.Decoder(Known).decode
+
+
+class _Memory:
+    """The notes that a writer has lately read. They hold until another writer changes something."""
+
+    def __init__(self) -> None:
+        self.as_of = 0
+        self.known: dict[str, tuple[bytes, Known]] = {}
+        self.notes: dict[NoteKey, Entries] = {}
 
 
 class Store:
@@ -30,6 +41,7 @@ class Store:
         self.db = db
         self.max_bytes = max_bytes or db.default_max_bytes
         self._run: int | None = run
+        self._memory = _Memory()
 
     @classmethod
     def open(cls, place: str, *, run: int, max_bytes: int | None = None) -> Self:
@@ -70,11 +82,16 @@ class Store:
         if isinstance(self.db, Sqlite):
             self.db.check()
 
+    def draft(self, copies: list[Row]) -> Draft:
+        with self.db.transaction(writes=False):
+            return Draft(copies, changes_from(self.db, copies), self.counts()["changes"])
+
     @contextmanager
     def writing(self, now_s: int) -> Iterator["Writer"]:
         """All of it is stored, or none."""
+        memory, self._memory = self._memory, _Memory()
         with self.db.transaction(writes=True):
-            writer = Writer(self, now_s)
+            writer = Writer(self, memory, now_s)
             first_change = writer.counts["changes"] + 1
             yield writer
             writer.finish()
@@ -83,6 +100,7 @@ class Store:
                 kept = f"SELECT first_change FROM runs ORDER BY 1 DESC LIMIT {_KEPT_RUNS}"
                 self.db.run(f"DELETE FROM runs WHERE first_change NOT IN ({kept})")
                 self._run = None
+        self._memory, memory.as_of = memory, writer.counts["changes"]
 
     # These need a transaction.
 
@@ -109,82 +127,69 @@ class Store:
 class Writer:
     """One transaction's changes."""
 
-    def __init__(self, store: Store, now_s: int) -> None:
+    def __init__(self, store: Store, memory: _Memory, now_s: int) -> None:
         self.db = store.db
         self.counts = store.counts()
         self._counts_before = self.counts.copy()
         self._now_s = now_s
-        self._known: dict[str, tuple[bytes, Known]] = {}
+        self._memory = memory
+        if memory.as_of != self.counts["changes"] or len(memory.notes) > _REMEMBERED_NOTES:
+            memory.known, memory.notes = {}, {}
+        self._known: dict[str, Known] = {}
         self._stale: set[tuple[int, str]] = set()
 
     def known(self, links: Iterable[str]) -> dict[str, Known]:
         """What is done to these is saved."""
-        wanted = dict.fromkeys(links)
-        keys = [(KNOWN, 0, link) for link in wanted if link not in self._known]
-        found = {note[2]: note[4] for note in self.db.find(NOTES, keys)}
-        for _, _, link in keys:
-            data = found.get(link, b"")
-            self._known[link] = data, decode_known(data) if data else Known()
-        return {link: self._known[link][1] for link in wanted}
+        wanted, remembered = dict.fromkeys(links), self._memory.known
+        keys = [(KNOWN, 0, link) for link in wanted if link not in remembered]
+        remembered |= {link: (b"", Known()) for _, _, link in keys}
+        remembered |= {n[2]: (n[4], decode_known(n[4])) for n in self.db.find(NOTES, keys)}
+        self._known |= (known := {link: remembered[link][1] for link in wanted})
+        return known
 
-    def add_rows(self, copies: list[Row]) -> None:
-        known = self.known(row.link for row in copies)
-        names = list(dict.fromkeys(row[:3] for row in copies))
-        old = {found[:4]: Row._make(found) for found in self.db.find(ORDERS, names)}
-        new: dict[tuple[object, ...], Row] = {}
-        for row in copies:
-            key, link = row[:4], known[row.link]
+    def add_rows(self, draft: Draft) -> None:
+        known = self.known(row.link for row in draft.copies)
+        for row in draft.copies:
+            link = known[row.link]
             if row.doubted and row.hour != NO_HOUR:
                 hour = row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS
                 link.presumed = widened(link.presumed, (hour,))
             if 0 < row.admitted_ms < link.first_ms:
                 link.first_ms = row.admitted_ms
-            if before := new.get(key) or old.get(key):
-                row = rows.joined(before, row)
-            if row != before:
-                new[key] = row
-        self._save(old, new)
+        self._save(draft.final(self.db) if draft.copies else [])
 
-    def _save(self, old: dict[tuple[object, ...], Row], new: dict[tuple[object, ...], Row]) -> None:
-        """`old` has all the stored rows with the hour, link and name of a new one."""
-        moved = [r for key, r in new.items() if key not in old or old[key].progress != r.progress]
-        near = {(hour, row.link, row.name): None for row in moved for hour in _hours_near(row)}
-        old = old | {found[:4]: Row._make(found) for found in self.db.find(ORDERS, list(near))}
-        namesakes: dict[tuple[str, str], list[Row]] = defaultdict(list)
-        for row in (old | new).values():
-            namesakes[row.link, row.name].append(row)
-        for group in (namesakes[row.link, row.name] for row in moved):
-            for row in group if len(group) > 1 or group[0].superseded else ():
-                if row.superseded != (is_superseded := rows.is_superseded(row, group)):
-                    new[row[:4]] = row._replace(superseded=int(is_superseded))
-        for key, row in new.items():
-            self._stale.add(row[:2])
-            self.counts["orders"] += key not in old
-            if row.two_outcomes and not (key in old and old[key].two_outcomes):
-                self.counts["two_outcomes"] += 1
-        self.db.put(ORDERS, self._numbered(new.values()))
+    def _save(self, changes: list[Change]) -> None:
+        self._stale.update(row[:2] for _, row in changes)
+        self.counts["orders"] += sum(before is None for before, _ in changes)
+        for before in (before for before, row in changes if row.two_outcomes):
+            self.counts["two_outcomes"] += not (before and before.two_outcomes)
+        self._put(ORDERS, [row for _, row in changes])
 
     def add_notes(self, news: list[tuple[NoteKey, Entries]]) -> None:
-        keys = list(dict.fromkeys(key for key, _ in news))
-        self.known(key[2] for key in keys)
-        old = {note[:4]: note[4] for note in self.db.find(NOTES, keys)}
-        notes = {key: tables.entries_of(old[key]) if key in old else {} for key in keys}
+        self.known(key[2] for key, _ in news)
+        notes, changed = self._memory.notes, {}
+        unread: dict[NoteKey, Entries] = {key: {} for key, _ in news if key not in notes}
+        notes |= unread | {n[:4]: tables.entries_of(n[4]) for n in self.db.find(NOTES, [*unread])}
         for key, more in news:
             entries = notes[key]
-            for name, value in more.items():
-                entries[name] = max(entries[name], value) if name in entries else value
+            newer = {
+                name: v for name, v in more.items() if name not in entries or v > entries[name]
+            }
+            entries |= newer
             if key[0] == REFUSED:
-                notes[key] = _newest(entries)
-        packed = (Note(*key, tables.packed(entries)) for key, entries in notes.items())
-        changed = [note for note in packed if note.data != old.get(note[:4])]
-        self._stale.update((note.hour, note.link) for note in changed if note.kind != REFUSED)
-        self.db.put(NOTES, self._numbered(changed))
+                entries = notes[key] = _newest(entries)
+            if not newer.keys().isdisjoint(entries):
+                changed[key] = entries
+        self._stale.update(key[1:3] for key in changed if key[0] != REFUSED)
+        self._put(NOTES, [(*key, tables.encode(entries), 0) for key, entries in changed.items()])
 
     def finish(self) -> None:
         self._note_lapses()
-        known = self._known.items()
-        notes = ((data, Note(KNOWN, 0, link, "", tables.encode(k))) for link, (data, k) in known)
-        self.db.put(NOTES, self._numbered(note for data, note in notes if note.data != data))
+        remembered = self._memory.known
+        now = {link: (tables.encode(known), known) for link, known in self._known.items()}
+        changed = ((link, data) for link, (data, _) in now.items() if data != remembered[link][0])
+        self._put(NOTES, [(KNOWN, 0, link, "", data, 0) for link, data in changed])
+        remembered |= now
         days = sorted({hour // HOURS_A_DAY for hour, _ in self._stale})
         self.db.put(tables.DAYS, [(day, self._now_s) for day in days], replaces=False)
         self.db.put(tables.STALE, [(*each, 0) for each in sorted(self._stale)], replaces=False)
@@ -193,22 +198,21 @@ class Writer:
 
     def _note_lapses(self) -> None:
         """An order that had lapsed is open again if a later span lists it."""
-        links, phases = list(self._known), {}
+        links = list(self._known)
+        phases: dict[tuple[object, ...], int] = {}
         sql = f"SELECT {ORDERS.names(4)}, admitted_ms, phase FROM orders WHERE {tables.UNFINISHED}"
         found = self.db.run(f"{sql} AND link IN {marks(len(links))}", *links) if links else []
         for hour, link, name, opened, admitted_ms, phase in sorted(found):
-            has_lapsed = self._known[link][1].has_lapsed(opened, admitted_ms)
+            has_lapsed = self._known[link].has_lapsed(opened, admitted_ms)
             if has_lapsed != (phase == LAPSED):
                 phases[hour, link, name, opened] = LAPSED if has_lapsed else OPEN
-        names = list(dict.fromkeys(key[:3] for key in phases))
-        old = {found[:4]: Row._make(found) for found in self.db.find(ORDERS, names)}
-        self._save(old, {key: rows.in_phase(old[key], phase) for key, phase in phases.items()})
+        self._save(changes_of_phase(self.db, phases))
 
-    def _numbered(self, changed: Iterable[Row | Note]) -> list[tuple[object, ...]]:
-        first = self.counts["changes"] + 1
-        numbered = [(*each[:-1], number) for number, each in enumerate(changed, first)]
+    def _put(self, table: Table, changed: Iterable[Values]) -> None:
+        """Each gets the next change's number as its last column."""
+        numbered = [(*each[:-1], n) for n, each in enumerate(changed, self.counts["changes"] + 1)]
         self.counts["changes"] += len(numbered)
-        return numbered
+        self.db.put(table, numbered)
 
 
 def _connect(place: str) -> Database:
@@ -219,12 +223,6 @@ def _connect(place: str) -> Database:
     except ImportError:
         raise StoreError(without_password(place), "install `entlink[postgres]` first") from None
     return Postgres(place)
-
-
-def _hours_near(row: Row) -> list[int]:
-    """The other hours that can have a row of the same request, which ends at its deadline."""
-    reach = 1 + int(row.chance_and_terms[1].deadline_ms // HOUR_MS) if row.record else 1
-    return [hour for hour in range(row.hour - reach, row.hour + reach + 1) if hour != row.hour]
 
 
 def _newest(refused: Entries) -> Entries:

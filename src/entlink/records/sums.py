@@ -3,6 +3,7 @@
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from operator import add
 from typing import Literal, NamedTuple
 
 from msgspec import msgpack
@@ -26,7 +27,7 @@ _BUCKET = "CASE WHEN wait_us = 0 THEN '' {} ELSE '{}' END".format(
 )
 _SUMMED = "pairs pairs_in_doubt pairs_lost booked_us qubits periods_due periods_served wait_us"
 _GROUPS = f"""
-    SELECT node, app, app_id, receiver, receiver_id, outcome, reason, counted, {_BUCKET},
+    SELECT node, app, app_id, receiver, receiver_id, outcome, reason, counted, {{}},
         count(*), max(wait_us), {", ".join(f"CAST(sum({c}) AS int8)" for c in _SUMMED.split())}
     FROM orders WHERE hour = ? AND link = ? AND superseded = 0 AND outcome <> 'refused'
     GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9
@@ -76,10 +77,11 @@ def together(parts: Iterable[Sums]) -> Sums:
     )
 
 
-def of_rows(db: Database, hour: int, link: str) -> tuple[list[int], Sums]:
-    """How far on the rows are, and their sums. The first number counts the orders."""
+def of_rows(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[list[int], Sums]:
+    """How far on the rows are, and their sums. Only the part `levels` needs the waits."""
     sums, progress = Sums([], []), [0, 0, 0]
-    for group in db.run(_GROUPS, hour, link) if hour != NO_HOUR else ():
+    sql = _GROUPS.format(_BUCKET if part == "levels" else "CAST('' AS text)")
+    for group in db.run(sql, hour, link) if hour != NO_HOUR else ():
         account, (outcome, reason, counted, bucket, count, longest_us) = group[:5], group[5:11]
         pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[11:]
         orders = (count * (outcome == each) for each in OUTCOMES[:5])
@@ -92,13 +94,13 @@ def of_rows(db: Database, hour: int, link: str) -> tuple[list[int], Sums]:
         if bucket:
             counts |= {f"wait:{bucket}": count, "waited_us": wait_us, LONGEST_WAIT: longest_us}
         sums.levels.append((account, counts))
-        progress = list(added([tuple(progress), (count, count * (outcome != "running"), pairs)]))
+        progress = list(map(add, progress, (count, count * (outcome != "running"), pairs)))
     return progress, sums
 
 
-def of_hour(db: Database, hour: int, link: str) -> tuple[int, Sums]:
+def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[int, Sums]:
     """How many orders were read, and the sums with all notes."""
-    (progress, orders), noted = of_rows(db, hour, link), Sums([], [])
+    (progress, orders), noted = of_rows(db, hour, link, part), Sums([], [])
     keys = [(kind, hour, link) for kind in (HOLDS, REFUSALS, SHEET, FROZEN)]
     for kind, *_, data, _ in db.find(tables.NOTES, keys):
         for key, value in tables.entries_of(data).items():
@@ -112,7 +114,7 @@ def of_hour(db: Database, hour: int, link: str) -> tuple[int, Sums]:
                 noted.usage.append(((node, app, NOBODY, key[1], NOBODY), tuple(value[1])))
             elif kind == FROZEN and value[0] > progress:  # Rows that came later may be among them.
                 orders = _unpacked(*value[1:])
-    return progress[0], together([orders, noted])
+    return progress[0], Sums(orders.usage + noted.usage, orders.levels + noted.levels)
 
 
 def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:
@@ -144,13 +146,14 @@ def read(
             found += db.run(sql, link, 1, first, end) if first < end else []
     packed = {each[0]: each[1:] for each in found} | {h: None for h in stale if h in hours}
     for hour, data in sorted(packed.items()):
-        yield hour, _unpacked(*data) if data else of_hour(db, hour, link)[1]
+        yield hour, _unpacked(*data) if data else of_hour(db, hour, link, part)[1]
 
 
 def refresh(db: Database, link: str, hours: list[int]) -> int:
     """Store the sums of these hours and of their days. Returns how many orders were read."""
     computed = {hour: of_hour(db, hour, link) for hour in hours}
-    db.put(tables.SUMS, [(link, 1, hour, *sums.packed()) for hour, (_, sums) in computed.items()])
+    hourly = [(link, 1, hour, *together([sums]).packed()) for hour, (_, sums) in computed.items()]
+    db.put(tables.SUMS, hourly)
     sql = "SELECT usage, levels FROM sums WHERE link = ? AND hours = 1 AND hour >= ? AND hour < ?"
     for day in sorted({hour - hour % HOURS_A_DAY for hour in hours}):
         sums = together(_unpacked(*each) for each in db.run(sql, link, day, day + HOURS_A_DAY))

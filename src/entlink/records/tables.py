@@ -35,15 +35,7 @@ class Note(NamedTuple):
 NoteKey = tuple[int, int, str, str]
 Entries = dict[Any, Any]
 encode = msgpack.Encoder().encode
-_decode_pairs = msgpack.Decoder(list[tuple[tuple[Any, ...], Any]]).decode
-
-
-def packed(entries: Entries) -> bytes:
-    return encode(sorted(entries.items()))
-
-
-def entries_of(data: bytes) -> Entries:
-    return dict(_decode_pairs(data))
+entries_of = msgpack.Decoder(Entries).decode
 
 
 def _table(name: str, key_length: int, /, **columns: type) -> Table:

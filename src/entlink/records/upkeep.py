@@ -98,7 +98,7 @@ def _freeze(writer: Writer, hour: int, *, spares_open: bool) -> bool:
         progress, frozen = sums.of_rows(db, hour, link)
         entry = {(): [progress, *sums.together([frozen]).packed()]}
         writer.add_notes([((FROZEN, hour, link, ""), entry)])
-        writer.known([link])[link].seal(hour, has_open_orders=has_open_orders)
+        writer.known([link])[link].note_pruned(hour, has_open_orders=has_open_orders)
         pruned += db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link)
         db.run("DELETE FROM orders WHERE hour = ? AND link = ?", hour, link)
         steps += 1
