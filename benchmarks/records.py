@@ -1,6 +1,6 @@
 """Times the record store with made-up orders of the metro: 400 nodes, 1,200 links, 14,400 flows.
 
-    python -m benchmarks.records DIR                          all the parts, on SQLite and PostgreSQL
+    python -m benchmarks.records DIR
     python -m benchmarks.records DIR --only sqlite --orders 2000000
 
 `sqlite` and `postgres` give the orders a second. `month` gives the time for a month's totals on
@@ -178,7 +178,7 @@ def month(label, place):
 
 
 def cpu(folder, minutes):
-    """Each twin commits every 2 s, and follows the other once a minute. The hour's sums count too."""
+    """Each twin commits every 2 s, follows the other once a minute, and sums the hour up."""
     metro, twins = Metro(LINKS, METRO_RATE), [Host(folder / f"twin{n}.db") for n in range(2)]
     used_s, written = 0.0, resource.getrusage(resource.RUSAGE_SELF).ru_oublock
     for turn in range(minutes * 60 // TURN_S):
@@ -199,9 +199,8 @@ def cpu(folder, minutes):
         host.close()
     cores = (used_s + time.process_time() - start) / (60 * minutes)
     written = (resource.getrusage(resource.RUSAGE_SELF).ru_oublock - written) * 512 / (60 * minutes)
-    print(
-        f"Two twins at {METRO_RATE} orders/s: {cores:.3f} cores (target 0.1), {written / 1e6:.1f} MB/s written"
-    )
+    print(f"Two twins at {METRO_RATE} orders/s: {cores:.3f} cores (target 0.1)")
+    print(f"  {written / 1e6:.1f} MB/s written")
     return cores <= 0.1
 
 
@@ -210,7 +209,7 @@ def main():
     parser.add_argument("folder", type=Path, help="an existing folder on the disk to measure")
     parser.add_argument("--only", choices=("sqlite", "postgres", "month", "cpu"))
     parser.add_argument("--orders", type=int, default=1_000_000)
-    parser.add_argument("--recorders", type=int, default=2, help="for PostgreSQL")
+    parser.add_argument("--recorders", type=int, default=3, help="for PostgreSQL")
     parser.add_argument("--minutes", type=int, default=10, help="of the metro's time, for `cpu`")
     args, met = parser.parse_args(), []
     gc.freeze()

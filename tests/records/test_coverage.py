@@ -29,11 +29,11 @@ def test_a_hole_between_spans_marks_its_hour_until_it_is_filled(host, lost, stat
     assert host.coverage().state == "complete"
 
 
-def test_orders_before_the_first_span_are_incomplete(host):
+def test_orders_before_the_first_span_are_not_complete(host):
     host.send(order(1))
     assert host.coverage().state == host.usage()[0].state == "unavailable"
     host.vouch(since_ms=START_MS + 60_000)
-    assert host.coverage().gaps == [(START_S + 1, START_S + 60)]
+    assert host.coverage().presumed == [(START_S + 1, START_S + 60)]
 
 
 def test_a_silent_link_is_unverified_unless_it_was_removed(host):
@@ -102,5 +102,5 @@ def test_too_many_spans_never_make_a_hole_complete(seed):
 
 def test_a_store_that_lost_everything_names_the_time_since_the_link_began(host):
     began_ms = START_MS - 24 * HOUR_MS
-    host.send(spans=[replace(span(START_MS, host.now_s * 1000), began_ms=began_ms)])
+    host.send(spans=[replace(span(START_MS, host.now_s * 1000, lost=True), began_ms=began_ms)])
     assert host.coverage().gaps == [(began_ms // 1000, START_S)]

@@ -79,7 +79,9 @@ class Host:
 
     def send(self, *finished, open=(), link="a:b", node=None, cursor=b"", **rest):
         records = ([(link, record) for record in each] for each in (finished, open))
-        self.receive(node or link.partition(":")[0], Batch(0, next(self._numbers), cursor, *records, **rest))
+        self.receive(
+            node or link.partition(":")[0], Batch(0, next(self._numbers), cursor, *records, **rest)
+        )
         return self.recorder.commit(self.now_s)
 
     def vouch(self, link="a:b", since_ms=START_MS, open=()):

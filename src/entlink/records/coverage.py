@@ -88,10 +88,10 @@ class Known(Struct, array_like=True):
 
     def _holes(self) -> tuple[Times, Times]:
         """The times before the last span that are in none: those with a loss, and the others."""
-        holes = [(one[1], other[0]) for one, other in pairwise(self.covered)]
-        lost = [hole for hole in holes if _within(self.losses, *hole)]
-        before = [(self.began_ms, span[0]) for span in self.covered[:1]]
-        return (*before, *lost), tuple(hole for hole in holes if hole not in lost)
+        spans = (self.began_ms, self.began_ms), *self.covered
+        holes = tuple((one[1], other[0]) for one, other in pairwise(spans))
+        lost = tuple(hole for hole in holes if _within(self.losses, *hole))
+        return lost, tuple(hole for hole in holes if hole not in lost)
 
     def note_pruned(self, hour: int, *, has_open_orders: bool) -> None:
         whole = hour * HOUR_MS, (hour + 1) * HOUR_MS

@@ -38,9 +38,10 @@ def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
             return answer
         last = last if found_hour == hour and last[0] else []
         left = [link for link in links if not last or (link <= last[0], link >= last[0])[step > 0]]
+        room = question.limit - len(answer.rows)
         sql = f"SELECT * FROM orders WHERE hour = ? AND link IN {marks(len(left))} AND {wanted}"
         sql += f" AND (link, opened, name) {past} (?, ?, ?)" if last else ""
-        sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {question.limit - len(answer.rows)}"
+        sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {room}"
         rows = list(map(Row._make, db.run(sql, found_hour, *left, *values, *last)))
         answer.rows += map(_shown, rows)
         if len(answer.rows) == question.limit:

@@ -169,8 +169,9 @@ class Recorder:
         for note in batch.notes:
             said = _sheet(note) if isinstance(note, OldUsage) else _totals(node, note)
             self._notes += (each for each in said if self._is_own(node, each[0][2]))
-        old = (note for note in batch.notes if isinstance(note, OldUsage))
-        self._spans += (each for each in (*old, *batch.spans) if self._is_own(node, each.link))
+            if isinstance(note, OldUsage) and self._is_own(node, note.link):
+                self._spans.append(note)
+        self._spans += (span for span in batch.spans if self._is_own(node, span.link))
 
     @contextmanager
     def _writing(self, now_s: int) -> Iterator[Writer]:
