@@ -9,10 +9,11 @@ import re
 from msgspec import msgpack
 
 from entlink.records import tables
-from entlink.records.coverage import Known
+from entlink.records.joining import Draft, changes_from
+from entlink.records.repeats import Repeats
 from entlink.records.rows import Row
-from entlink.records.store import Store, decode_known
-from entlink.records.tables import KNOWN, Entries, Note, NoteKey
+from entlink.records.store import Store, Writer, decode_known
+from entlink.records.tables import KNOWN, Note
 from entlink.wire.queries import Changes, GetChanges
 
 _PAGE_BYTES = 2 << 20
@@ -62,7 +63,11 @@ def changes(store: Store, question: GetChanges) -> Changes:
     return Changes(tables.encode(page), cursor(store, through, spans_after), has_more)
 
 
-def unpacked(twins: Changes) -> tuple[list[Row], list[tuple[NoteKey, Entries]], dict[str, Known]]:
+def take(writer: Writer, twins: Changes, repeats: Repeats | None = None) -> None:
     rows, notes, spans = _decode_changes(twins.data)
-    entries = [(note[:4], tables.entries_of(note.data)) for note in notes]
-    return rows, entries, {note.link: decode_known(note.data) for note in spans}
+    copies = [row for row in rows if not (repeats and repeats.has_row(row))]
+    writer.add_rows(Draft(copies, changes_from(writer.db, copies), writer.counts["changes"]))
+    writer.add_notes([(note[:4], tables.entries_of(note.data)) for note in notes])
+    known = writer.known(note.link for note in spans)
+    for note in spans:
+        known[note.link].join(decode_known(note.data))

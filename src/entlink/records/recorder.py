@@ -135,13 +135,8 @@ class Recorder:
 
     def take_from_twin(self, changes: Changes, now_s: int) -> None:
         """The cursor is stored with the rows, so a restored store asks again for what it lost."""
-        with self.store.db.named_errors():
-            copies, notes, spans = feed.unpacked(changes)
-        self._rows += (row for row in copies if not self._repeats.has_row(row))
-        self._notes += notes
         with self._writing(now_s) as writer:
-            for link, known in writer.known(spans).items():
-                known.join(spans[link])
+            feed.take(writer, changes, self._repeats)
             writer.db.put(tables.CURSORS, [(*_TWIN, changes.feed.encode())])
 
     def keep_house(self, now_s: int) -> bool:
