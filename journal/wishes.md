@@ -31,13 +31,15 @@ When a part may move has not changed, since a move is still one version in etcd'
 | **The warden of the host that the parts leave** | Chosen. It has their credentials and their supervisor. It reads the version from etcd, so that a full disk does not stop it. |
 | For a stop, the supervisor | A node under systemd has none. |
 | For a stop, a thread of the node | It would load the client library under the node's interpreter lock, while admitted orders run. |
-| **For a stop, a child process of the node** | Chosen. It works for a hub and in another container, and ends with the node. |
+| **For a stop, a child process of the node** | Chosen. It works for a hub and in another container, and ends with the node. Starting it makes a restart take 1.1 s in place of 0.7 s. In 12 restarts under orders of 60 ms, none of 1,677 admitted ones failed. |
 
 ## The write that etcd holds up
 
 The first plan kept the node running and drained during the write. That needs a drain which outlasts the warden, a mark which outlasts the node, and a way to end each. Stopping the node needs one table in the supervisor's memory.
 A new warden claims the wish before any part starts, which either fences the old write or finds it made. The host also drops its note in `/dev/shm` meanwhile, or it could start without etcd.
 The price is that the node is down, and not drained, if etcd fails at just that moment.
+
+A node that [returns by itself](take-over.md) had the same hole. It cannot be stopped, as only its first process may return and two standbys often race for one version. So it runs on drained, and is only kept from starting again.
 
 ## Standing sets
 
@@ -57,6 +59,7 @@ So `entlink start` sends the neighbours a signed greeting in its name. A replay 
 ## Long leases
 
 etcd grants no lease under 1.5 election timeouts. It does say how long ago its leader had the last renewal, and a new leader counts afresh. A standby that hears nothing from a host therefore revokes its lease at the age at which it should have lapsed.
+With three members and an election timeout of 5 s, leases were 8 s. Five take-overs then had their version after 1.8 to 2.0 s. Sixteen pauses of 0.7 s, ten of them while etcd lost its leader, moved nothing.
 
 ## What is left
 

@@ -23,6 +23,7 @@ from tests.support.commands import await_link, command
 from tests.support.gates import Gate
 from tests.support.sites import SPARE, A, B, C
 from tests.support.traffic import KEY_CHAIN, KEY_PAIRS, key_order
+from tests.takeover.test_lost_hosts import TRIANGLE
 
 WRITES = {
     "claim": (b"notices/moves/", b'"claim"'),
@@ -32,10 +33,15 @@ WRITES = {
 
 
 @pytest.fixture
-def gated(make_site, monkeypatch):
+def make_gated(make_site, monkeypatch):
     start_etcd = sites.start_etcd
     monkeypatch.setattr(sites, "start_etcd", lambda folder: Gate(start_etcd(folder)))
-    await_link((site := make_site(KEY_CHAIN)).first, "b", "c")
+    return make_site
+
+
+@pytest.fixture
+def gated(make_gated):
+    await_link((site := make_gated(KEY_CHAIN)).first, "b", "c")
     return site
 
 
@@ -173,6 +179,15 @@ def test_a_move_that_is_called_off_leaves_no_drain_and_status_says_why(site, cap
     assert ("it gave up moving c" in said and why in said) if why else "moving" not in said
 
 
+def test_a_killed_command_leaves_no_part_behind_that_needs_no_drain(site):
+    assert site.latest.stations["station.0"].host == A
+    with in_the_drain(site, "c", "station.0") as (move, release):
+        move.kill()
+        release()
+        assert_serves_on(site, SPARE, 1)
+    assert site.latest.stations["station.0"].host == SPARE
+
+
 def test_a_repeated_command_watches_the_same_wish(site, monkeypatch):
     def watch(*args):
         release()
@@ -246,6 +261,28 @@ def test_no_node_leaves_a_neighbour_that_has_died_during_the_drain(site):
         assert move.wait() == 2 and b"b:c would wait" in move.stderr.read()
     site.running[B].start("b")
     assert_serves_on(site, C, 0)
+
+
+@pytest.mark.parametrize("victim", ["node", "warden"])
+def test_a_node_that_returns_by_itself_serves_nothing_while_etcd_holds_that_up(make_gated, victim):
+    site = make_gated(TRIANGLE)
+    site.lose(A, B)
+    await_link(site.first, "a", "c")
+    site.etcd.hold(*WRITES["version"])
+    site.start(A)
+    assert site.etcd.is_held.wait(PATIENCE_S)
+    (wish,) = site.board.notices().moves.values()
+    if victim == "warden":
+        kill_warden(site, SPARE)
+        eventually(lambda: site.latest.nodes["a"].host == A)
+    else:
+        site.running[SPARE].kill("a")
+        site.running[SPARE].start("a")
+        assert "a" not in site.running[SPARE].pids() or wish.id not in site.board.notices().moves
+    site.etcd.let_through()
+    eventually(lambda: (report := site.report("a")) and not report.draining)
+    await_link(site.first, "a", "c")
+    assert site.latest.incarnation("a").number == (2 if site.latest.nodes["a"].host == A else 1)
 
 
 def test_a_host_that_can_save_no_version_gives_its_parts_away_in_turn(site, monkeypatch):

@@ -105,7 +105,7 @@ def run(args: argparse.Namespace) -> int:
         if not to_drain:
             changes.move_parts(layout, hosts, running, asked)
         elif network.takeover:
-            hosts, given_up, failures = _have_hosts_move(layout, network, hosts, to_drain, args)
+            hosts, given_up, failures = _have_hosts_move(layout, hosts, to_drain, asked, args)
             running, silent = ([*filter(hosts.__contains__, each)] for each in (running, silent))
             left += given_up
         else:
@@ -143,25 +143,26 @@ def run(args: argparse.Namespace) -> int:
 
 def _have_hosts_move(
     layout: Layout,
-    network: Network,
     hosts: dict[str, str],
     to_drain: list[str],
+    unmoved: Mapping[str, int],
     args: argparse.Namespace,
 ) -> tuple[dict[str, str], list[str], list[str]]:
     """Returns the parts that have moved, what force has given up, and why others have stayed."""
+    incarnations.check_unmoved(network := load_network(layout), unmoved)
     board, parts = Board(layout, network), network.parts
     ready = [part for part, host in hosts.items() if host == parts[part].standby]
     asked = wishes.wishes_for(
         network, board.notices(), ready, to_drain, args.timeout, is_forced=args.force
     )
+    moved = {part: at for part, at in hosts.items() if all(part not in w.parts for w in asked)}
+    if moved:  # These go first, so that nothing is left for this command to do.
+        changes.move_parts(layout, moved, (), unmoved)
     made, failures = wishes.see_through(board, asked)
-    if not made:
+    moved |= {part: hosts[part] for wish in made for part in wish.parts}
+    if not moved:
         raise CommandError(f"nothing was moved. {listed(failures)}")
-    moved = {part: hosts[part] for wish in made for part in wish.parts}
     changes.follow_addresses(layout)
-    if not failures and (rest := {part: hosts[part] for part in hosts if part not in moved}):
-        changes.move_parts(layout, rest, (), {n: network.incarnation(n).number for n in rest})
-        moved |= rest
     return moved, [note for wish in made for note in wish.left], failures
 
 

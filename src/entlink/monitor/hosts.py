@@ -94,7 +94,9 @@ def views(network: Network, notices: Notices) -> list[HostView]:
     obstacles = Counter(
         (parts[n].host, why) for n, why in rules.obstacles(network, notices).items()
     )
-    wishes = [wish for wish in notices.moves.values() if not wish.departed(network)]
+    wishes = [
+        wish for wish in notices.moves.values() if not (wish.is_return or wish.departed(network))
+    ]
     for host, entry in network.hosts.items():
         report, state = notices.reports.get(host), _state(host, notices)
         needs_secrets = report.secrets != entry.secrets if report else host in notices.shut_out

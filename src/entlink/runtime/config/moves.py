@@ -23,6 +23,8 @@ class Move(Struct, frozen=True, omit_defaults=True):
     """These nodes are drained first."""
     timeout_s: float
     is_forced: bool = False
+    is_return: bool = False
+    """A warden sends these nodes back by itself, and writes the wish only as a fence."""
     claim: str = ""
     """It names the warden's process that works on the wish."""
     may_be_written: bool = False

@@ -49,8 +49,8 @@ class Question(Struct):
     """How a node is to leave."""
     nodes: dict[str, int] = {}
     """The incarnations that a supervisor is to withhold for their move, or to release."""
-    since_ns: int = 0
-    """It withholds none if any of them has started since."""
+    since_ns: int | None = None
+    """See `Fleet.withhold`."""
 
 
 class DeskAnswer(Struct):

@@ -178,15 +178,20 @@ class Fleet:
     def stop(self, target: str) -> None:
         self._end([self.part_for(target)], STOP_GRACE_S)
 
-    def withhold(self, nodes: dict[str, int], since_ns: int) -> None:
-        """Stop these incarnations until `release`, unless one has restarted since it was seen."""
+    def withhold(self, nodes: dict[str, int], since_ns: int | None) -> None:
+        """Start none of these incarnations until `release`, unless one has just restarted.
+
+        With the time at which they were seen, they are stopped. Otherwise each is in its first run.
+        """
         for node in nodes.keys() & self._children.keys():
-            if self._children[node].started > since_ns:
+            started = self._children[node].started
+            if node not in self.first_runs if since_ns is None else started > since_ns:
                 raise NetworkError(f"{node} has just restarted")
         self._withheld |= nodes
-        self._end(own := [part for part in self.parts if part in nodes], STOP_GRACE_S)
-        for node in own:
-            self.start(node)
+        if since_ns is not None:
+            self._end(own := [part for part in self.parts if part in nodes], STOP_GRACE_S)
+            for node in own:
+                self.start(node)
 
     def release(self, nodes: dict[str, int]) -> None:
         self._withheld = dict(self._withheld.items() - nodes.items())

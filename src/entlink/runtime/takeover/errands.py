@@ -16,12 +16,16 @@ class Errand:
         self._due_s = 0.0
         self._thread: Thread | None = None
 
+    @property
+    def is_busy(self) -> bool:
+        return self._thread is not None and self._thread.is_alive()
+
     def hurry(self) -> None:
         """Skip the present pause."""
         self._due_s = 0
 
     def start_if_due(self, job: Callable[[], object]) -> None:
-        if time.monotonic() < self._due_s or (self._thread and self._thread.is_alive()):
+        if time.monotonic() < self._due_s or self.is_busy:
             return
         self._due_s = time.monotonic() + self._every_s
         self._thread = Thread(target=job, daemon=True)

@@ -8,7 +8,7 @@ only once that write can no longer happen.
 import logging
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from threading import Lock, Thread
 
@@ -28,6 +28,7 @@ from entlink.runtime.parts import desk, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.takeover import local_nodes, rules
 from entlink.runtime.takeover.custody import Custody
+from entlink.runtime.takeover.errands import Errand
 from entlink.wire.client_messages import Report
 
 PATIENCE_S = 5.0
@@ -44,7 +45,7 @@ class Moves:
         self._claim = os.urandom(8).hex()
         self._threads: dict[str, Thread] = {}
         self._open: set[str] = set()
-        self._writing = Lock()
+        self._writing, self._returning = Lock(), Errand(_RETRY_S)
         self._has_heritage = custody.is_confirmed
         """Whether an earlier warden of this supervisor may have left nodes stopped."""
 
@@ -55,20 +56,49 @@ class Moves:
         if unclaimed := [wish for wish in own if wish.claim != self._claim]:
             for wish in unclaimed:
                 claimed = replace(wish, claim=self._claim, may_be_written=bool(wish.claim))
-                try:
-                    board.change_move(claimed, provided=wish)
-                except EtcdRefused:  # A full etcd still deletes.
-                    board.withdraw_move(wish)
+                with suppress(EtcdRefused):  # A full etcd still deletes.
+                    if not wish.is_return:
+                        board.change_move(claimed, provided=wish)
+                        continue
+                board.withdraw_move(wish)
             return True
         self._threads = {id: at for id, at in self._threads.items() if id in self._open}
         with suppress(RuntimeError):  # No thread can be started now.
             if self._has_heritage:
                 Thread(target=self._take_up_heritage, daemon=True).start()
                 self._has_heritage = False
-            for wish in (wish for wish in own if wish.id not in self._threads):
+            for wish in (wish for wish in own if not (wish.is_return or wish.id in self._threads)):
                 (thread := Thread(target=self._carry_out, args=[wish], daemon=True)).start()
                 self._threads[wish.id] = thread
         return False
+
+    @property
+    def is_writing(self) -> bool:
+        return self._writing.locked() or self._returning.is_busy
+
+    def send_back(self, network: Network, unserved: Mapping[str, list[str]]) -> None:
+        """These nodes are drained until they restart, and return only from their first process.
+
+        So they run on during the write, and are only kept from starting again.
+        """
+        nodes = {node: network.incarnation(node).number for node in unserved}
+        wish = Move(
+            os.urandom(8).hex(), self._host, nodes, [], 0, is_return=True, claim=self._claim
+        )
+        version = Version.of(rules.after_return(network, unserved, self._custody.holds()))
+
+        def write() -> None:
+            with suppress(NetworkError, OSError), self._turn_to_write():
+                try:
+                    (board := self._new_board()).change_move(wish)
+                    self._custody.doubt_version(True)
+                    self._tell_supervisor(Question("withhold", nodes=nodes))
+                    if board.append(version, network.revision, wished=wish):
+                        log.warning("sends back %s, whose links wait", " ".join(nodes))
+                finally:
+                    self._settle(replace(wish, why=WITHDRAWN))
+
+        self._returning.start_if_due(write)
 
     def _take_up_heritage(self) -> None:
         with self._writing:

@@ -150,7 +150,7 @@ class Warden:
             self._tell_supervisor(control.SWITCH)
         elif notices.head == self._network.revision:
             self._take_over(notices)
-        if notices.head == self._network.revision:
+        if notices.head == self._network.revision and not self._moves.is_writing:
             self._send_back(notices)
         self._timers.end_overdue(self._board, notices.timers, time.monotonic())
 
@@ -294,7 +294,4 @@ class Warden:
     def _send_back(self, notices: Notices) -> None:
         network = self._network
         if unserved := self._returns.ready(network, rules.may_return(network, notices, self._host)):
-            version = Version.of(rules.after_return(network, unserved, self._custody.holds()))
-            if self._board.append(version, notices.head):
-                log.warning("sends back %s, whose links wait", " ".join(unserved))
-                self._adopt(version)
+            self._moves.send_back(network, unserved)
