@@ -65,10 +65,12 @@ def test_a_clock_that_is_ahead_vouches_for_no_future(host):
     assert host.coverage().state == "incomplete"
 
 
-def test_an_order_that_outlived_both_ends_makes_its_hour_presumed(host):
+def test_an_order_that_old_disks_may_have_cut_short_makes_its_hour_presumed(host):
     host.now_s += 3600
-    host.send(order(1, both_ends_restarted=True), order(3601))
-    host.vouch()
+    doubted = {"both_ends_restarted": True}
+    running = order(3602, "running", **doubted)
+    host.send(order(1, "failed", **doubted), order(3601, **doubted), open=[running])
+    host.vouch(open=[running])
     assert [row.state for row in host.usage("hour")] == ["presumed", "complete"]
 
 

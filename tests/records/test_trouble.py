@@ -25,7 +25,8 @@ def test_a_file_that_is_no_store_is_named_and_left_alone(open_host, tmp_path):
 
 
 def test_a_later_format_is_refused(host):
-    host.store.db.run("UPDATE entlink_counts SET number = 99")
+    with host.store.writing(0) as writer:
+        writer.counts["version"] = 99
     host.close()
     with pytest.raises(StoreError, match="it has format 99"):
         host.open()
@@ -46,6 +47,40 @@ def test_any_wiped_page_is_found_and_none_gives_a_wrong_bill(open_host, tmp_path
             answer = host.ask(queries.GetUsage())
             assert answer == usage or answer.is_damage
             host.store.check()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_flipped_bit_is_found_or_harmless_and_never_reaches_the_twin(open_host, tmp_path, seed):
+    whole, rng = open_host(tmp_path / "whole.db"), Random(seed)
+    holds = Totals(1, [HoldTotal("a:b", HOUR, "a/alice", 0, "bob", 0, 8, 10**6)], [])
+    whole.now_s += 3600
+    whole.send(
+        *(order(n * 300, "failed" if n % 4 else "fulfilled") for n in range(20)), notes=[holds]
+    )
+    whole.vouch()
+    whole.keep_house()
+    questions = (
+        queries.GetUsage(),
+        queries.GetLevels(),
+        queries.ListOrders(),
+        queries.FollowOrders(),
+    )
+    answers, rows = list(map(whole.ask, questions)), whole.rows()
+    whole.close()
+    data = Path(whole.place).read_bytes()
+    for at in rng.sample([at for at, byte in enumerate(data) if byte], 150):
+        path, twin = tmp_path / f"{at}.db", open_host()
+        path.write_bytes(data[:at] + bytes([data[at] ^ 1 << rng.randrange(8)]) + data[at + 1 :])
+        try:
+            host = open_host(path, now_s=whole.now_s)
+            if isinstance(changes := host.ask(queries.GetChanges()), queries.Changes):
+                twin.recorder.take_from_twin(changes, whole.now_s)
+                assert all(row in rows for row in twin.rows())
+            host.store.check()
+        except StoreError as error:
+            assert error.is_damage and str(path) in str(error)
+        else:
+            assert list(map(host.ask, questions)) == answers
 
 
 @pytest.mark.parametrize(

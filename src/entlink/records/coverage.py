@@ -15,8 +15,8 @@ Times = tuple[tuple[int, int], ...]
 _MAX_STRETCHES = 256
 _OVERTAKEN_WITHIN_S = 30
 """After this time, a span that ends before the last one shows that a clock was set back."""
-_MISDATED_MS = 128 * DAY_S * 1000
-"""Only a wrong clock dates an order so long before the link's first span."""
+RECALLED_MS = 128 * DAY_S * 1000
+"""A gap before a link's first span is at most this long, as sums last no longer."""
 
 
 class Latest(Struct, frozen=True, array_like=True, order=True):
@@ -84,7 +84,7 @@ class Known(Struct, array_like=True):
     @property
     def began_ms(self) -> int:
         start_ms = self.covered[0][0] if self.covered else NEVER
-        return self.first_ms if 0 < start_ms - self.first_ms < _MISDATED_MS else start_ms
+        return min(start_ms, max(self.first_ms, start_ms - RECALLED_MS))
 
     def _holes(self) -> tuple[Times, Times]:
         """The times before the last span that are in none: those with a loss, and the others."""

@@ -64,6 +64,14 @@ class Database(ABC):
         rows = self.run(sql, *values)
         return rows[0][0] if rows else None
 
+    def select(self, table: Table, rest: str = "", *values: object) -> list[Any]:
+        """Whole rows. `rest` follows the table's name."""
+        return self.run(f"SELECT * FROM {table.name} {rest}", *values)
+
+    def layout(self, names: list[str]) -> int:
+        """A checksum of these definitions, if there are any and damage can change them."""
+        return 0
+
     @abstractmethod
     def run(self, sql: str, *values: object) -> list[Any]:
         """Each `?` stands for a value."""

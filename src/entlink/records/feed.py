@@ -37,7 +37,7 @@ def position(store: Store, cursor: str, length: int = 1) -> list[int]:
         raise BadQuestion(f"{cursor!r} is no cursor of a feed")
     run, *changes = map(int, cursor.split("-"))
     shared = store.counts()["changes"]
-    for first_change, each in store.db.run("SELECT * FROM runs ORDER BY first_change DESC"):
+    for first_change, each in store.db.select(tables.RUNS, "ORDER BY first_change DESC"):
         if each == run:
             return [min(change, shared) for change in changes]
         shared = first_change - 1
@@ -48,8 +48,8 @@ def changes(store: Store, question: GetChanges) -> Changes:
     """Spans come only on the last page, as the rows that they vouch for may have changed since."""
     db, (after, spans_after) = store.db, position(store, question.after, 2)
     later = f"change > ? ORDER BY change LIMIT {question.limit + 1}"
-    rows = db.run(f"SELECT * FROM orders WHERE {later}", after)
-    notes = db.run(f"SELECT * FROM notes WHERE kind <> {KNOWN} AND {later}", after)
+    rows = db.select(tables.ORDERS, f"WHERE {later}", after)
+    notes = db.select(tables.NOTES, f"WHERE kind <> {KNOWN} AND {later}", after)
     through, size, spans = store.counts()["changes"], 0, []
     for count, each in enumerate(sorted(rows + notes, key=lambda each: each[-1])):
         if has_more := count == question.limit or size > _PAGE_BYTES:
@@ -57,7 +57,7 @@ def changes(store: Store, question: GetChanges) -> Changes:
             break
         size += len(each[-2])
     else:
-        spans = db.run(f"SELECT * FROM notes WHERE kind = {KNOWN} AND change > ?", spans_after)
+        spans = db.select(tables.NOTES, f"WHERE kind = {KNOWN} AND change > ?", spans_after)
         has_more, spans_after = False, through
     page = [[each for each in found if each[-1] <= through] for found in (rows, notes, spans)]
     return Changes(tables.encode(page), cursor(store, through, spans_after), has_more)

@@ -13,6 +13,7 @@ from entlink.records.database import marks
 from entlink.records.rows import NO_HOUR, NOBODY, Row
 from entlink.records.selecting import bookmark, condition, is_in, links_in, place_of
 from entlink.records.store import RECENT_REFUSALS, Store
+from entlink.records.tables import ORDERS
 from entlink.wire import queries
 from entlink.wire.queries import OrderRow, OrdersAnswer, Refusal, Selection
 from entlink.wire.recording import RefusedOrder
@@ -39,10 +40,10 @@ def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
         last = last if found_hour == hour and last[0] else []
         left = [link for link in links if not last or (link <= last[0], link >= last[0])[step > 0]]
         room = question.limit - len(answer.rows)
-        sql = f"SELECT * FROM orders WHERE hour = ? AND link IN {marks(len(left))} AND {wanted}"
+        sql = f"WHERE hour = ? AND link IN {marks(len(left))} AND {wanted}"
         sql += f" AND (link, opened, name) {past} (?, ?, ?)" if last else ""
         sql += f" ORDER BY link {way}, opened {way}, name {way} LIMIT {room}"
-        rows = list(map(Row._make, db.run(sql, found_hour, *left, *values, *last)))
+        rows = list(map(Row._make, db.select(ORDERS, sql, found_hour, *left, *values, *last)))
         answer.rows += map(_shown, rows)
         if len(answer.rows) == question.limit:
             answer.next = bookmark(found_hour, rows[-1].link, rows[-1].opened, rows[-1].name)
@@ -57,9 +58,10 @@ def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
     of, (after,) = question.of, feed.position(store, question.after)
     head, (wanted, values) = store.counts()["changes"], condition(of, question.outcomes)
     through = min(head, after + _CHANGES_A_PAGE)
-    later = "SELECT * FROM orders WHERE change > ? AND change <= ? ORDER BY change LIMIT ?"
-    sql = f"SELECT * FROM ({later}) later WHERE {wanted} ORDER BY change LIMIT {question.limit}"
-    rows = list(map(Row._make, store.db.run(sql, after, through, _CHANGES_A_PAGE, *values)))
+    later = f"SELECT * FROM orders WHERE change > ? AND change <= ? ORDER BY change LIMIT {through}"
+    window = ORDERS._replace(name=f"({later}) later")  # so that it goes by the index of changes
+    sql = f"WHERE {wanted} ORDER BY change LIMIT {question.limit}"
+    rows = list(map(Row._make, store.db.select(window, sql, after, through, *values)))
     through = rows[-1].change if len(rows) == question.limit else through
     links, cursor = set(links_in(of, {row.link for row in rows})), feed.cursor(store, through)
     shown = [_shown(row) for row in rows if row.link in links]
@@ -96,11 +98,13 @@ def refused(
 def failed(store: Store, of: Selection, link: str, group: queries.Setbacks) -> list[Refusal]:
     """The group's latest orders, from the last hour that has any. Each has its admission's time."""
     flow, day = f"{group.node}/{group.app}", group.last_hour // HOURS_A_DAY
-    own = "SELECT * FROM orders WHERE hour = ? AND link = ? AND name > ? AND name < ?"
+    own = "WHERE hour = ? AND link = ? AND name > ? AND name < ?"
     kind = "outcome IN ('failed', 'failed_or_refused') AND reason = ? AND superseded = 0"
     sql = f"{own} AND {kind} ORDER BY opened DESC LIMIT {RECENT_REFUSALS}"
     for hour in reversed(range(group.last_hour, min(of.until, (day + 1) * HOURS_A_DAY))):
-        rows = store.db.run(sql, hour, link, f"{flow}/", f"{flow}0", str(group.reason or ""))
+        rows = store.db.select(
+            ORDERS, sql, hour, link, f"{flow}/", f"{flow}0", str(group.reason or "")
+        )
         if shown := [_shown(Row._make(row)) for row in rows if is_in(of, row[4:9])]:
             return [
                 Refusal(o.order, link, o.receiver, at_ms, o.terms, Quote(o.chance, o.reason))

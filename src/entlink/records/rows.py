@@ -78,6 +78,13 @@ class Row(NamedTuple):
         return chance, Terms(*terms)
 
     @property
+    def is_presumed(self) -> bool:
+        """Whether old disks may have changed its final figures. A whole order's are the same."""
+        if not self.doubted or self.phase == OPEN or self.hour == NO_HOUR:
+            return False
+        return self.outcome != "fulfilled" or self.periods_due > 0
+
+    @property
     def progress(self) -> tuple[bool, bool, bool, int, int]:
         """Of two rows of one request, the greater is further on. It begins with being sure."""
         is_real, is_finished = self.outcome != "refused", self.phase == FINISHED

@@ -1,4 +1,7 @@
-"""A store in one file, or in memory."""
+"""A store in one file, or in memory.
+
+SQLite notices only damage to its own structures, so each row has a checksum as its last column.
+"""
 
 import os
 import shutil
@@ -9,7 +12,7 @@ from contextlib import closing
 from itertools import chain
 from typing import Any
 
-from msgspec import DecodeError
+from msgspec import DecodeError, msgpack
 
 from entlink.records.database import Database, StoreError, Table, Values, marks
 
@@ -28,6 +31,13 @@ _SETTINGS = (
     f"journal_size_limit = {64 << 20}",
 )
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
+_UNREADABLE = DecodeError, UnicodeDecodeError, zlib.error
+_GARBLED = "Could not decode to UTF-8", "unsupported file format"
+_CHECKED_AT_ONCE = 500
+_CHECKED_WHOLE_BYTES = 1 << 30
+"""The log of writes cannot be emptied during a read, so a larger file is only read in parts."""
+
+_encode = msgpack.Encoder().encode
 
 
 class Sqlite(Database):
@@ -51,10 +61,14 @@ class Sqlite(Database):
     def has(self, table: Table) -> bool:
         return bool(self.run("SELECT 1 FROM sqlite_master WHERE name = ?", table.name))
 
+    def layout(self, names: list[str]) -> int:
+        sql = f"SELECT sql FROM sqlite_master WHERE name IN {marks(len(names))} ORDER BY name"
+        return zlib.crc32(b"".join(map(_encode, self.run(sql, *names))))
+
     def create(self, table: Table) -> None:
         columns = ", ".join(f"{c} {t.replace('bytea', 'blob')}" for c, t in table.columns.items())
         key = f"PRIMARY KEY ({table.names(table.key_length)})"
-        self.run(f"CREATE TABLE {table.name} ({columns}, {key}) WITHOUT ROWID")
+        self.run(f"CREATE TABLE {table.name} ({columns}, checksum int8, {key}) WITHOUT ROWID")
 
     def find(self, table: Table, keys: Sequence[Values]) -> list[Any]:
         found = []
@@ -65,11 +79,22 @@ class Sqlite(Database):
             same = f"({table.names(length)}) = ({columns})"
             sql = f"SELECT t.* FROM {wanted} CROSS JOIN {table.name} t WHERE {same}"
             found += self.run(sql, *chain.from_iterable(some))
-        return found
+        return self._checked(found)
+
+    def select(self, table: Table, rest: str = "", *values: object) -> list[Any]:
+        return self._checked(super().select(table, rest, *values))
+
+    def _checked(self, found: list[Any]) -> list[Any]:
+        rows = [row[:-1] for row in found]
+        if list(map(zlib.crc32, map(_encode, rows))) != [row[-1] for row in found]:
+            raise StoreError(self.place, "a row does not match its checksum", is_damage=True)
+        return rows
 
     def put(self, table: Table, rows: Sequence[Values], *, replaces: bool = True) -> None:
-        values, conflict = marks(len(table.columns)), table.on_conflict(replaces=replaces)
-        self._db.executemany(f"INSERT INTO {table.name} VALUES {values} {conflict}", rows)
+        checked = table._replace(columns=table.columns | {"checksum": "int8"})
+        values, conflict = marks(len(checked.columns)), checked.on_conflict(replaces=replaces)
+        summed = ((*row, zlib.crc32(_encode(row))) for row in rows)
+        self._db.executemany(f"INSERT INTO {table.name} VALUES {values} {conflict}", summed)
 
     def space(self, orders: int) -> tuple[int, int]:
         """A file never shrinks, but it uses its free pages again."""
@@ -83,10 +108,18 @@ class Sqlite(Database):
         with closing(Sqlite(path)) as copy, self.named_errors():
             self._db.backup(copy._db)
 
-    def check(self) -> None:
+    def check(self, tables: Sequence[Table]) -> None:
         with self.transaction(writes=False):
-            if (problem := self.one("PRAGMA quick_check(1)")) != "ok":
+            is_small = self.space(0)[0] < _CHECKED_WHOLE_BYTES
+            if is_small and (problem := self.one("PRAGMA integrity_check(1)")) != "ok":
                 raise StoreError(self.place, " ".join(problem.split()), is_damage=True)
+        for table in tables:
+            key, length = table.names(table.key_length), table.key_length
+            page, later = f"ORDER BY {key} LIMIT {_CHECKED_AT_ONCE}", f"({key}) > {marks(length)}"
+            with self.named_errors():
+                rows = self.select(table, page)
+                while len(rows) == _CHECKED_AT_ONCE:
+                    rows = self.select(table, f"WHERE {later} {page}", *rows[-1][:length])
 
     def close(self) -> None:
         self._db.close()
@@ -107,6 +140,7 @@ class Sqlite(Database):
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF
         if code == sqlite3.SQLITE_FULL:
             return StoreError(self.place, "its disk is full, but for what the nodes need")
-        if code in _DAMAGE or isinstance(error, DecodeError | zlib.error):
+        is_garbled = isinstance(error, sqlite3.Error) and str(error).startswith(_GARBLED)
+        if code in _DAMAGE or is_garbled or isinstance(error, _UNREADABLE):
             return StoreError(self.place, error, is_damage=True)
         return StoreError(self.place, error) if isinstance(error, sqlite3.Error | OSError) else None

@@ -9,12 +9,12 @@ from msgspec import msgpack
 
 from entlink.model.names import origin_of
 from entlink.records import tables
-from entlink.records.coverage import HOUR_MS, Known, widened
+from entlink.records.coverage import HOUR_MS, RECALLED_MS, Known, widened
 from entlink.records.database import Database, StoreError, Table, Values, marks, without_password
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase
 from entlink.records.rows import LAPSED, NO_HOUR, OPEN, Row
 from entlink.records.sqlite import Sqlite
-from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, NoteKey
+from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
 from entlink.wire.usage import HOURS_A_DAY
 
 _KEPT_RUNS = 1000
@@ -55,19 +55,22 @@ class Store:
         return store
 
     def _prepare(self) -> None:
-        db = self.db
+        db, names = self.db, [*(table.name for table in tables.TABLES), *tables.INDEXES]
         with db.transaction(writes=False):
             is_new = not db.has(tables.COUNTS)
         with db.transaction(writes=is_new):
-            if not db.has(tables.COUNTS):
+            if not db.has(tables.COUNTS) and not db.layout(names):
                 for table in tables.TABLES:
                     db.create(table)
-                for index in tables.INDEXES:
-                    db.run(index)
-                db.put(tables.COUNTS, [("version", tables.VERSION)])
-            if (version := self.counts()["version"]) != tables.VERSION:
+                for name, definition in tables.INDEXES.items():
+                    db.run(f"CREATE INDEX {name} ON {definition}")
+                db.put(tables.COUNTS, [("version", tables.VERSION), ("layout", db.layout(names))])
+            counts = self.counts() if db.has(tables.COUNTS) else Counter()
+            if counts["version"] > tables.VERSION:
                 known = f"this release knows only format {tables.VERSION}"
-                raise StoreError(db.place, f"it has format {version}, and {known}")
+                raise StoreError(db.place, f"it has format {counts['version']}, and {known}")
+            if counts["layout"] != db.layout(names):
+                raise StoreError(db.place, "its tables are not those of a store", is_damage=True)
 
     def close(self) -> None:
         self.db.close()
@@ -80,7 +83,7 @@ class Store:
     def check(self) -> None:
         """Read a whole file, and raise `StoreError` if it is damaged. Writers need not wait."""
         if isinstance(self.db, Sqlite):
-            self.db.check()
+            self.db.check(tables.TABLES)
 
     def draft(self, copies: list[Row]) -> Draft:
         with self.db.transaction(writes=False):
@@ -105,15 +108,15 @@ class Store:
     # These need a transaction.
 
     def counts(self) -> Counter[str]:
-        return Counter(dict(self.db.run(f"SELECT * FROM {tables.COUNTS.name}")))
+        return Counter(dict(self.db.select(tables.COUNTS)))
 
     def known(self) -> dict[str, Known]:
         """By link. The refusals that named no neighbour have the link `NODE:`."""
-        found = self.db.run(f"SELECT link, data FROM notes WHERE kind = {KNOWN} ORDER BY link")
-        return {link: decode_known(data) for link, data in found}
+        found = map(Note._make, self.db.select(NOTES, f"WHERE kind = {KNOWN}"))
+        return {note.link: decode_known(note.data) for note in found}
 
     def days(self) -> list[int]:
-        return [day for (day,) in self.db.run("SELECT day FROM days ORDER BY day")]
+        return [day for day, _ in self.db.select(tables.DAYS, "ORDER BY day")]
 
     def named(self, name: str, links: Iterable[str], first_hour: int = NO_HOUR) -> list[Row]:
         """The newest first."""
@@ -150,12 +153,8 @@ class Writer:
     def add_rows(self, draft: Draft) -> None:
         known = self.known(row.link for row in draft.copies)
         for row in draft.copies:
-            link = known[row.link]
-            if row.doubted and row.hour != NO_HOUR:
-                hour = row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS
-                link.presumed = widened(link.presumed, (hour,))
-            if 0 < row.admitted_ms < link.first_ms:
-                link.first_ms = row.admitted_ms
+            if self._now_s * 1000 - RECALLED_MS < row.admitted_ms < known[row.link].first_ms:
+                known[row.link].first_ms = row.admitted_ms
         self._save(draft.final(self.db) if draft.copies else [])
 
     def _save(self, changes: list[Change]) -> None:
@@ -163,6 +162,9 @@ class Writer:
         self.counts["orders"] += sum(before is None for before, _ in changes)
         for before in (before for before, row in changes if row.two_outcomes):
             self.counts["two_outcomes"] += not (before and before.two_outcomes)
+        for row in (row for _, row in changes if row.is_presumed):
+            known, hour = self._known[row.link], (row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS)
+            known.presumed = widened(known.presumed, (hour,))
         self._put(ORDERS, [row for _, row in changes])
 
     def add_notes(self, news: list[tuple[NoteKey, Entries]]) -> None:

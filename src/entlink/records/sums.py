@@ -3,8 +3,9 @@
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from functools import partial
 from operator import add
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 from msgspec import msgpack
 
@@ -47,11 +48,17 @@ _decode_usage = msgpack.Decoder(list[tuple[Account, Amount]]).decode
 _decode_levels = msgpack.Decoder(list[tuple[Account, dict[str, int]]]).decode
 
 
-def _unpacked(usage: bytes | None, levels: bytes | None) -> Sums:
+def _unpacked(usage: bytes, levels: bytes, only: Part | None = None) -> Sums:
     return Sums(
-        _decode_usage(zlib.decompress(usage)) if usage else [],
-        _decode_levels(zlib.decompress(levels)) if levels else [],
+        _decode_usage(zlib.decompress(usage)) if only != "levels" else [],
+        _decode_levels(zlib.decompress(levels)) if only != "usage" else [],
     )
+
+
+def _stored(db: Database, link: str, hours: int, first: int, end: int) -> list[Any]:
+    """The first hour and the two parts of each period of this length."""
+    sql = "WHERE link = ? AND hours = ? AND hour >= ? AND hour < ?"
+    return [row[2:] for row in db.select(tables.SUMS, sql, link, hours, first, end)]
 
 
 def added(amounts: list[Amount]) -> Amount:
@@ -120,8 +127,8 @@ def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
 def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:
     """By link: those of which the stored sums may lack something."""
     stale = defaultdict(list)
-    sql = "SELECT hour, link FROM stale WHERE hour >= ? AND hour < ?"
-    for hour, link in db.run(sql, hours.start, hours.stop):
+    sql = "WHERE hour >= ? AND hour < ?"
+    for hour, link, _ in db.select(tables.STALE, sql, hours.start, hours.stop):
         stale[link].append(hour)
     return stale
 
@@ -130,23 +137,20 @@ def read(
     db: Database, link: str, hours: range, part: Part, stale: list[int], *, is_hourly: bool
 ) -> Iterator[tuple[int, Sums]]:
     """The link's sums in the order of their first hours. A whole day may come as one."""
-    columns = ", ".join(each if each == part else "NULL" for each in Sums._fields)
-    sql = (
-        f"SELECT hour, {columns} FROM sums WHERE link = ? AND hours = ? AND hour >= ? AND hour < ?"
-    )
+    stored = partial(_stored, db, link)
     start = -(-hours.start // HOURS_A_DAY) * HOURS_A_DAY
     stop = hours.stop // HOURS_A_DAY * HOURS_A_DAY
     if is_hourly or start >= stop:
-        found = db.run(sql, link, 1, hours.start, hours.stop)
+        found = stored(1, hours.start, hours.stop)
     else:
         days = {hour - hour % HOURS_A_DAY for hour in stale if start <= hour < stop}
-        found = [day for day in db.run(sql, link, HOURS_A_DAY, start, stop) if day[0] not in days]
+        found = [day for day in stored(HOURS_A_DAY, start, stop) if day[0] not in days]
         edges = (hours.start, start), (stop, hours.stop)
         for first, end in *edges, *((day, day + HOURS_A_DAY) for day in days):
-            found += db.run(sql, link, 1, first, end) if first < end else []
+            found += stored(1, first, end) if first < end else []
     packed = {each[0]: each[1:] for each in found} | {h: None for h in stale if h in hours}
     for hour, data in sorted(packed.items()):
-        yield hour, _unpacked(*data) if data else of_hour(db, hour, link, part)[1]
+        yield hour, _unpacked(data[0], data[1], part) if data else of_hour(db, hour, link, part)[1]
 
 
 def refresh(db: Database, link: str, hours: list[int]) -> int:
@@ -154,9 +158,8 @@ def refresh(db: Database, link: str, hours: list[int]) -> int:
     computed = {hour: of_hour(db, hour, link) for hour in hours}
     hourly = [(link, 1, hour, *together([sums]).packed()) for hour, (_, sums) in computed.items()]
     db.put(tables.SUMS, hourly)
-    sql = "SELECT usage, levels FROM sums WHERE link = ? AND hours = 1 AND hour >= ? AND hour < ?"
     for day in sorted({hour - hour % HOURS_A_DAY for hour in hours}):
-        sums = together(_unpacked(*each) for each in db.run(sql, link, day, day + HOURS_A_DAY))
+        sums = together(_unpacked(*s[1:]) for s in _stored(db, link, 1, day, day + HOURS_A_DAY))
         db.put(tables.SUMS, [(link, HOURS_A_DAY, day, *sums.packed())])
     db.run(f"DELETE FROM stale WHERE link = ? AND hour IN {marks(len(hours))}", link, *hours)
     return sum(orders for orders, _ in computed.values())

@@ -54,8 +54,8 @@ COUNTS = _table("entlink_counts", 1, what=str, number=int)
 TABLES = ORDERS, NOTES, SUMS, STALE, DAYS, CURSORS, RUNS, COUNTS
 
 UNFINISHED = f"phase < {FINISHED}"
-INDEXES = (
-    "CREATE INDEX orders_by_change ON orders (change)",
-    f"CREATE INDEX unfinished_orders ON orders (link, phase, admitted_ms) WHERE {UNFINISHED}",
-    f"CREATE INDEX notes_by_change ON notes (change) WHERE kind <> {KNOWN}",
-)
+INDEXES = {
+    "orders_by_change": "orders (change)",
+    "unfinished_orders": f"orders (link, phase, admitted_ms) WHERE {UNFINISHED}",
+    "notes_by_change": f"notes (change) WHERE kind <> {KNOWN}",
+}

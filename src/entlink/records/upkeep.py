@@ -24,11 +24,10 @@ _log = logging.getLogger("entlink.records")
 def keep_house(store: Store, now_s: int) -> bool:
     """Returns whether it found work, so that more may be left."""
     with store.writing(now_s) as writer:
-        pruned = _prune_rows(store, writer, now_s)
-        return _refresh(writer, now_s) or pruned or _drop_sums(store, writer, now_s)
+        return any(step(store, writer, now_s) for step in (_prune_rows, _refresh, _drop_sums))
 
 
-def _refresh(writer: Writer, now_s: int) -> bool:
+def _refresh(store: Store, writer: Writer, now_s: int) -> bool:
     """An hour with open orders would be stale again at once, so that waits."""
     db, by_link, orders = writer.db, defaultdict(list), 0
     running = (now_s - _SETTLED_AFTER_S) // HOUR_S, now_s // HOUR_S
@@ -60,7 +59,7 @@ def _old_days(writer: Writer, kept: int, now_s: int) -> list[int]:
 
     So neither a wrong day from a node nor a wrong clock here can make a good day old.
     """
-    days = writer.db.run("SELECT day, first_seen_s FROM days ORDER BY day")
+    days = writer.db.select(tables.DAYS, "ORDER BY day")
     return [day for day, seen_s in days[: -kept - 1] if now_s - seen_s > (kept + 1) * DAY_S]
 
 
@@ -99,13 +98,22 @@ def _freeze(writer: Writer, hour: int, *, spares_open: bool) -> bool:
         entry = {(): [progress, *sums.together([frozen]).packed()]}
         writer.add_notes([((FROZEN, hour, link, ""), entry)])
         writer.known([link])[link].note_pruned(hour, has_open_orders=has_open_orders)
-        pruned += db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link)
+        pruned += _checked_count(writer, hour, link)
         db.run("DELETE FROM orders WHERE hour = ? AND link = ?", hour, link)
         steps += 1
     writer.counts["orders"] -= pruned
     day = hour - hour % HOURS_A_DAY
     db.run(f"DELETE FROM notes WHERE kind = {REFUSED} AND hour < ?", day)
     return bool(steps)
+
+
+def _checked_count(writer: Writer, hour: int, link: str) -> int:
+    """Damage must not get into frozen sums, which the twin takes too."""
+    page = f"WHERE hour = ? AND link = ? AND name > ? ORDER BY name LIMIT {_ORDERS_A_STEP}"
+    name = ""
+    while rows := writer.db.select(tables.ORDERS, page, hour, link, name):
+        name = rows[-1][2]
+    return int(writer.db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link))
 
 
 def _drop_sums(store: Store, writer: Writer, now_s: int) -> bool:

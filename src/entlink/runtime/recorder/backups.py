@@ -72,7 +72,9 @@ def _is_damaged(place: Place) -> bool:
 def _owner_of(path: Path, how: str = "immutable=1") -> int | None:
     address = f"{path.absolute().as_uri()}?{how}"
     with suppress(sqlite3.Error), closing(sqlite3.connect(address, uri=True)) as db:
-        return dict[str, int](db.execute(f"SELECT * FROM {COUNTS.name}")).get("network")
+        return dict[str, int](db.execute(f"SELECT {COUNTS.names()} FROM {COUNTS.name}")).get(
+            "network"
+        )
     return None
 
 
