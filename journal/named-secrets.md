@@ -27,7 +27,7 @@ because the report may be old. But an old report only puts the new link or appli
 
 **The cost.** A part is not taken over while its standby lacks a secret that its host has, or one that replaces another.
 
-## Two limits that stay
+## Two limits that stayed
 
 **A clean restart of `entlink up` still leaves its nodes unable to vouch for their links.** The idea was to keep the supervisor's
 mark in etcd. But a host may start and serve while etcd is down, which leaves the mark as it is. If its folder is then restored from
@@ -40,6 +40,10 @@ machine that then returns unbooted, which [the guarantees exclude](start-without
 A mark in the machine's memory was weighed, and not built. It misses a run of the same host in a container, on a replacement or with 0.4.0.
 The first folder would then vouch for orders that it lacks, where today the link waits. The mark would have to count only if etcd's last report of the host
 has the same `run`, which the warden would have to tell the supervisor before any node starts.
+
+That has since been built. A supervisor's mark is now its `run`, and it notes that in `/dev/shm` at a clean stop. The next warden removes the note unless etcd's last report has that run, and the
+supervisor takes what is left when it gets its first version. So no message between the two was needed. A start without etcd drops the note. Only a run elsewhere that etcd has never heard of gets past this,
+which is a second machine under one name.
 
 **A host whose folder is restored can still start while etcd is down, if no standby that it asks has heard of a move.** The idea was
 for `entlink move` to wait until those standbys have recorded the move. A part that moves to its standby needs no wait, since that

@@ -1,8 +1,11 @@
 """Which running nodes can vouch for a link, although they have not caught up since their start."""
 
+import shutil
+from functools import partial
+
 import pytest
 
-from entlink.runtime.takeover import rules
+from entlink.runtime.takeover import recall, rules
 from tests.support.cluster import eventually
 from tests.support.commands import await_link, command, link_state
 from tests.support.sites import SPARE, A, B, C
@@ -24,18 +27,53 @@ def test_a_host_is_taken_over_although_its_neighbour_has_restarted_cleanly(site,
     assert state_of(site, "c", earlier) == "fulfilled"
 
 
-@pytest.mark.xfail(strict=True, reason="a new supervisor cannot tell whether its disks are old")
-def test_a_host_is_taken_over_although_its_neighbours_host_has_restarted_cleanly(site):
-    def report():
-        return site.board.notices().reports[B]
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_host_is_taken_over_although_its_neighbours_host_has_restarted_cleanly(site, restarts):
+    earlier = finished_order(site, "b", "c")
+    site.kill(C)
+    for _ in range(restarts):
+        restart_host(site, B)
+    site.await_take_over(C)
+    eventually(lambda: link_state(site.first, "b", "c") == "idle")
+    assert state_of(site, "c", earlier) == "fulfilled"
+
+
+def restart_host(site, host, meanwhile=lambda: None):
+    site.running.pop(host).close()
+    meanwhile()
+    site.start(host)
+    eventually(lambda: site.board.notices().reports[host].run == site.running[host].mark)
+    eventually(lambda: site.report("b"))
+
+
+@pytest.mark.parametrize("between", ["a reboot", "a run", "a crash", "a run in a container"])
+def test_a_host_whose_folder_may_be_from_an_earlier_stop_vouches_for_nothing(
+    site, tmp_path, between
+):
+    def serve_and_go_back():
+        folder, hidden = site.layout(B).directory, {}
+        shutil.copytree(folder, tmp_path / "copy", ignore=shutil.ignore_patterns("*.socket"))
+        if between == "a run in a container":
+            hidden = {note: note.read_bytes() for note in recall._notes(site.latest, B, "*")}
+            site.forget(B)
+        site.start(B)
+        eventually(lambda: site.board.notices().reports[B].run == site.running[B].mark)
+        finished_order(site, "b", "c")
+        site.kill(C)
+        site.kill(B) if between == "a crash" else site.running.pop(B).close()
+        shutil.rmtree(folder)
+        (tmp_path / "copy").rename(folder)
+        for note, content in hidden.items():
+            note.write_bytes(content)
 
     await_link(site.first, "b", "c")
-    site.kill(C)
-    site.running.pop(B).close()
-    site.start(B)
+    if between == "a reboot":
+        site.kill(C)
+    restart_host(site, B, partial(site.forget, B) if between == "a reboot" else serve_and_go_back)
     site.lapse(C)
-    eventually(lambda: report().missing == [C] or site.latest.nodes["c"].host == SPARE)
-    assert report().whole.get("b") or site.latest.nodes["c"].host == SPARE
+    site.await_reports(lambda report: report.missing == [C])
+    eventually(lambda: site.board.notices().reports[SPARE].silent)
+    assert "whole history" in rules.obstacles(site.latest, site.board.notices())["c"]
 
 
 def test_a_neighbour_whose_disk_is_from_an_earlier_stop_vouches_for_nothing(site):

@@ -28,9 +28,8 @@ from entlink.runtime.config.network import RECORDER_PREFIX, Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import LauncherEnded, NetworkError, NotReady, PartFailed
 from entlink.runtime.parts import desk, locks
-from entlink.runtime.parts.control import SWITCH_STATUS, Baton
+from entlink.runtime.parts.control import SWITCH_STATUS
 from entlink.runtime.parts.desk import DeskAnswer
-from entlink.runtime.supervision.batons import new_mark
 from entlink.runtime.supervision.launcher import PRELOADED
 from entlink.runtime.supervisor import Supervisor
 from entlink.system.paths import exists
@@ -66,7 +65,7 @@ def run(args: argparse.Namespace) -> int:
     started_s = time.monotonic()
     is_switching = _LAST_MARK in os.environ  # The network may have changed since the first start.
     layout = layout_of(args) if is_switching else _find_or_create(args)
-    baton = Baton(os.environ.pop(_LAST_MARK, ""), new_mark())
+    last_mark = os.environ.pop(_LAST_MARK, "")
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})  # until it can be passed on
     try:
         print(f"Starting {args.dir}: {init.describe(load_network(layout))}.", flush=True)
@@ -77,13 +76,13 @@ def run(args: argparse.Namespace) -> int:
             record_truth=args.truth,
             pin=args.pin,
             release=version("entlink"),
-            baton=baton,
+            last_mark=last_mark,
         ) as supervisor:
             status = _watch(supervisor, args, started_s)
         if status == SWITCH_STATUS:
             print("Switching to the installed release.", flush=True)
             signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGHUP})
-            os.environ[_LAST_MARK] = baton.own
+            os.environ[_LAST_MARK] = supervisor.mark
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
         if status:
             raise CommandError(f"the launcher process ended with status {status}")

@@ -29,6 +29,7 @@ from entlink.runtime.parts.control import (
     PartStatus,
 )
 from entlink.runtime.supervision import disks
+from entlink.runtime.supervision.batons import new_mark
 from entlink.runtime.supervision.disks import Snapshot
 from entlink.runtime.supervision.fleet import Death, Fleet
 
@@ -64,13 +65,15 @@ class Supervisor:
         pin: bool = True,
         release: str = "",
         cpu_share: float = 1,
-        baton: Baton = Baton(),  # noqa: B008 (it is frozen)
+        last_mark: str = "",
     ) -> None:
         """With take-over, the host names its `release` in etcd.
 
         Several hosts that are tried on one machine each have a `cpu_share` of it.
         """
         self.layout = layout
+        self.mark = new_mark()
+        """It names this run. In an upgrade, it is the next supervisor's `last_mark`."""
         self._schedule_file = layout.run / f"{locks.supervisor_name(host)}.faults.json"
         self._lock = threading.RLock()
         ours, theirs = socket.socketpair()
@@ -91,7 +94,9 @@ class Supervisor:
                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"} | heap.environment(),
             )
         self._connection = Connection(ours.detach())
-        options = PartOptions(seed, record_truth, True, self._schedule_file, baton=baton)
+        options = PartOptions(
+            seed, record_truth, True, self._schedule_file, baton=Baton(last_mark, self.mark)
+        )
         try:
             self._exchange((layout, host, options, pin, release, cpu_share))
             self._call(Fleet.start_all)

@@ -129,7 +129,7 @@ class Fleet:
         """Shared across each fork."""
         self._options = options
         marks_file = layout.run / f"{locks.supervisor_name(host)}.marks.json"
-        self._batons = Batons(marks_file, options.baton)
+        self._batons = Batons(marks_file, options.baton, host)
         self._news = News(self._cpus)
         random.shuffle(cpus)  # so that two networks on one machine do not take the same first
         self._affinity = CpuAffinity(
@@ -247,7 +247,7 @@ class Fleet:
         if self._has_version:
             self.first_runs |= {*parts} - {*before}
         self._network, self.parts, self._has_version = network, parts, True
-        self._batons.note_version(network.revision.number)
+        self._batons.note_version(network)
         self._backoff_ns.clear()
         for part in parts:
             if part not in before or part in self._restart_at:

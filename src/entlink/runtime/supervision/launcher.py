@@ -6,7 +6,6 @@ ends when its owner does, and the kernel ends its children when it does.
 
 import importlib
 import logging
-import os
 import signal
 from multiprocessing.connection import Connection
 
@@ -59,7 +58,7 @@ class Launcher:
         self._loop.watch_signals(control.SIGNALS, self._obey)
         self._warden: Wardship | None = None
         if layout.memory:
-            of_warden = WardenOptions(host, release, os.urandom(8).hex(), options.schedule_file)
+            of_warden = WardenOptions(host, release, options.baton.own, options.schedule_file)
             self._warden = Wardship(self._loop, layout, of_warden)
 
     def serve(self) -> None:

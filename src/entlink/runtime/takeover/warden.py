@@ -120,6 +120,7 @@ class Warden:
     def start_without_etcd(self, why: str) -> None:
         if not self._custody.is_confirmed:
             log.warning("starts without etcd, %s", why)
+            recall.check_stop(self._network, self._host, None)
             self._adopt(self._custody.version)
 
     def stop(self) -> None:
@@ -139,6 +140,9 @@ class Warden:
             raise EtcdDown("an injected fault has cut this host off from etcd")
         while self._moves.tend(self._board, notices := self._board.notices()):
             pass  # A claim fences an earlier warden's write, so no part starts before it.
+        if not self._custody.is_confirmed:
+            last = notices.reports.get(self._host)
+            recall.check_stop(self._network, self._host, last.run if last else None)
         try:
             self._follow(notices)
             self._watch_lapses(notices)
