@@ -87,6 +87,15 @@ class Delays(NamedTuple):
     """A measured order is safe at the follower first, so a holder there hears a hop sooner."""
     jitter_ns: int = 0
     """For a measured order, the standard deviation of a round trip between the ends."""
+    opening: Delay = Delay()
+    closing: Delay = Delay()
+    """For a short stored order, all that comes before and after its pairs. No disk has these."""
+
+    @property
+    def answer_ns(self) -> int:
+        """An application's answer to its node. One that is late and not far answers quickly."""
+        usual_ns, slow_ns = self.taking
+        return min(usual_ns, MS) if 2 * usual_ns <= slow_ns else usual_ns
 
     @property
     def hand_over_ns(self) -> int:

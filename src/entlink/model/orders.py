@@ -165,7 +165,7 @@ class Terms(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True)
     @property
     def verdict_margin_ns(self) -> int:
         """How long before the deadline a client that has heard nothing declares failure."""
-        return min(max(self.deadline_ns // 50, 3 * MS), 50 * MS)
+        return min(max(int(self.deadline_ms * MS) // 50, 3 * MS), 50 * MS)
 
     @property
     def unanswered_margin_ns(self) -> int:

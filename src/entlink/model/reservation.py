@@ -62,7 +62,8 @@ class Reservation(Struct, frozen=True, array_like=True):
 
 @lru_cache(maxsize=64)
 def pack(delays: Delays) -> bytes:
-    """One byte for each number, without the zeros at the end."""
+    """One byte for each number, without the zeros at the end. No restart spares a short order."""
+    delays = delays._replace(opening=Delay(), closing=Delay())
     numbers = [n for each in delays for n in (each if isinstance(each, Delay) else [each])]
     steps = [n and min(round(_STEPS_AN_OCTAVE * math.log2(n)) + 1, 255) for n in numbers]
     return bytes(steps).rstrip(b"\0")

@@ -378,8 +378,9 @@ class Admission(Schedule):
             return Judgement(min(chance, MOST_CONFIDENT), cause, entry)
 
         # Later orders with nearer deadlines may go first, for as long as they stay within this.
-        is_passed = job.terms.deadline_ns > min(shares.shortest_ns, NEWCOMER_WAITS_NS)
-        most = _MOST_ALLOWANCE if job.terms.deadline_ns > shares.shortest_ns else 2 * LEAST_RISK
+        is_longer = (deadline_ns := job.terms.deadline_ns) > shares.shortest_ns
+        is_passed = is_longer or deadline_ns > NEWCOMER_WAITS_NS
+        most = _MOST_ALLOWANCE if is_longer else 2 * LEAST_RISK
         wanted = max(LEAST_RISK - (1 - chance), 0)
         wanted += (LEAST_RISK + min(entry.risk, most)) * is_passed
         wanted += (1 - confidence) / 4 * bool(is_passed and (room or shares.level < math.inf))
@@ -393,7 +394,7 @@ class Admission(Schedule):
         if takes_the_reserve(self, entry, now):
             return Judgement(chance, Cause.RESERVE, entry)
         is_behind = self.lobby.has_modest_before(flow, shares) if self.lobby.waits else False
-        if self.bookings.active and job.terms.deadline_ns < 2 * ROUND_NS and not is_behind:
+        if self.bookings.active and deadline_ns < 2 * ROUND_NS and not is_behind:
             is_behind = not self._shares.is_light(flow) and self.bookings.behind_ns(now) > 0
         is_behind |= shares.rest_ns(flow, now) > 0
         is_behind |= shares.timed_rest_ns(job, flow, now) > 0

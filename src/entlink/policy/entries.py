@@ -107,6 +107,8 @@ def added_risk(
     (before, after), limit = ends, entry.expires - now
     if risks[0] is risks[1] and before == after:
         return 0.0
+    if entry.plan.spread_ns:
+        before, after = map(entry.plan.with_spread, ends)
     kept_ns = entry.reserve_ns(now) if entry.kept_ns else 0.0
     if risks[1] is risk and limit - kept_ns - after[0] >= _SAFE_SPREADS * math.sqrt(after[1]):
         return 0.0

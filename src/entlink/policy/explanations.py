@@ -12,7 +12,7 @@ from entlink.model.orders import MAX_DEADLINE_MS, Cause, CounterOffer, Quote, Re
 from entlink.model.physics import Calibration, werner_fidelity
 from entlink.model.time import MS, SECOND
 from entlink.policy.booking_admission import is_booking
-from entlink.policy.duration import quantile
+from entlink.policy.duration import NOTHING, quantile
 from entlink.policy.job import Job
 from entlink.policy.plans import (
     BARE,
@@ -55,9 +55,11 @@ def alone(
     if plan.recipe and limit - late_ns <= plan.arming_ns - plan.opening_ns:
         return 0.0
     limit -= late_ns
-    late = plan.alone.risk(limit) if plan.recipe else plan.risk(*plan.alone.time, limit)
+    late = if_cold = plan.alone.risk(limit) if plan.recipe else plan.risk(*plan.alone.time, limit)
     if plan.recipe and is_warm:
         late = min(late, plan.warm_risk(limit, warm_ns))
+    if plan.spread_ns:
+        late = plan.spread_risk(late, plan.alone.time if late == if_cold else NOTHING, limit)
     return min((1 - late) * (1 - plan.miss), MOST_CONFIDENT)
 
 
@@ -236,7 +238,7 @@ def _true_cause(schedule: Schedule, job: Job, is_held: bool, now: int) -> Cause:
         1.0, delays, is_warm, schedule.calibrated
     ):
         return Cause.NOISY
-    no_disk = delays._replace(sync=Delay(), saving=Delay())
+    no_disk = delays._replace(sync=Delay(), saving=Delay(), opening=Delay())
     return _slowest_step(delays if would_do(schedule.rate, no_disk, is_warm) else no_disk)
 
 

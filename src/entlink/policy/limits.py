@@ -1,5 +1,7 @@
 """What may go into a policy, and what may come out of one."""
 
+from functools import lru_cache
+
 from msgspec import ValidationError, convert, to_builtins
 from msgspec.structs import replace
 
@@ -55,6 +57,7 @@ def bounded(quote: Quote) -> Quote:
     return replace(quote, retry_after_ms=retry_ms, counter_offers=offers)
 
 
+@lru_cache(maxsize=64)
 def _can_be_ordered(terms: Terms) -> bool:
     try:
         return not convert(to_builtins(terms), Terms).objection

@@ -77,7 +77,7 @@ def last_chance(job: Job, plan: Plan, now: int) -> int:
     """Until when the job can wait, and still have time for its pairs and for its answer."""
     terms, delays = job.terms, job.delays
     heard_by = job.submitted + terms.verdict_margin_ns + int(_PART_OF_DEADLINE * terms.deadline_ns)
-    heard_by -= plan.opening_ns + delays.peer_ns + delays.hand_over_ns
+    heard_by -= plan.opening_ns + int(2 * plan.spread_ns) + delays.peer_ns + delays.hand_over_ns
     risk = 1.5 * (1 - terms.confidence)  # The quantile is rough, and the judgement is not.
     needs_ns = quantile(*plan.alone.time, risk) + plan.closing_ns
     needs_ns = min(needs_ns, _MOST_NEEDED * terms.deadline_ns)

@@ -17,7 +17,7 @@ from entlink.model.orders import Terms
 from entlink.model.physics import MAX_LOSS, STALE_DECAYS, Calibration
 from entlink.model.slot import HANDOVER_LIMIT_NS, Handicap, Ramp, Recipe
 from entlink.model.time import MAX_DRIFT, MS, SECOND
-from entlink.policy.duration import FOREVER, Cumulants, plus, risk, stages
+from entlink.policy.duration import FOREVER, NOTHING, Cumulants, plus, risk, stages
 from entlink.policy.hand_over import HandOver
 from entlink.policy.measured_waits import measured_waits
 from entlink.policy.service import (
@@ -65,6 +65,8 @@ _UNTRIED_NS = 3 * MS
 _STALL_NS, _RISK_FOR_STALLS = 8 * MS, 0.002
 """Stalls are too rare to show in a link's delays. A set takes up to this risk to outlast one."""
 _NEGLIGIBLE = 1e-4
+_IN_STEP = 1.15
+"""Whatever slows an opening often slows the closing too, which widens their spread so much."""
 _ACK_RIDES_NS = 25 * MS
 """A requester's client may keep an acknowledgement for this long, to send it with its release."""
 
@@ -105,6 +107,10 @@ class Plan:
     """How long a slow hand-over took when the plan was made."""
     worth: int = TIGHT
     """What a missed hand-over was taken to cost when its margin was chosen."""
+    spread_ns: float = 0.0
+    """A short order's opening and closing are means, and this is the spread of their sum."""
+    closing_spread_ns: int = 0
+    """So much sooner than usual the closing can be over."""
     alone: Work = field(init=False)
     may_hoard: bool = field(init=False)
     """A long order that renews its holds would keep the memory full, unless it is rationed."""
@@ -158,6 +164,20 @@ class Plan:
         if self.recipe:
             return late if limit > 0 else 1.0
         return max(late, risk(mean, variance - doubt, third - 2 * doubt**1.5, limit))
+
+    def with_spread(self, time: Cumulants) -> Cumulants:
+        return time[0], time[1] + self.spread_ns**2, time[2] + 2 * self.spread_ns**3
+
+    def spread_risk(self, late: float, time: Cumulants, limit: float) -> float:
+        """The risk `late` of the link's own `time`, with what the software's spread adds.
+
+        Cumulants miss that part where the pairs are nearly always ready, so it has a floor.
+        """
+        if_ready = risk(
+            *self.with_spread(NOTHING), limit - max(self.arming_ns - self.opening_ns, 0)
+        )
+        added = risk(*self.with_spread(time), limit) - risk(*time, limit)
+        return min(late + max(added, (1 - late) * if_ready), 1.0)
 
     def warm_risk(self, limit: float, warm_ns: float) -> float:
         """The risk on an idle link. Lone pairs have all come by the time that a set would."""
@@ -319,18 +339,10 @@ def _plan(
     source = Emitters(link.qubits, link.emitters, link.emitter_rate * rate / SECOND, rise)
     if terms.mode == "measure":
         return _measured_plan(link, source, terms.pairs, delays)
-    hand_over, taking_ns = HandOver(delays), delays.taking.usual_ns
-    if 2 * taking_ns <= delays.taking.slow_ns:  # It is late and not far, so its answer is quick.
-        taking_ns = min(taking_ns, MS)
-    # The order's sync may have to wait for the one before.
-    opening_ns = (
-        sum(delays.sync) + delays.queueing_ns + delays.peer_ns // 2 + delays.herald.usual_ns
-    )
-    closing_ns = hand_over.slow_ns + delays.peer_ns // 2 + taking_ns + link.herald_delay_ns
-    is_set = terms.together or terms.pairs == 1
+    hand_over, is_set = HandOver(delays), terms.together or terms.pairs == 1
+    arming_ns, closing_ns, spread_of_steps_ns = _steps(link, terms, delays, hand_over)
     # The lead arms once it hears of the follower's sync. A set is gathering by then.
-    arming_ns = opening_ns + delays.peer_ns // 2
-    opening_ns = opening_ns + link.herald_delay_ns if is_set else arming_ns
+    opening_ns = arming_ns + (link.herald_delay_ns - delays.peer_ns // 2) * is_set
     at_once = terms.pairs if is_set else 1
     batch = terms.pairs if is_set else min(terms.pairs, max(link.qubits // 2, 1))
     life_ns = _life_to_use(link, source, terms, at_once, hand_over, worth)
@@ -416,7 +428,23 @@ def _plan(
         herald_ns=delays.herald.slow_ns,
         hand_over_ns=delays.hand_over_ns,
         worth=worth,
+        spread_ns=spread_of_steps_ns,
+        closing_spread_ns=delays.closing.spread_ns,
     )
+
+
+def _steps(
+    link: Calibration, terms: Terms, delays: Delays, hand_over: HandOver
+) -> tuple[int, int, float]:
+    """The time until arming, the closing and their spread. With time to spare, slow ones do."""
+    (opening, closing), hop_ns = (delays.opening, delays.closing), delays.peer_ns // 2
+    if opening.usual_ns:
+        opening_spread_ns = opening.spread_ns * (terms.start_ns < 2 * opening.slow_ns)
+        spread_ns = _IN_STEP * math.hypot(opening_spread_ns, closing.spread_ns)
+        return opening.usual_ns, closing.usual_ns, spread_ns
+    # The order's sync may have to wait for the one before.
+    arming_ns = sum(delays.sync) + delays.queueing_ns + 2 * hop_ns + delays.herald.usual_ns
+    return arming_ns, hand_over.slow_ns + hop_ns + delays.answer_ns + link.herald_delay_ns, 0.0
 
 
 @lru_cache(maxsize=256)

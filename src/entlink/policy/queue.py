@@ -177,6 +177,10 @@ class Queue:
             slow = plan.work(job.remaining, sorted(holds + taken)).time
             limit = expires - now - waits - taken_ns
             late += chance * max(risk(*plus(slow, (0, variance, third)), limit) - late, 0)
+        if plan.spread_ns:
+            time = work.gathering.left(0, warm_ns) if work.gathering and warm_ns else own
+            limit = expires - now - waits - taken_ns
+            late = plan.spread_risk(late, plus(time, (0, variance, third)), limit)
         if plan.recipe and now + plan.arming_ns >= expires:
             late = 1.0
         is_cramped = bool(holds) and job.remaining + sum([n for _, n in holds]) > plan.source.qubits

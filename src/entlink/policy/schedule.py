@@ -258,10 +258,11 @@ class Schedule(ABC):
         if entry.is_cramped and not plan.is_set:  # A batch might never fill.
             patience_ns = min(recipe.patience_ns, least_patience_ns(plan.source))
             recipe = replace(recipe, patience_ns=patience_ns)
+        expires = entry.expires + plan.closing_spread_ns  # A quick closing can save a late order.
         if job.starts is not None:
-            return count, Slot(entry.rank, entry.expires, recipe, cadence=starts.cadence(entry))
+            return count, Slot(entry.rank, expires, recipe, cadence=starts.cadence(entry))
         lingers_ns = self._lingers_ns(plan) if self.bookings.active and recipe.keeps_warm else 0
-        return count, Slot(entry.rank, entry.expires, recipe, self.discards, None, lingers_ns)
+        return count, Slot(entry.rank, expires, recipe, self.discards, None, lingers_ns)
 
     def _lingers_ns(self, plan: Plan) -> int:
         """On a full link, a waiting order is likely to get in just as this one ends.

@@ -89,7 +89,7 @@ class Shapes:
         elif plan and plan.recipe:
             hand_over_ns = min(plan.recipe.margin_ns // _OF_MARGIN, other_ns)
             hand_over_ns *= plan.miss < _NOTABLE_MISS
-        if plan and plan.opening_ns + plan.closing_ns > terms.deadline_ns // 4:
+        if plan and (plan.spread_ns or plan.opening_ns + plan.closing_ns > terms.deadline_ns // 4):
             hand_over_ns = other_ns = -1  # The delays decide such an order's chance.
         pool = earlier.pool if earlier else PooledHandOver(job.delays)
         # With so much time to spare, shorter delays would gain nothing.

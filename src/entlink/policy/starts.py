@@ -94,7 +94,7 @@ def held_ns(entry: Entry) -> float:
 def cadence(entry: Entry) -> Cadence:
     """A timed set has one turn, as a standing order of one period would."""
     opens = _start(entry.job)
-    window_ns = max(entry.expires - opens, 1)
+    window_ns = max(entry.expires + entry.plan.closing_spread_ns - opens, 1)
     return Cadence(opens, window_ns, 1, 0, _lead_ns(entry.plan), window_ns, HANDOVER_LIMIT_NS, True)
 
 
@@ -377,5 +377,7 @@ def risk_after(
             own = max(own, turns.risk(*plus(work.time, claim), limit))
         elif claim[1]:
             own = max(own, risk(*plus(work.time, claim), limit))
+        if plan.spread_ns:
+            own = plan.spread_risk(own, plus(work.time, claim), limit)
         late += chance * own
     return min(late, 1.0)

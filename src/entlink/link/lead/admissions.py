@@ -231,7 +231,7 @@ class Admissions:
     def _judge(self, request: Request, job: Job, now: int) -> None:
         end, ticket = self._end, request.ticket
         link_now = end.clock.at_least(now)
-        warmth = self.policy.warmth
+        warmth = self.policy.queue.warmth
         judge = self.policy.quote if request.holder is None else self.policy.admit
         quote = self._guarded(ticket, now, judge, job, link_now)
         self._follow_warmth(warmth)
@@ -249,7 +249,7 @@ class Admissions:
                 self._admit(request, request.holder, job, chance, link_now, now)
 
     def _follow_warmth(self, before: Warmth) -> None:
-        if (warmth := self.policy.warmth) != before:
+        if (warmth := self.policy.queue.warmth) != before:
             self._end.grants.warm(warmth)
             self._end.peer.send(Warm(warmth), Pace.TWICE)
 
@@ -310,7 +310,7 @@ class Admissions:
         pace = end.replica.with_sync(request.deadline - link_now)
         order = end.replica.publish(known, pace, Serve(known, slot) if slot else None)
         assert order is not None
-        self.reservations.admitted(order, job)
+        self.reservations.admitted(order, job, link_now)
         if not order.stored:
             self._backlogs.admitted(order)
         order.far.expect_reader()

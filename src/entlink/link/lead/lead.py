@@ -44,6 +44,7 @@ class Lead(metaclass=Slotted):
         self._reservations = self._admissions.reservations
         self._policy, self._jobs = self._reservations.policy, self._reservations.jobs
         self._is_paused = self._skips_sets = False
+        self._short_orders = self._reservations.short_orders
         self._streams = MeasuredStreams(end)
         self._standing = StandingOrders(end, self._epochs, self._reservations, self.advance)
         self._leftovers: dict[int, int] = {}  # by half, when it is reset at both ends
@@ -99,8 +100,11 @@ class Lead(metaclass=Slotted):
                 self._standing.drop(order)
             elif record.failure or (record.verdict and record.verdict.reason):
                 self._admissions.failed(order, now)
-            if record.verdict and rules.acknowledged(record) >= record.committed:
-                self._file(order, now)
+            if record.verdict:
+                if self._short_orders.trials:
+                    self._short_orders.decided(record, now)
+                if rules.acknowledged(record) >= record.committed:
+                    self._file(order, now)
 
     def heralded(self, order: LinkOrder, hold: Hold, now: int) -> None:
         if (job := self._jobs.get(order.name)) and not hold.is_spare:

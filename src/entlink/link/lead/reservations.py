@@ -48,6 +48,7 @@ class Reservations:
         """`left` is called whenever a job has left the policy."""
         self.policy = policies.create(end.host.policy, end.config.calibration, end.host.reserve)
         self.timings = Timings(end)
+        self.short_orders = self.timings.short_orders
         self.jobs: dict[str, Job] = {}
         self.need_review = False
         """Whether the restored standing orders' figures may still leave out each other."""
@@ -68,6 +69,7 @@ class Reservations:
     def begin_epoch(self, now: int) -> None:
         self._empty_the_policy(now)
         self.jobs.clear()
+        self.short_orders.trials.clear()
         self._is_restored, self._awaited, self._vacated = False, set(), set()
         if self._end.clock.known:
             self._restore_all(now)
@@ -88,9 +90,12 @@ class Reservations:
         self.need_review = standing.is_stale
         return self.need_review
 
-    def admitted(self, order: LinkOrder, job: Job) -> None:
+    def admitted(self, order: LinkOrder, job: Job, link_now: int) -> None:
         assert order.record.reservation == job.reservation is not None
         self.jobs[order.name] = job
+        if job.delays.opening.usual_ns and (entry := self.policy.queue.by_job.get(job)):
+            is_first = len(self.policy.queue.entries) == 1 and not entry.is_cramped
+            self.short_orders.admitted(order.name, entry, link_now, is_first=is_first)
         if order.stored and not order.record.grant:
             self._await_grant(order, job)
         self._watch_the_lines()
@@ -173,7 +178,7 @@ class Reservations:
         bound = herald.halves, herald.spare, herald.bound_at
         self._guarded(order, now, self.policy.bound, job, *bound)
         if not job.remaining:
-            self.remove(order, now)
+            self.remove(order, now, herald)
         elif not order.standing and herald.stamp not in self._end.grants.queue:
             self._end.alarms[self.vacate, order] = now + _ACK_WITHIN_NS + 4 * job.delays.peer_ns
 
@@ -187,10 +192,13 @@ class Reservations:
             self.remove(order, now)
             self._publish(order, Place.VACATED)
 
-    def remove(self, order: LinkOrder, now: int) -> None:
+    def remove(self, order: LinkOrder, now: int, last: Herald | None = None) -> None:
         self._awaited.discard(order)
         if job := self.jobs.pop(order.name, None):
-            self._guarded(order, now, self.policy.remove, job, self._end.clock.at_least(now))
+            link_now = self._end.clock.at_least(now)
+            if self.short_orders.trials:
+                self.short_orders.left(order.name, last, last.bound_at if last else link_now, now)
+            self._guarded(order, now, self.policy.remove, job, link_now)
             self._watch_the_lines()
             self._left(now)
             self._let_go_soon(now)
@@ -294,7 +302,7 @@ class Reservations:
 
     def _watch_the_lines(self) -> None:
         end = self._end
-        if (at := self.policy.review_at) < NEVER:
+        if self.policy.bookings.active and (at := self.policy.review_at) < NEVER:
             end.alarms[self._review, None] = end.clock.local_after(at)
         else:
             end.alarms.pop((self._review, None), None)

@@ -2,12 +2,15 @@
 
 import math
 from array import array
+from functools import lru_cache
 
 from entlink.link.end import End
 from entlink.link.hardware.timers import needs_set_timer, shortfall_ns_of
+from entlink.link.lead.short_orders import SHORT_IN_DELAYS, SHORT_MS, ShortOrders
 from entlink.model.delays import MEMORY_NS, ONE_WAY, Delay, Delays, Lag, RoundTrips, coarse, slower
 from entlink.model.names import origin_of
-from entlink.model.orders import Cause
+from entlink.model.orders import Cause, Terms
+from entlink.model.physics import Calibration
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Pace
 from entlink.wire.peer_messages import FollowerTiming, Request, Retime
@@ -29,6 +32,7 @@ RETIME_EVERY_NS = SECOND // 4
 
 class Timings:
     def __init__(self, end: End) -> None:
+        self.short_orders = ShortOrders()
         self._end = end
         self._follower = FollowerTiming()
         self._heard_at = self._survey_ends = -NEVER
@@ -100,7 +104,13 @@ class Timings:
             bool(is_stalling or strain.gap_ns),
             self._keeping(ticket, is_recent, now),
         )
-        return self._when_measured(delays, ticket) if ticket.terms.mode == "measure" else delays
+        if (terms := ticket.terms).mode == "measure":
+            return self._when_measured(delays, ticket)
+        time_ms = terms.deadline_ms - (terms.start_ms or 0)
+        sum_ms = (delays.sync.usual_ns + peer_ns + herald.usual_ns + delays.taking.usual_ns) / MS
+        if (time_ms < SHORT_MS or time_ms < SHORT_IN_DELAYS * sum_ms) and terms.round is None:
+            return self.short_orders.with_steps(delays, ticket)
+        return delays
 
     def are_in_doubt(self, request: Request, now: int) -> bool:
         """Whether messages may have turned slow or stopped unseen. If so, they are timed again."""
@@ -125,6 +135,7 @@ class Timings:
     def retime(self, ticket: Ticket, now: int) -> None:
         """An order was refused for its delays, and so will not show that they have shrunk."""
         self._refused.add(self._apps(ticket))
+        self.short_orders.doubt(ticket, now)
         if now >= self._retime_at:
             self._retime_at = now + RETIME_EVERY_NS // 4
             self._end.alarms[self._probe, tuple(sorted(self._refused))] = now + _AFTER_A_REFUSAL_NS
@@ -150,11 +161,10 @@ class Timings:
     def _keeping(self, ticket: Ticket, is_recent: bool, now: int) -> Delay:
         """An end that finds its device slower than the shortfall does not wait for it."""
         end, terms = self._end, ticket.terms
-        if end.heralds.times_sets:
-            link = end.calibration
-            life_ns = link.life_ns(terms.min_at_delivery(link.decay_ms))
-            if needs_set_timer(terms, life_ns, link):
-                return _NONE
+        if terms.mode == "measure" or (
+            end.heralds.times_sets and _is_timed(terms, end.calibration)
+        ):
+            return _NONE
         own, far = end.heralds.keeping(now), self._follower.keeping
         if not is_recent and far.slow_ns > (grace_ns := self._follower.grace_ns):
             far = Delay(min(far.usual_ns, grace_ns), grace_ns)
@@ -195,3 +205,8 @@ class Timings:
                 channel.probe()
                 pause_ns = self._end.host.load.rest_ns(channel.budget.idle_pause_ns)
                 self._end.alarms[self._retime_channels, None] = now + RETIME_EVERY_NS + pause_ns
+
+
+@lru_cache(maxsize=32)
+def _is_timed(terms: Terms, link: Calibration) -> bool:
+    return needs_set_timer(terms, link.life_ns(terms.min_at_delivery(link.decay_ms)), link)

@@ -7,7 +7,7 @@ have made up for it. Each pair of applications has its own, so a faulty one harm
 
 from dataclasses import dataclass
 
-from entlink.model.names import flow_of
+from entlink.link.lead.short_orders import applications_of
 from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.recent import Recent
 from entlink.model.time import MS, SECOND
@@ -49,7 +49,7 @@ class TrackRecord:
             return
         self._counted.put(record.opened, None, now)
         self._counted.forget_before(now - _MEMORY_NS)
-        key = _applications(record.ticket)
+        key = applications_of(record.ticket)
         debt = self._debts.get(key) or _Debt()
         if not record.deadline - record.ticket.terms.deadline_ns < debt.failed_at <= now:
             debt.failed_at, debt.together = now, 0
@@ -82,10 +82,4 @@ class TrackRecord:
         if self._debts.is_empty or ticket.terms.periods:
             return None
         self._debts.forget_before(now - _MEMORY_NS)
-        return self._debts.get(_applications(ticket))
-
-
-def _applications(ticket: Ticket) -> tuple[str, str]:
-    """The requester and the receiver. A quote names no receiver, so it counts as a namesake."""
-    flow = flow_of(ticket.name)
-    return flow, ticket.receiver or flow.partition("/")[2]
+        return self._debts.get(applications_of(ticket))

@@ -1,0 +1,42 @@
+# The chances of short stored orders
+
+**The problem.** The scenario of orders with deadlines of 9 to 25 ms failed the audit on real processes, with no fault. On six links, 96 of 2,388
+admitted orders failed where 19 were stated. The orders of 12 ms that were told 0.998 failed one time in ten.
+
+## The causes
+
+Each order's plan was logged beside its real steps: 1,949 orders on three cores of a busy virtual machine, and 1,650 in virtual time. Times are in ms.
+
+| Step | Planned, real | Real: mean, deviation | Planned, virtual | Virtual: mean, deviation |
+|---|---|---|---|---|
+| From the admission until the station is armed | 6.5 | 4.5, 1.5 | 5.9 | 3.5, 0.6 |
+| From the last binding until the outcome | 3.6 | 2.2, 1.3 | 4.7 | 2.2, 0.4 |
+
+1. **Neither step had a spread.** Each was one cautious time, so with pairs ready the chance jumped from 0 to 0.998. The real sum has an exponential tail: 9.5 ms at p90, 13.4 at p99 and 16.9 at p99.8.
+2. **The plan's own variation was noise.** Its correlation with the real time was 0.08. It rested on the last 32 samples of each delay, or on two after a spell. Tight orders got in just when that noise was low.
+3. **The station gave up too soon.** It stopped binding a slow closing before the deadline. Of 96 failures, 77 had no pairs, although some were acknowledged with 5 ms to spare.
+4. **Some waits were in no delay.** These are the station's wake-up, the emptying of the memory and the holder's own wake-up.
+
+## The design
+
+link/lead/short_orders.py times the two steps as wholes, and plans with their means. The risk adds an exponential wait with their spread. The station binds until the quickest closing would be too late.
+
+| Option | Result |
+|---|---|
+| Add a spread to the cautious times | Not built. They are 3.4 to 4.9 ms too long on average, so this could only refuse more. |
+| Build the spread from the single delays | Not built, for causes 2 and 4. It would also need a new formula for each change of the path. |
+| Time the whole order, for each link | Not built. One late or lying application would then shut out the others' short orders. |
+| Time the opening for each link, and the closing for each pair of applications | Chosen. No application has a part in the opening. |
+| Time every stored order | Not built. It costs each order some hundreds of bytecodes, and a spread of 2 ms is nothing to a deadline of 200. |
+
+- A step is stored as its excess over the sum of its delays. So a disk that turns slow shows after two syncs, and not after a hundred orders. If the path loses a sync, that sum should lose it too, but the excess covers a wrong sum.
+- The spread is e times the mean excess over the mean. That is exact for an exponential wait, 1.08 deviations for a normal one, and one stall hardly moves it.
+- An order that is given up counts as its time so far plus one spread. Leaving those out would hide the tail.
+- The first version rounded means and spreads up, and never let the guess at a closing exceed the sum of its delays. Orders of 17 ms were then told 4.2% and failed at 2.8%, while 12 of 96 orders of 12 ms failed against 4.7.
+
+## What is left
+
+- A link that refuses all of its short orders learns nothing. Its figures fade over 10 s, and it then admits a few on its first guess, which may be too hopeful.
+- Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
+- Legs of groups, and measured orders, keep their own formulas.
+- A tight order on a fast link waits about 1 ms for the memory to be emptied. With ready pairs it takes 0.1 ms.

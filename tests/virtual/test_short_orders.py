@@ -1,0 +1,97 @@
+"""Stored orders whose time goes mostly to disks and messages, which are now and then slow."""
+
+from collections import defaultdict
+from functools import partial
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from entlink.lab.audit.promises.chances import tail
+from entlink.lab.scenario.blocks import arrivals
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.player import Habits
+from entlink.lab.virtual.timing import USUAL, Span, Timing
+from entlink.model.orders import Terms
+from entlink.model.time import MS, US
+from tests.support.virtual import link
+
+FAST = replace(link(qubits=40, success_prob=2e-3, decay_ms=517), km=1)
+HOP = Span(120 * US, 120 * US, 1.1)
+UNEVEN = Timing(HOP, stream=HOP, sync=Span(MS, MS, 0.6), local_devices=True)
+"""As real processes are on a machine that has other work."""
+
+
+def pairs(count, deadline_ms, **more):
+    return Terms("keep", count, 0.9, deadline_ms, together=count > 1, hold_ms=2, **more)
+
+
+def offer(cluster, kinds, for_s, per_s=12):
+    """Each application places its kind from either end. Returns the orders by application."""
+    random, orders = Random(cluster.now_s), defaultdict(list)
+
+    def place(app, node, peer):
+        orders[app].append(cluster.app(node, app).order(peer, kinds[app]))
+
+    for app in kinds:
+        for at_s in arrivals(random, for_s, per_s):
+            cluster.at(cluster.now_s + at_s, place, app, *random.sample("ab", 2))
+    cluster.run(for_s + 0.5)
+    return orders
+
+
+def served(orders):
+    return sum(str(order.outcome) == "fulfilled" for order in orders) / len(orders)
+
+
+def chance_of_so_many_failures(orders):
+    admitted = [order for order in orders if order.chance]
+    failures = sum(str(order.outcome) != "fulfilled" for order in admitted)
+    return tail([1 - order.chance for order in admitted], failures)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("hardware", "terms"),
+    [
+        (FAST, pairs(2, 1)),
+        (FAST, pairs(2, 1, confidence=0.5)),
+        (link(), pairs(1, 1)),
+        (FAST, pairs(2, 1, start_ms=30, confidence=0.5)),
+    ],
+    ids=["fast", "daring", "warm", "named start"],
+)
+def test_the_chance_is_true_for_each_deadline(hardware, terms, seed):
+    times_ms = (6, 7, 8, 10) if terms.start_ms else (8, 10, 12, 15)
+    kinds = {f"in{ms}": replace(terms, deadline_ms=ms + (terms.start_ms or 0)) for ms in times_ms}
+    orders = offer(Cluster([hardware], list(kinds), seed=seed, timing=UNEVEN), kinds, 30, 8)
+    assert min(map(chance_of_so_many_failures, orders.values())) > 1e-4
+    assert served(orders[f"in{times_ms[-1]}"]) > 0.8
+
+
+def test_a_link_learns_that_its_orders_need_less_time_than_it_first_guessed():
+    kinds = {"short": pairs(2, 13), "longer": pairs(2, 20)}
+    cluster = Cluster([FAST], list(kinds), timing=USUAL)
+    offer(cluster, kinds, 5)
+    assert served(offer(cluster, kinds, 10)["short"]) > 0.95
+
+
+def test_short_orders_get_in_again_after_a_spell_that_shut_them_out():
+    kinds = {"app": pairs(2, 18)}
+    cluster = Cluster([FAST], timing=USUAL)
+    random = Random(1)
+    for at_ms in range(0, 10_000, 20):
+        pause = partial(cluster.inject, "pause_station", "a:b", for_s=random.uniform(0.005, 0.018))
+        cluster.at(at_ms / 1000, pause)
+    assert served(offer(cluster, kinds, 10)["app"]) < 0.5
+    offer(cluster, kinds, 15)
+    assert served(offer(cluster, kinds, 5)["app"]) > 0.95
+
+
+def test_an_application_that_is_often_a_little_late_costs_another_no_orders():
+    kinds = {"late": pairs(2, 28), "prompt": pairs(2, 14)}
+    cluster = Cluster([FAST], list(kinds), timing=USUAL)
+    for node in "ab":
+        cluster.app(node, "late").habits = Habits(dawdle=0.3, dawdle_ns=6 * MS)
+    offer(cluster, kinds, 5)
+    assert served(offer(cluster, kinds, 10)["prompt"]) > 0.95
