@@ -43,7 +43,7 @@ def test_a_node_neither_writes_nor_reads_another_link(host):
     before = host.ask(queries.GetState()).changes
     host.send(order(2), node="c", notes=[holds, old], spans=[span(START_MS, START_MS + 5000)])
     assert host.ask(queries.GetState()).changes == before
-    host.receive("c", AskName(1, "a/alice/order-1", ["a:b"], 10**9))
+    host.receive("c", AskName(1, "a/alice/order-1", 10**9))
     host.receive("c", AskOpen(2, "a:b", [asked(order(1))]))
     assert [copies.found for _, copies in host.recorder.commit(host.now_s)] == [[], []]
 
@@ -67,7 +67,7 @@ def test_a_look_up_gets_the_last_order_of_a_name_while_that_is_in_use(host):
     last = order(2990, name="a/alice/mine", ids=(7, 8))
     host.send(order(1, "failed", name="a/alice/mine"), last)
     for within_ms, expected in (60_000, [last]), (5000, []):
-        host.receive("a", AskName(1, "a/alice/mine", ["a:b", "a:c"], within_ms))
+        host.receive("a", AskName(1, "a/alice/mine", within_ms))
         ((_, copies),) = host.recorder.commit(host.now_s)
         assert [told(copy.record) for copy in copies.found] == list(map(told, expected))
 

@@ -8,7 +8,6 @@ import pytest
 from entlink.model.time import SECOND
 from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.ledger import open_ledger
-from entlink.storage.shelf import MAX_UNWRITTEN_BYTES
 from tests.support.ledgers import flip_bit, sync
 
 
@@ -147,14 +146,6 @@ def test_a_running_ledger_reports_a_damaged_log(ledger, tmp_path, caplog):
     flip_bit(current_log(tmp_path), 8 * 500)
     assert not ledger.check_log() and ledger.wants_checkpoint
     assert "the log is damaged" in caplog.text
-
-
-def test_a_start_reports_a_damaged_value_on_the_shelf(ledger, tmp_path, caplog):
-    ledger.shelf.put(("a:b", 1), b"x" * (MAX_UNWRITTEN_BYTES + 1))
-    ledger.checkpoint([], 0)
-    flip_bit(*tmp_path.glob("usage-*"), 800)
-    with restarted(ledger, tmp_path):
-        assert "is damaged" in caplog.text
 
 
 def test_a_failed_checkpoint_does_not_make_a_lost_log_usable(ledger, tmp_path):

@@ -22,7 +22,6 @@ def test_a_start_finds_all_that_was_synced_whatever_came_during_the_jobs(seed, c
 
     def apply(number):
         ledger.file(ArchivedOrder(str(number), "a:b", number + 1, 1, records[number][:20]))
-        ledger.shelf.put(("a:b", number % 5), records[number])
 
     def add():
         before = disk.snapshot()
@@ -57,8 +56,6 @@ def test_a_start_finds_all_that_was_synced_whatever_came_during_the_jobs(seed, c
                 disk.fail_after(rng.randrange(2 if step is sync else 8), DiskError("I/O error"))
             synced = max(synced, saved := step())
             checkpointed = max(checkpointed, saved * (step is checkpoint))
-            newest = range(len(records))[-5:]
-            assert all(ledger.shelf.get(("a:b", n % 5)) == records[n] for n in newest)
         disk.fail_after(1 << 60)
         if rng.random() < 0.5:
             disk.crash(rng)

@@ -3,6 +3,7 @@
 from entlink.lab.usage_check import disagreements
 from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.cluster import Cluster
+from entlink.model.time import SECOND
 from entlink.wire.usage import HOUR_NS
 from tests.support.ledgers import checkpoint
 from tests.support.virtual import ONE_PAIR, link, run_to_end
@@ -23,6 +24,8 @@ def fulfil(cluster, count=1):
 def step_clocks(cluster, step_ns, nodes="ab"):
     for node in nodes:
         cluster.nodes[node].skews_ns.append(step_ns)
+    for recorder in cluster.recorders if nodes == "ab" else ():
+        recorder.skew_s += step_ns // SECOND
 
 
 def restart(cluster, **disks):

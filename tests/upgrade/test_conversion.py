@@ -10,7 +10,7 @@ from msgspec.structs import fields, replace
 from entlink.link.history import rules
 from entlink.link.history.entries import Entry
 from entlink.storage.disk import FORMAT_VERSION
-from entlink.upgrade import conversion, conversion_4, released, released_4
+from entlink.upgrade import conversion, conversion_4, old_usage, released, released_4
 from entlink.wire.records import Seat
 from tests.fixtures import write_entries
 from tests.upgrade.test_old_ledgers import RELEASED_FORMAT
@@ -77,7 +77,21 @@ def test_every_field_of_format_4_is_frozen_and_reaches_todays_entry():
     assert {type(entry) for _, entry in entries} == set(released_4.Entry.__args__)
     assert msgpack.decode(msgpack.encode(entries)) == [*map(msgpack.decode, RECORDS_4)]
     converted = conversion_4.log_records(RECORDS_4)
-    assert_kept(entries, [msgpack.decode(each, type=tuple[str, Entry]) for each in converted])
+    decode = msgpack.Decoder(tuple[str, Entry | old_usage.Entry]).decode
+    assert_kept(entries, [*map(decode, converted)])
+
+
+def test_format_6_has_only_added_to_the_entries_of_format_5():
+    records = msgpack.decode(SAMPLE.with_name("entries-5.msgpack").read_bytes())
+    for record in records:
+        entry = msgpack.decode(record, type=tuple[str, Entry | old_usage.Entry])
+        assert begins_with(msgpack.decode(msgpack.encode(entry)), msgpack.decode(record))
+
+
+def begins_with(new, old):
+    if not isinstance(old, list):
+        return new == old
+    return len(new) >= len(old) and all(map(begins_with, new, old))
 
 
 def structs_in(annotation):

@@ -6,7 +6,6 @@ import logging
 import shutil
 import sqlite3
 from contextlib import closing, suppress
-from importlib.metadata import version
 from pathlib import Path
 from random import Random
 
@@ -26,7 +25,7 @@ from tests.support.ledgers import flip_bits
 from tests.support.raw_client import RawClient
 
 FIXTURES = Path(fixture.__file__).parent
-RELEASED_DISK = FIXTURES / f"network-{version('entlink')}" / "network" / "data" / "a"
+RELEASED_DISK = max(FIXTURES.glob("network-*")) / "network" / "data" / "a"
 RELEASED_FORMAT = declared_version((RELEASED_DISK / directory.DATABASE).read_bytes())
 
 
@@ -136,11 +135,11 @@ def assert_usage_and_reservations_are_kept(ledgers, kept, folder):
     expected = json.loads((ledgers / "expected.json").read_text())
     for node in kept:
         shutil.copytree(ledgers / node, folder / node)
-    cluster = fixture.cluster_on(folder, expected["written_s"])
+    cluster = fixture.cluster_on(folder, expected["written_s"], stores=1)
     assert len(expected["usage"]["rows"]) == usage.ORDERS
     assert len(expected["reservations"]) == len(usage.OPEN_TERMS)
+    assert usage.usage_of(cluster) == expected["usage"]
     for node in "ab":
-        assert usage.usage_of(cluster, node) == expected["usage"]
         assert usage.reservations_of(cluster, node) == expected["reservations"]
         assert cluster.inspect(node).links[0].rests
     fixture.shut_down(cluster)

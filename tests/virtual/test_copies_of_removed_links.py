@@ -1,15 +1,17 @@
 """A removed link's records count as kept only where they are known to be."""
 
+from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.cluster import Cluster
 from entlink.runtime.takeover import returns
 from entlink.wire import client_messages as wire
 from tests.support.virtual import link
-from tests.virtual.test_archive_copy import end_of, finish_orders
+from tests.virtual.test_archive_copy import finish_orders
 from tests.virtual.test_leaving import remove
 
 
 def with_removed_link():
-    cluster = Cluster([link()])
+    cluster = Cluster([link()], stores=1)
+    cluster.recorders[0].kill()
     finish_orders(cluster, "a", "b")
     remove(cluster)
     return cluster
@@ -29,6 +31,6 @@ def test_two_empty_disks_begin_no_records_of_a_removed_link():
     for node in "ab":
         cluster.inject("move", node, for_s=0.01)
     cluster.run(10)
-    assert not any(end_of(cluster, node).book.meter.gaps for node in "ab")
-    days = {"first_day": 0, "last_day": 10**6, "hourly": False}
-    assert not cluster.operator("a").ask(wire.GetUsage, peer="b", **days).page
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    assert "a:b" not in bill(cluster).links

@@ -119,11 +119,12 @@ def test_a_return_is_put_off_for_outcomes_that_stay_unsaved(network, monkeypatch
     assert sender._may_leave(network, with_waiting_link(cluster, "b"))
 
 
-def test_the_usage_of_a_node_that_has_left_is_named_after_its_orders_have_expired(network):
+def test_the_usage_of_a_node_that_has_left_is_named_until_the_store_has_it(network):
     def left():
         return [*leaving.unshared_records(network, "a", cluster.inspect("a").removed_links, ())]
 
-    cluster = Cluster([link()], retention_s=20)
+    cluster = Cluster([link()], retention_s=20, stores=1)
+    cluster.recorders[0].kill()
     finish_orders(cluster, "a", "b")
     remove(cluster, with_peer=True)
     del network.nodes["b"]
@@ -131,6 +132,9 @@ def test_the_usage_of_a_node_that_has_left_is_named_after_its_orders_have_expire
     assert left() == [f"a would leave 4 orders and the usage {why}"]
     cluster.run(130)
     assert left() == [f"a would leave the usage {why}"]
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    assert left() == []
 
 
 @pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=True)
@@ -203,8 +207,6 @@ def test_any_one_disk_brings_a_removed_links_records_back_to_both_ends(gone, bac
             cluster.inject(action, node, for_s=0.01)
         cluster.run(10)
     assert states_at_both_ends(cluster, orders) == {"fulfilled"}
-    days = {"first_day": 0, "last_day": 10**6, "hourly": False}
-    assert cluster.operator("a").ask(wire.GetUsage, peer="b", **days).page
 
 
 @either_end

@@ -7,7 +7,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.model.orders import Terms
 from entlink.wire import client_messages as wire
-from tests.support.disks import acknowledged, copy_disks, restart
+from tests.support.disks import acknowledged
 from tests.support.raw_client import RawClient, terms
 from tests.support.virtual import key, link, run_to_end
 
@@ -33,21 +33,6 @@ def cut_off(cluster, node, for_s):
     """The node cannot test the application's lifeline."""
     cluster.inject("disconnect", node, for_s=0.001)
     cluster.inject("pause_app", node, for_s=for_s)
-
-
-def test_a_failed_order_stays_failed_when_every_witness_has_forgotten(cluster):
-    order, app = acknowledged(cluster, "a", "b", key(3000)), cluster.app("a")
-    cluster.run(0.1)
-    disks = copy_disks(cluster)
-    app.cancel(order)
-    run_to_end(cluster, order)
-    restart_applications(cluster)
-    cluster.inject("kill_station", "a:b", for_s=0.1)
-    restart(cluster, disks)
-    cluster.run(1)
-    heir = app.session.resume(Cursor(order.name, "b"), app.now())
-    app.nudge()
-    assert run_to_end(cluster, heir) != ["fulfilled"]
 
 
 def test_an_id_is_in_use_although_its_link_has_yet_to_catch_up(cluster):

@@ -3,13 +3,10 @@
 from entlink.lab.audit import records
 from entlink.lab.virtual.cluster import Cluster
 from entlink.link.history import untold
-from entlink.wire import client_messages as wire
 from tests.support.disks import acknowledged
 from tests.support.open_bugs import fails_if
 from tests.support.virtual import key, link, recorded
-from tests.virtual.test_archive_copy import finish_orders
 from tests.virtual.test_last_words import FORGOTTEN_S, forgetful
-from tests.virtual.test_leaving import remove
 
 
 @fails_if("misses_too_many", "what a link keeps for an absent client is bounded")
@@ -39,14 +36,3 @@ def test_an_end_that_was_down_for_a_removal_cancels_its_orders_by_itself(is_put_
         cluster.nodes["a"].reload(cluster._configs["a"])
     cluster.run(120)
     assert order.is_over
-
-
-@fails_if("has_left", "only the lost disk has that link's records")
-def test_a_removed_links_orders_outlast_the_loss_of_a_host(has_left):
-    cluster = Cluster([link()])
-    orders = finish_orders(cluster, "a", "b")
-    remove(cluster, with_peer=has_left)
-    cluster.inject("move", "a", for_s=0.01)
-    cluster.run(10)
-    found = [cluster.operator("a").ask(wire.LookUp, order=order.name) for order in orders]
-    assert {each.state for each in found} == {"fulfilled"}

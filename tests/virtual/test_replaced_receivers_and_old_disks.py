@@ -28,9 +28,9 @@ def test_two_old_disks_fail_no_order_that_another_receiver_finished(is_restored)
     assert [each.state for each in told] == ["fulfilled", "unconfirmed"]
 
 
-def taken_over(seed):
+def taken_over(seed, stores=0):
     """Returns a cluster, its disks from before a take-over, and the order at both receivers."""
-    cluster = Cluster([link()], seed=seed, timing=Timing(lifelines=seed % 2 == 0))
+    cluster = Cluster([link()], seed=seed, stores=stores, timing=Timing(lifelines=seed % 2 == 0))
     seen = cluster.app("b").watch()
     order = acknowledged(cluster, "a", "b", Terms.standing(1, 0.8, 2000, 5))
     cluster.run(0.5)
@@ -50,13 +50,13 @@ def test_one_receiver_reads_on_and_both_have_the_outcome_whichever_comes_back_fi
     assert sorted([earlier.stream.seen, later.stream.seen]) == [1, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first to reconnect reads on")
-def test_the_later_receiver_reads_on():
-    for seed in range(32):
-        cluster, old, earlier, later = taken_over(seed)
-        restart(cluster, old)
-        run_to_end(cluster, earlier, later)
-        assert later.stream.seen == 5
+@pytest.mark.parametrize("seed", range(32))
+def test_a_store_that_knows_of_the_later_receiver_keeps_the_earlier_from_reading_on(seed):
+    cluster, old, earlier, later = taken_over(seed, stores=1)
+    seen = earlier.stream.seen
+    restart(cluster, old)
+    assert run_to_end(cluster, earlier, later) == ["failed: history_lost"] * 2
+    assert earlier.stream.seen == seen
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -6,10 +6,10 @@ import pytest
 
 from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.search.sweep import run_seed
+from tests.support.bills import total
 from tests.support.disks import acknowledged, copy_disks, restart, states
 from tests.support.virtual import key, link, run_to_end
 from tests.virtual.test_open_outcomes import restart_applications
-from tests.virtual.test_usage import total
 
 
 def fulfil_and_archive(cluster):
@@ -45,7 +45,7 @@ def test_an_order_that_both_histories_have_archived_counts_once(seed):
             cluster.inject("kill", "b", for_s=0.1)
             cluster.run(0.5)
 
-    rng, cluster = Random(seed), Cluster([link()], seed=seed)
+    rng, cluster = Random(seed), Cluster([link()], seed=seed, stores=1)
     orders = [acknowledged(cluster, "a", "b", key(n, 100 * n)) for n in (100, 400)[: 1 + seed % 2]]
     old = copy_disks(cluster)
     for order in orders:
@@ -67,8 +67,7 @@ def test_an_order_that_both_histories_have_archived_counts_once(seed):
     if rng.random() < 0.5:
         cluster.inject("kill", rng.choice("ab"), for_s=0.1)
     cluster.run(20)
-    for end in "ab":  # The last order is lost if the other history's row prevails.
-        assert total(cluster, end)[:5] in [(len(orders) + n, 0, 0, 0, 0) for n in (0, 1)]
+    assert total(cluster)[:5] == (len(orders) + 1, 0, 0, 0, 0)
 
 
 def test_a_receiver_is_not_offered_the_earlier_admission_of_its_order():

@@ -94,7 +94,7 @@ def test_it_finds_calls_that_do_not_end(monkeypatch):
         cluster.loop.call_in(1, call_again, cluster)
 
     monkeypatch.setattr(trial, "MAX_CPU_S", 0.2)
-    monkeypatch.setattr(trial, "jump_wall_clocks", call_again)
+    monkeypatch.setattr(trial, "strike_hosts", call_again)
     assert [failure.kind for failure in run_seed(0).failures] == ["stuck"]
 
 
@@ -103,7 +103,7 @@ def test_a_case_that_only_takes_long_is_not_stuck(monkeypatch):
         cluster.at(cluster.now_s + 0.1, use_up_the_time, cluster)
         signal.raise_signal(signal.SIGVTALRM)
 
-    monkeypatch.setattr(trial, "jump_wall_clocks", use_up_the_time)
+    monkeypatch.setattr(trial, "strike_hosts", use_up_the_time)
     assert run_seed(0).failures == []
 
 

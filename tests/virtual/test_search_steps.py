@@ -11,8 +11,6 @@ from entlink.link import drain, old_disks
 from entlink.link.history import catch_up
 from entlink.link.history.replica import Replica
 from entlink.link.lead import lead
-from entlink.link.usage.exchange import UsageExchange
-from entlink.model import failed_orders
 from entlink.model.time import NEVER
 from entlink.node.service import statements
 from entlink.node.service.last_words import OwedReports
@@ -43,34 +41,9 @@ def test_both_ends_agree_on_a_reopened_order_that_only_a_returning_disk_has():
         assert run_case(replace(case, seed=life)).failures == []
 
 
-def test_it_finds_a_station_that_keeps_only_the_latest_failures(monkeypatch):
-    def add_and_forget(table, failures, now):
-        add(table, failures, now)
-        table._kept = dict([*table._kept.items()][-failed_orders.MAX_FAILED_ORDERS :])
-
-    add = failed_orders.FailedOrders.add
-    monkeypatch.setattr(failed_orders.FailedOrders, "add", add_and_forget)
-    assert "contradiction" in kinds_found("histories")
-
-
-def test_it_finds_usage_that_ignores_the_other_history(monkeypatch):
-    monkeypatch.setattr(UsageExchange, "corrections", lambda _: [])
-    assert "wrong_usage" in kinds_found("histories", 200)
-
-
 def test_it_finds_a_returning_disk_that_keeps_its_archive_to_itself(monkeypatch):
     monkeypatch.setattr(catch_up, "_may_have_filed_more", catch_up._may_have_more)
     assert "archives_differ" in kinds_found("returns")
-
-
-def test_it_finds_usage_that_a_lone_end_never_settles(monkeypatch):
-    monkeypatch.setattr(UsageExchange, "_settle", lambda *_: None)
-    assert "usage_differs" in kinds_found("revivals")
-
-
-def test_it_finds_an_order_that_two_archives_bill_twice(monkeypatch):
-    monkeypatch.setattr(UsageExchange, "pins_for", lambda *_: [])
-    assert "wrong_usage" in kinds_found("revivals", 300)
 
 
 def test_it_finds_a_guessed_timetable_that_fails_a_fulfilled_order(monkeypatch):

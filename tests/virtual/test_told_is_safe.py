@@ -205,9 +205,8 @@ def heir_after_old_disks(cluster, order, disks):
 
 @ENDS
 @pytest.mark.parametrize("station_restarts", [False, True])
-def test_the_station_recalls_a_failure_that_two_old_disks_lack(
-    cluster, requester, receiver, station_restarts
-):
+def test_the_store_recalls_a_failure_that_two_old_disks_lack(requester, receiver, station_restarts):
+    cluster = Cluster([link()], seed=1, stores=1)
     order = acknowledged(cluster, requester, receiver, key(3000))
     cluster.run(0.1)
     disks = copy_disks(cluster)

@@ -4,15 +4,19 @@ from random import Random
 
 import pytest
 
-from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.lab.virtual.bills import bill
 from entlink.link.end import End
 from entlink.link.history import catch_up
+from tests.support.bills import (
+    checkpointed,
+    fulfil,
+    recorded_cluster,
+    restart,
+    total,
+)
 from tests.support.disks import acknowledged
-from tests.support.open_bugs import fails_if
-from tests.support.virtual import ONE_PAIR, key, link, run_to_end
+from tests.support.virtual import ONE_PAIR, key, run_to_end
 from tests.virtual.test_archive_copy import end_of, filed
-from tests.virtual.test_usage import checkpointed, fulfil, restart, total
 
 
 @pytest.fixture
@@ -34,13 +38,12 @@ def breaks(monkeypatch):
 
 
 def orders_billed(cluster):
-    ends = (accounts_of(usage_at(cluster, node, "a:b")) for node in "ab")
-    return [sum(sum(row[:5]) for row in rows.values()) for rows in ends]
+    return sum(sum(row[:5]) for row in bill(cluster).accounts.values())
 
 
-def measured_and_stored(cluster, node):
+def measured_and_stored(cluster):
     """How many orders of each kind are billed, if each stored one is `ONE_PAIR`."""
-    figures = total(cluster, node)
+    figures = total(cluster)
     stored = figures.booked_us // round(2000 * ONE_PAIR.hold_ms)
     return sum(figures[:5]) - stored, stored
 
@@ -57,9 +60,8 @@ def disks_with_an_order_that_then_expires(cluster):
 @pytest.mark.parametrize("heard", range(1, 9))
 @pytest.mark.parametrize("are_both_old", [False, True])
 @pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
-@pytest.mark.xfail(raises=AssertionError, strict=False)
 def test_an_expired_order_of_an_old_disk_counts_once(breaks, node, peer, are_both_old, heard):
-    cluster = Cluster([link()], retention_s=5)
+    cluster = recorded_cluster(retention_s=5)
     old = disks_with_an_order_that_then_expires(cluster)
     fulfil(cluster, 3)
     filed(cluster)
@@ -68,13 +70,13 @@ def test_an_expired_order_of_an_old_disk_counts_once(breaks, node, peer, are_bot
     breaks.clear()
     restart(cluster, **{peer: old[peer] if are_both_old else cluster.nodes[peer].disk.snapshot()})
     filed(cluster)
-    for measured, stored in (measured_and_stored(cluster, each) for each in "ab"):
-        assert measured == 1 and (stored == 3 or are_both_old)
+    measured, stored = measured_and_stored(cluster)
+    assert measured == 1 and (stored == 3 or are_both_old)
 
 
 @pytest.mark.parametrize("heard", range(1, 7))
 def test_an_order_that_is_older_than_an_expired_one_and_still_runs_is_counted(breaks, heard):
-    cluster = Cluster([link()], retention_s=1)
+    cluster = recorded_cluster(retention_s=1)
     long = acknowledged(cluster, "a", "b", key(2000, 100_000))
     old = checkpointed(cluster, "b")
     for _ in range(2):
@@ -89,13 +91,12 @@ def test_an_order_that_is_older_than_an_expired_one_and_still_runs_is_counted(br
     restart(cluster, a=checkpointed(cluster, "a"))
     run_to_end(cluster, long)
     filed(cluster)
-    assert orders_billed(cluster) == [3, 3]
+    assert orders_billed(cluster) == 3
 
 
 @pytest.mark.parametrize("seed", [*range(30), 99, 272, 325, 654, 720, 992, 1016, 1088, 1479])
-@pytest.mark.xfail(raises=AssertionError, strict=False)
 def test_no_history_of_old_disks_bills_more_orders_than_were_placed(breaks, seed):
-    rng, cluster = Random(seed), Cluster([link()], seed=seed, retention_s=1)
+    rng, cluster = Random(seed), recorded_cluster(seed=seed, retention_s=1)
     disks, orders = {"a": [], "b": []}, []
 
     def serve():
@@ -126,13 +127,12 @@ def test_no_history_of_old_disks_bills_more_orders_than_were_placed(breaks, seed
     cluster.inject("kill", rng.choice("ab"), for_s=0.01)
     cluster.run(12)
     filed(cluster)
-    assert max(orders_billed(cluster)) <= len(orders)
+    assert orders_billed(cluster) <= len(orders)
 
 
 @pytest.mark.parametrize("has_expired", [False, True])
-@pytest.mark.xfail(raises=AssertionError, strict=False)
 def test_an_order_that_two_old_disks_have_open_counts_once_when_a_newer_disk_is_back(has_expired):
-    cluster = Cluster([link()], retention_s=5 if has_expired else 3600)
+    cluster = recorded_cluster(retention_s=5 if has_expired else 3600)
     order = acknowledged(cluster, "a", "b", key(200, 60_000))
     old = {node: checkpointed(cluster, node) for node in "ab"}
     restart(cluster, b=old["b"])
@@ -142,13 +142,12 @@ def test_an_order_that_two_old_disks_have_open_counts_once_when_a_newer_disk_is_
     restart(cluster, **old)
     restart(cluster, b=newer)
     cluster.run(100)
-    assert orders_billed(cluster) == [1, 1]
+    assert orders_billed(cluster) == 1
 
 
 @pytest.mark.parametrize("has_expired", [False, True])
-@pytest.mark.xfail(raises=AssertionError, strict=False)
 def test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back(has_expired):
-    cluster = Cluster([link()], retention_s=5)
+    cluster = recorded_cluster(retention_s=5)
     order = acknowledged(cluster, "a", "b", key(4000))
     cluster.run(0.5)
     old = {node: checkpointed(cluster, node) for node in "ab"}
@@ -162,13 +161,13 @@ def test_an_order_counts_although_it_still_ran_on_a_newer_disk_that_comes_back(h
         cluster.run_until(lambda: not end_of(cluster, "b").book.has(order.name), within_s=300)
     restart(cluster, a=newer)
     filed(cluster)
-    assert orders_billed(cluster) == [1, 1]
-    assert total(cluster, "a").unconfirmed == has_expired
+    assert orders_billed(cluster) == 1
+    assert [row.outcome for row in bill(cluster).orders] == [order.outcome.state]
 
 
-@fails_if("breaks_off", "the first disk cannot mark an order that it never had")
+@pytest.mark.parametrize("breaks_off", [False, True])
 def test_an_expired_order_that_only_the_second_old_disk_has_counts_once(breaks, breaks_off):
-    cluster = Cluster([link()], retention_s=5)
+    cluster = recorded_cluster(retention_s=5)
     oldest = checkpointed(cluster, "b")
     old = disks_with_an_order_that_then_expires(cluster)
     fulfil(cluster, 3)
@@ -178,4 +177,4 @@ def test_an_expired_order_that_only_the_second_old_disk_has_counts_once(breaks, 
     breaks.clear()
     restart(cluster, a=old["a"])
     filed(cluster)
-    assert measured_and_stored(cluster, "a")[0] == 1
+    assert measured_and_stored(cluster)[0] == 1

@@ -5,22 +5,21 @@ from random import Random
 import pytest
 
 from entlink.lab.usage_check import disagreements
-from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.lab.virtual.bills import bill
 from entlink.link.history import catch_up
 from entlink.link.history.catch_up import CatchUp
-from entlink.link.usage.meter import Meter
-from tests.support.virtual import ONE_PAIR, key, link
-from tests.virtual.test_archive_copy import end_of, filed
-from tests.virtual.test_usage import (
+from tests.support.bills import (
     agreed,
-    archive_at_the_lead_alone,
     checkpointed,
     fulfil,
+    recorded_cluster,
     restart,
+    state,
     total,
-    use_for_days,
 )
+from tests.support.virtual import ONE_PAIR, key
+from tests.virtual.test_archive_copy import end_of, filed
+from tests.virtual.test_usage import archive_at_the_lead_alone, use_for_days
 
 either_end = pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
 AWAY_S = 150
@@ -45,20 +44,19 @@ def forget_and_add_again(cluster, node, peer):
 @pytest.mark.parametrize("is_restored", [False, True])
 @pytest.mark.parametrize("pairs", [400, 20_000], ids=["finished", "running"])
 def test_an_old_disk_that_was_alone_erases_none_of_its_peers_usage(node, peer, is_restored, pairs):
-    cluster = Cluster([link()], retention_s=5)
+    cluster = recorded_cluster(retention_s=5)
     cluster.app("a").order("b", key(pairs, 100_000))
     cluster.run(0.1)
     backup = checkpointed(cluster, node)
     fulfil(cluster, 3)
     cluster.run(8)
-    before = total(cluster, peer)
+    before = total(cluster)
     assert before.running == (pairs > 400) and before.pairs > 400
     remove_peer(cluster, node, peer)
     cluster.nodes[node].is_restored = is_restored
     restart(cluster, **{node: backup})
     forget_and_add_again(cluster, node, peer)
-    after = total(cluster, node)
-    assert after[:8] == total(cluster, peer)[:8]
+    after = total(cluster)
     assert (sum(after[:5]), after.fulfilled, after.running) == (4, before.fulfilled, 0)
     assert after.pairs + after.pairs_in_doubt >= before.pairs
 
@@ -66,7 +64,7 @@ def test_an_old_disk_that_was_alone_erases_none_of_its_peers_usage(node, peer, i
 @pytest.mark.parametrize("seed", range(12))
 def test_orders_that_an_end_forgot_alone_count_once_when_its_peer_is_back(seed):
     rng = Random(seed)
-    cluster, disks = Cluster([link()], seed=seed, retention_s=5), {"a": [], "b": []}
+    cluster, disks = recorded_cluster(seed=seed, retention_s=5), {"a": [], "b": []}
     orders = []
     for _ in range(6):
         requester, receiver = rng.sample("ab", 2)
@@ -83,54 +81,37 @@ def test_orders_that_an_end_forgot_alone_count_once_when_its_peer_is_back(seed):
         cluster.nodes[peer].disk.restore(rng.choice([{}, *disks[peer]]))
     forget_and_add_again(cluster, node, peer)
     for _ in range(2):
-        accounts = [accounts_of(usage_at(cluster, each, "a:b")) for each in "ab"]
-        for each in accounts:
-            assert sum(sum(f[:5]) for f in each.values()) == sum(not o.declined for o in orders)
-            assert [*disagreements(cluster.history, each, lossy_links=["a:b"])] == []
+        accounts = bill(cluster).accounts
+        assert sum(sum(f[:5]) for f in accounts.values()) == sum(not o.declined for o in orders)
+        assert [*disagreements(cluster.history, accounts, lossy_links=["a:b"])] == []
         restart(cluster, **{(again := rng.choice("ab")): rng.choice(disks[again])})
         cluster.run(100)
 
 
 @either_end
 def test_waiting_out_the_retention_time_does_not_verify_an_old_disk(node, peer):
-    cluster = Cluster([link()], retention_s=5)
+    cluster = recorded_cluster(retention_s=5)
     use_for_days(cluster, 1)
     old_disk = checkpointed(cluster, node)
+    cluster.recorders[0].kill()
     use_for_days(cluster, 1)
     cluster.inject("kill", peer, for_s=30)
     for one, other in "ab", "ba":
         cluster.nodes[one].unlink(cluster.nodes[other], with_peer=False)
     restart(cluster, **{node: old_disk})
+    cluster.recorders[0].revive()
     cluster.run(20)
-    assert usage_at(cluster, node, "a:b").state == "unverified"
+    assert state(cluster) == "unverified"
     cluster.run(30)
     cluster.inject("kill", peer, for_s=30)
     restart(cluster, **{node: checkpointed(cluster, node)})
-    assert usage_at(cluster, node, "a:b").is_verified and total(cluster, node).fulfilled == 2
-
-
-@pytest.mark.parametrize("has_served", [False, True])
-def test_two_backups_that_have_no_usage_leave_a_gap(has_served, monkeypatch):
-    cluster = Cluster([link()])
-    with monkeypatch.context() as patch:  # as before release 0.4.0
-        patch.setattr(Meter, "snapshot", lambda _: ())
-        backups = {node: checkpointed(cluster, node) if has_served else {} for node in "ab"}
-    lost_hour = end_of(cluster, "a").book.wall_s // 3600
-    use_for_days(cluster, 2)
-    for node in cluster.nodes.values():
-        node.is_restored = True
-    restart(cluster, **backups)
-    for node in "ab":
-        usage = usage_at(cluster, node, "a:b")
-        assert usage.state == "incomplete"
-        usage.hours = range(lost_hour, lost_hour + 1)
-        assert usage.state == "incomplete"
+    assert state(cluster) in ("complete", "presumed") and total(cluster).fulfilled == 2
 
 
 def test_an_order_counts_although_both_ends_restart_before_the_disk_that_archived_it_is_back(
     monkeypatch,
 ):
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     before, after = archive_at_the_lead_alone(cluster)
     with monkeypatch.context() as patch:
         patch.setattr(type(end_of(cluster, "a").role), "_file", lambda *_: None)
@@ -138,7 +119,7 @@ def test_an_order_counts_although_both_ends_restart_before_the_disk_that_archive
         cluster.run(2)
     restart(cluster, a=after)
     agreed(cluster, "presumed")
-    assert total(cluster, "a").fulfilled == 1
+    assert total(cluster).fulfilled == 1
 
 
 def orders_after_two_histories(monkeypatch, count, first_epochs, second_epochs):
@@ -148,7 +129,7 @@ def orders_after_two_histories(monkeypatch, count, first_epochs, second_epochs):
         for _ in range(epochs):
             restart(cluster, b=checkpointed(cluster, "b"))
 
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     with monkeypatch.context() as patch:
         lead = type(end_of(cluster, "a").role)
         file, filing = lead._file, set()
@@ -164,7 +145,7 @@ def orders_after_two_histories(monkeypatch, count, first_epochs, second_epochs):
         open_epochs(second_epochs)
     restart(cluster, a=of_first_history)
     filed(cluster)
-    return total(cluster, "a").fulfilled
+    return total(cluster).fulfilled
 
 
 @pytest.mark.parametrize("first", range(1, 5))
@@ -176,7 +157,7 @@ def test_each_order_counts_once_when_two_histories_meet(monkeypatch, count, firs
 
 @pytest.mark.parametrize("are_empty", [False, True])
 def test_a_row_has_the_orders_of_both_histories_that_have_added_to_it(are_empty):
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     old = {node: {} if are_empty else checkpointed(cluster, node) for node in "ab"}
     fulfil(cluster, 3)
     filed(cluster)
@@ -185,7 +166,7 @@ def test_a_row_has_the_orders_of_both_histories_that_have_added_to_it(are_empty)
     fulfil(cluster, 2)
     filed(cluster)
     restart(cluster, a=backup)
-    assert total(cluster, "a").fulfilled == 5
+    assert total(cluster).fulfilled == 5
 
 
 def break_off_next_catch_up(monkeypatch, node, after_messages):
@@ -203,7 +184,7 @@ def break_off_next_catch_up(monkeypatch, node, after_messages):
 
 @pytest.mark.parametrize("seed", [*range(40), 73, 101, 321, 494])
 def test_each_order_counts_once_whichever_history_archived_it(monkeypatch, seed):
-    rng, cluster = Random(seed), Cluster([link()], seed=seed)
+    rng, cluster = Random(seed), recorded_cluster(seed=seed)
 
     def serve():
         filing.update(order.name for order in rng.sample(orders, rng.randrange(5)))
@@ -233,13 +214,13 @@ def test_each_order_counts_once_whichever_history_archived_it(monkeypatch, seed)
         restart(cluster, **{node: checkpointed(cluster, node) for node in again})
     restart(cluster, b=checkpointed(cluster, "b"))
     filed(cluster)
-    assert [total(cluster, node).fulfilled for node in "ab"] == [5, 5]
+    assert total(cluster).fulfilled == 5
 
 
-def test_an_order_that_has_expired_in_one_history_counts_although_the_others_row_prevails(
+def test_an_order_that_has_expired_in_one_history_counts_once(
     monkeypatch,
 ):
-    cluster = Cluster([link()], retention_s=5)
+    cluster = recorded_cluster(retention_s=5)
     with monkeypatch.context() as patch:
         patch.setattr(type(end_of(cluster, "a").role), "_file", lambda *_: None)
         (order,) = fulfil(cluster)
@@ -252,4 +233,4 @@ def test_an_order_that_has_expired_in_one_history_counts_although_the_others_row
     cluster.run_until(lambda: not end_of(cluster, "b").book.has(order.name), within_s=300)
     restart(cluster, a=of_first_history)
     filed(cluster)
-    assert [total(cluster, node).fulfilled for node in "ab"] == [1, 1]
+    assert total(cluster).fulfilled == 1

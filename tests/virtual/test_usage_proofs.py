@@ -2,11 +2,15 @@
 
 import pytest
 
-from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.usage import usage_at
-from tests.support.virtual import key, link
+from entlink.lab.virtual.bills import bill
+from tests.support.bills import (
+    agreed,
+    fulfil,
+    recorded_cluster,
+    total,
+)
+from tests.support.virtual import key
 from tests.virtual.test_archive_copy import filed
-from tests.virtual.test_usage import agreed, fulfil, total
 
 
 def restart_both(cluster, *actions):
@@ -24,7 +28,7 @@ def restart_both(cluster, *actions):
     ],
 )
 def test_one_clean_stop_under_a_supervisor_vouches_for_the_figures(actions, state):
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     for _ in range(2):
         fulfil(cluster, 2)
         cluster.run(3)
@@ -34,7 +38,7 @@ def test_one_clean_stop_under_a_supervisor_vouches_for_the_figures(actions, stat
 
 
 def test_disks_from_an_earlier_clean_stop_vouch_for_nothing():
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     disks = {}
     for _ in range(2):
         fulfil(cluster)
@@ -43,13 +47,12 @@ def test_disks_from_an_earlier_clean_stop_vouch_for_nothing():
         for name, node in cluster.nodes.items():
             node.disk.restore(disks.setdefault(name, node.disk.snapshot()))
         cluster.run(2)
-    assert total(cluster, "a").fulfilled == 1
-    assert {usage_at(cluster, node, "a:b").state for node in "ab"} == {"presumed"}
+    assert bill(cluster).links["a:b"].state == "presumed"
 
 
 @pytest.mark.parametrize(("node", "peer"), ["ab", "ba"])
 def test_an_order_whose_acknowledgement_came_too_late_is_not_billed_as_failed(node, peer):
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     cluster.inject("delay", "a:b", 1, 20)
     order = cluster.app(node).order(peer, key(20, 1000))
     cluster.run(0.01)
@@ -57,4 +60,4 @@ def test_an_order_whose_acknowledgement_came_too_late_is_not_billed_as_failed(no
     cluster.run(5)
     filed(cluster)
     assert order.is_over and order.chance is None
-    assert (total(cluster, node).failed, total(cluster, node).failed_or_refused) == (0, 1)
+    assert (total(cluster).failed, total(cluster).failed_or_refused) == (0, 1)

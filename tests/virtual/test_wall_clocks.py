@@ -2,30 +2,33 @@
 
 import pytest
 
-from entlink.lab.virtual.cluster import Cluster
-from entlink.lab.virtual.search.usage import accounts_of, usage_at
+from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.station import WALL_CLOCK_NS
 from entlink.lab.virtual.timing import Timing
-from entlink.link.usage import meter
 from entlink.model.time import SECOND
-from entlink.storage import shelf
 from entlink.wire.usage import HOUR_NS
-from tests.support.virtual import audited, key, link
+from tests.support.bills import (
+    DAY_NS,
+    checkpointed,
+    fulfil,
+    recorded_cluster,
+    restart,
+    step_clocks,
+    total,
+)
+from tests.support.virtual import audited, key
 from tests.virtual.test_archive_copy import filed
-from tests.virtual.test_usage import DAY_NS, checkpointed, fulfil, restart, step_clocks, total
 
 
 def hours(cluster):
-    return {hour - WALL_CLOCK_NS // HOUR_NS for hour, *_ in usage_at(cluster, "a", "a:b").amounts()}
+    return {row.hour - WALL_CLOCK_NS // HOUR_NS for row in bill(cluster).orders}
 
 
 @pytest.mark.parametrize("workers", [1, 2])
 @pytest.mark.parametrize("restarted", ["", "a", "b", "ab"])
 @pytest.mark.parametrize(("node", "step_ns"), [("a", DAY_NS), ("a", -DAY_NS), ("b", DAY_NS)])
-def test_usage_keeps_the_orders_of_the_last_minute(monkeypatch, node, step_ns, restarted, workers):
-    monkeypatch.setattr(shelf, "MAX_UNWRITTEN_BYTES", 0)
-    monkeypatch.setattr(meter, "KEPT_DAYS", 4)
-    cluster = Cluster([link()], seed=1, timing=Timing(workers=workers))
+def test_usage_keeps_the_orders_of_the_last_minute(node, step_ns, restarted, workers):
+    cluster = recorded_cluster(seed=1, timing=Timing(workers=workers))
     for day in range(6):
         cluster.nodes[node].skews_ns[:] = [day * step_ns]
         for each in restarted:
@@ -33,11 +36,11 @@ def test_usage_keeps_the_orders_of_the_last_minute(monkeypatch, node, step_ns, r
         cluster.run(len(restarted))
         fulfil(cluster)
         cluster.run(5)
-    assert total(cluster, "a").fulfilled == 6 and hours(cluster) == {0}
+    assert total(cluster).fulfilled == 6 and hours(cluster) == {0}
 
 
 def test_both_ends_together_overrule_a_station_that_started_at_a_wrong_time():
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     cluster.run(1)
     for node in cluster.nodes.values():
         node.skews_ns.append(5 * HOUR_NS)
@@ -46,15 +49,15 @@ def test_both_ends_together_overrule_a_station_that_started_at_a_wrong_time():
 
 
 def test_a_restart_of_both_ends_is_marked_until_now_although_the_leads_clock_is_behind():
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     fulfil(cluster)
     cluster.run(30)
     cluster.nodes["a"].skews_ns.append(-5 * HOUR_NS)
     for node in "ab":
         cluster.inject("kill", node, for_s=0.01)
     cluster.run(1)
-    ((start_s, end_s),) = usage_at(cluster, "a", "a:b").restarts
-    assert end_s - start_s == 30
+    ((start_s, end_s),) = bill(cluster).links["a:b"].presumed
+    assert start_s <= WALL_CLOCK_NS // SECOND + 30 <= end_s
 
 
 @pytest.mark.parametrize(("is_restored", "state"), [(False, "presumed"), (True, "incomplete")])
@@ -64,7 +67,7 @@ def test_a_restart_of_both_ends_is_marked_until_now_although_the_leads_clock_is_
 def test_the_hour_that_two_old_disks_lack_is_marked_although_a_clock_was_always_wrong(
     node, days, saved_orders, has_crashed, is_restored, state
 ):
-    cluster = Cluster([link()])
+    cluster = recorded_cluster()
     cluster.nodes[node].skews_ns.append(days * DAY_NS)
     restart(cluster, a={}, b={})
     fulfil(cluster, saved_orders)
@@ -72,35 +75,24 @@ def test_the_hour_that_two_old_disks_lack_is_marked_although_a_clock_was_always_
     if has_crashed:
         restart(cluster, **{each: checkpointed(cluster, each) for each in "ab"})
     old = {each: checkpointed(cluster, each) for each in "ab"}
+    bill(cluster)
+    cluster.recorders[0].kill()
+    lost_at_s = cluster.recorders[0].wall_s
     fulfil(cluster)
     for each in cluster.nodes.values():
         each.is_restored = is_restored
     restart(cluster, **old)
-    for each in "ab":
-        usage = usage_at(cluster, each, "a:b")
-        usage.hours = range(hour := WALL_CLOCK_NS // HOUR_NS, hour + 1)
-        assert usage.state == state
-
-
-@pytest.mark.parametrize("node", "ab")
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_new_records_claim_no_earlier_time_although_a_clock_is_behind(node, is_restored):
-    cluster = Cluster([link()])
-    fulfil(cluster)
-    cluster.run(10)
-    cluster.nodes[node].skews_ns.append(-3 * DAY_NS)
-    for each in cluster.nodes.values():
-        each.is_restored = is_restored
-    restart(cluster, a={}, b={})
-    usage = usage_at(cluster, "a", "a:b")
-    usage.hours = range(hour := WALL_CLOCK_NS // HOUR_NS, hour + 1)
-    assert usage.since_s == WALL_CLOCK_NS // SECOND + 10 and bool(usage.gaps) == is_restored
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    known = bill(cluster).links["a:b"]
+    doubts = known.gaps if state == "incomplete" else known.presumed
+    assert any(start_s <= lost_at_s <= end_s for start_s, end_s in doubts)
 
 
 @pytest.mark.parametrize("for_s", [0.1, 0.9, 1.5, 5])
 @pytest.mark.parametrize("fault", [("pause", "b"), ("kill", "b"), ("cut", "a:b")])
 def test_orders_that_wait_for_the_followers_time_are_answered_through_a_fault(fault, for_s):
-    cluster = Cluster([link()], seed=1)
+    cluster = recorded_cluster(seed=1)
     fulfil(cluster)
     step_clocks(cluster, DAY_NS)
     orders = [cluster.app(node).order(peer, key(5)) for node, peer in ("ab", "ba")]
@@ -109,7 +101,7 @@ def test_orders_that_wait_for_the_followers_time_are_answered_through_a_fault(fa
     assert all(order.declined or str(order.outcome) == "fulfilled" for order in orders)
     fulfil(cluster)
     filed(cluster)
-    counted = sum(each.fulfilled for each in accounts_of(usage_at(cluster, "a", "a:b")).values())
+    counted = sum(row.outcome == "fulfilled" for row in bill(cluster).orders)
     assert counted == 2 + sum(not order.declined for order in orders)
     assert hours(cluster) == {0, 24}
     audited(cluster)

@@ -12,7 +12,7 @@ MAX_QUESTIONS = 1_024
 
 Question = (
     wire.Accept | wire.GetQuote | wire.Cancel | wire.LookUp | wire.GetOrders | wire.Operate
-    | wire.GetLinks | wire.Inspect | wire.Drain | wire.RunProgram | wire.GetUsage | wire.GetReceiver
+    | wire.GetLinks | wire.Inspect | wire.Drain | wire.RunProgram | wire.GetReceiver
     | wire.Revoke
 )  # fmt: skip
 

@@ -30,9 +30,10 @@ from entlink.link.order import LinkOrder
 from entlink.link.peer_word import PeerWord
 from entlink.link.ration import Ration
 from entlink.link.role import Handler, Role
+from entlink.link.stages import Trust, trust_in
+from entlink.link.third_copy import ThirdCopy
 from entlink.link.usage.calendar import Calendar
 from entlink.link.usage.coverage import Coverage
-from entlink.link.usage.holds import HoldTimes
 from entlink.link.watch import Watch
 from entlink.model.config import LinkEnd
 from entlink.model.delays import Samples
@@ -47,7 +48,6 @@ from entlink.wire import records
 from entlink.wire import station_messages as station
 from entlink.wire.channel import Channel, Pace, peer_channel_name
 from entlink.wire.datagram import Route
-from entlink.wire.usage import UsageRows, WallTime
 
 _FROM_PEER = msgpack.Decoder(peer.PeerMessage)
 _EARLY_NS = 5 * MS
@@ -84,21 +84,26 @@ class End(metaclass=Slotted):
         self.channels = self.peer, self.hardware.station, self.hardware.device
         self.clock = self.hardware.clock
         self.alarms = Alarms()
-        self.book = Book(
-            self.link, node, host.log.ledger, host.link_of_order, lambda: host.wall_ns()
-        )
-        self.hold_times = HoldTimes(self.book, host.log, self.peer, leads=self.leads)
+        self.book = Book(self.link, node, host.log.ledger, host.link_of_order)
         self.calendar = Calendar(lambda: host.wall_ns(), self.peer, leads=self.leads)
         self.succession = Succession(self.book, config)
         self.replica = Replica(self.book, self.peer, host.log, self.succession, host.load.syncs)
-        self.coverage = Coverage(self.replica, self.peer, host.audience, self._time_ms)
+        self.coverage = Coverage(self.replica, self.peer, host.audience, self.alarms, self._time_ms)
         self.peer_word = PeerWord(self.replica, self.peer)
         self.disks = Disks(host.log, self.peer)
         self.ration = Ration(host.load, self.peer)
         self.archive_copy = ArchiveCopy(
             self.replica, self.succession, self.peer, self.alarms, self.ration, host.copying
         )
-        self.old_disks = OldDisks(self.replica, self.hardware.station, self.cancel)
+        self.old_disks = OldDisks(self.replica)
+        self.third_copy = ThirdCopy(
+            self.replica,
+            host.audience,
+            self.alarms,
+            self._catch_up_again,
+            lambda now: self.applications.find_readers(None, now),
+        )
+        self.awaits_stores = self.third_copy.awaited
         self.watch = Watch(self.alarms, self.peer, self.hardware.station, host.load)
         self.grants = Grants(self.hardware, self.alarms)
         self.fences = Fences(
@@ -168,8 +173,7 @@ class End(metaclass=Slotted):
             device.Done: self.operations.done,
             device.Outcomes: self._on_outcomes,
             peer.DiskState: self.disks.peer_says,
-            UsageRows: self.hold_times.peer_says,
-            WallTime: self.calendar.peer_says,
+            peer.WallTime: self.calendar.peer_says,
             peer.Marked: self.coverage.peer_says,
             peer.WantMark: self.coverage.peer_asks,
             peer.Strain: self.ration.peer_says,
@@ -181,7 +185,6 @@ class End(metaclass=Slotted):
             peer.RecallPart: self.archive_copy.lend_part,
             peer.RecallName: self.archive_copy.lend_name,
             peer.Recalled: self.archive_copy.take,
-            station.FailedOrderHashes: self.old_disks.station_says,
             station.Totals: self.old_disks.station_counted,
             **handlers,
             **role.handlers(),
@@ -193,7 +196,7 @@ class End(metaclass=Slotted):
         """Orders and fences outlast any change. Held qubits do unless their device has moved."""
         old, parties = self.config, config.parties
         self.config = self.succession.config = config
-        self.is_removed = config.is_removed
+        self.is_removed = self.coverage.is_removed = config.is_removed
         self.peer.readdress(config.peer_address, config.peer_secrets, parties.with_peer)
         if self.replica.awaits_operator and self.succession.may_serve(has_whole_history=False):
             self.peer.reset()
@@ -286,7 +289,6 @@ class End(metaclass=Slotted):
             self.role.new_session()
         if old_station != to_station.agreed:
             self.fences.ask_station()
-            self.old_disks.remind_station(now)
         self._commands.follow_session()
         if old_device != to_device.agreed:
             for order in self.readout.begin(None):
@@ -310,12 +312,10 @@ class End(metaclass=Slotted):
             try:
                 while True:
                     if not (record := order.record).ended:
-                        if record.both_ends_restarted:
-                            self.old_disks.review(order, now)
+                        if record.both_ends_restarted and trust_in(record) is Trust.RESTORED:
+                            self.cancel(order, Reason.HISTORY_LOST, now)
                         if record.notes.cancelled:  # A restart may have undone the request.
                             self.cancel(order, Reason.CANCELLED, now)
-                    elif record.failure and self.leads:
-                        self.old_disks.bear_witness(order, now)
                     if self.host.audience.is_expected and record.ticket.terms.is_resumable:
                         self.coverage.review(order)
                     self.applications.report(order, now)
@@ -428,9 +428,6 @@ class End(metaclass=Slotted):
             self.changed(order, now)
 
     def _on_freed(self, hold: Hold, now: int) -> None:
-        timed = hold.timed
-        self.hold_times.freed(hold, now)
-        hold.timed = timed
         self.host.totals.freed(self.link, hold, now)
         if not hold.halves:
             self.applications.freed(hold, now)
@@ -452,6 +449,13 @@ class End(metaclass=Slotted):
     def _on_drain(self, now: int) -> None:
         self.far_holds.ask_again()
         self.role.new_condition(now)
+
+    def _catch_up_again(self, changed: list[LinkOrder], now: int) -> None:
+        self.peer.reset()
+        self.follow_sessions(now)
+        for order in changed:
+            if order.name not in self.book.open:
+                self.changed(order, now)
 
     def _ask_for_damaged_orders(self) -> None:
         """Start a new session, whose catch-up asks the peer for the orders that were damaged."""

@@ -103,5 +103,8 @@ class Applications(Protocol):
     def caught_up(self, now: int) -> None:
         """A session with the peer has caught up. Each open order is reported next."""
 
+    def find_readers(self, _: None, now: int) -> None:
+        """Some orders no longer wait for anything before a client can have them."""
+
     def ask_again(self, now: int) -> None:
         """A new epoch is safe, and the lead has ignored what it was asked since the last one."""

@@ -19,7 +19,7 @@ def is_unanswered(end: End, name: str) -> bool:
 
 def must_wait(end: End, name: str) -> bool:
     """Whether this end cannot yet answer for an order, or check what is said of it."""
-    if name in end.fences.inherited or not end.replica.caught_up:
+    if name in end.fences.inherited or name in end.awaits_stores or not end.replica.caught_up:
         return True
     return name not in end.book.open and (end.book.is_damaged(name) or is_unanswered(end, name))
 

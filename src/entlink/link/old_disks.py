@@ -1,25 +1,15 @@
 """The witnesses of what two old disks may have lost about an order that is not `Trust.LIVE`.
 
-The station recalls the failures of resumable orders, so that those are not revived. An order is
-shown to be *short*, and so never fulfilled, by the station's count of its pairs, by a holder that
-lacks some, or by a last period that has yet to start.
+An order is shown to be *short*, and so never fulfilled, by the station's count of its pairs, by a
+holder that lacks some, or by a last period that has yet to start. `third_copy.py` has the record
+stores' evidence.
 """
 
-from collections.abc import Callable
-
-from entlink.link import stages
-from entlink.link.history import deadlines
 from entlink.link.history.replica import Replica
 from entlink.link.order import LinkOrder
-from entlink.model.failed_orders import FailedOrders, Failures, Opening
-from entlink.model.orders import Reason
-from entlink.model.time import NEVER, SECOND
-from entlink.wire.channel import Channel
-from entlink.wire.records import BOTH_SIDES, REQUESTER, STAMP_BITS, Notes, Record, StrayVerdicts
-from entlink.wire.station_messages import FailedOrderHashes, Totals
-
-_SPARE_PART, _SPARE_NS = 0.01, 30 * SECOND
-"""A failure is kept so long past its deadline, which far exceeds the errors of all clocks."""
+from entlink.model.time import NEVER
+from entlink.wire.records import REQUESTER, STAMP_BITS, Notes, Record, StrayVerdicts
+from entlink.wire.station_messages import Totals
 
 
 def has_periods_left(order: LinkOrder, now: int) -> bool:
@@ -31,48 +21,10 @@ def has_periods_left(order: LinkOrder, now: int) -> bool:
     return now < order.expires - last_starts_ns
 
 
-def _opening(record: Record) -> Opening:
-    """Each history has its own part of the usage, so that names it."""
-    return record.part, record.opened
-
-
 class OldDisks:
-    def __init__(
-        self, replica: Replica, station: Channel, cancel: Callable[[LinkOrder, Reason, int], None]
-    ) -> None:
+    def __init__(self, replica: Replica) -> None:
         self._replica = replica
-        self._station = station
-        self._cancel = cancel
-        self._failed = FailedOrders()
         self._totals: dict[bool, Totals] = {}  # by whether they are of stored pairs
-
-    def bear_witness(self, order: LinkOrder, now: int) -> None:
-        """The lead remembers a failure and tells the station, once its verdict is safe."""
-        opened, terms = _opening(order.record), order.record.ticket.terms
-        verdict = self._replica.safe_verdict(order)
-        if not (terms.is_resumable and verdict and verdict.state == "failed" and verdict.reason):
-            return
-        left_ns = max(min(deadlines.passed_at(order) - now, terms.deadline_ns), 0)
-        if not self._failed.is_over(opened, now + left_ns):
-            for_ns = left_ns + int(_SPARE_PART * terms.deadline_ns) + _SPARE_NS
-            self._remember([((opened, opened), verdict.reason, for_ns)], now)
-            still_open = (_opening(each.record) for each in self._replica.book.open.values())
-            if ranges := self._failed.merged(still_open, now):
-                self._remember(ranges, now)
-
-    def _remember(self, failures: Failures, now: int) -> None:
-        self._failed.add(failures, now)
-        self._station.send(FailedOrderHashes(failures))
-
-    def remind_station(self, now: int) -> None:
-        """Tell the station every remembered failure, as it may have restarted."""
-        if failures := self._failed.listed(now):
-            self._station.send(FailedOrderHashes(failures))
-
-    def station_says(self, said: FailedOrderHashes, now: int) -> None:
-        self._failed.add(said.failures, now)
-        for order in list(self._replica.book.open.values()) if self._replica.caught_up else ():
-            self.review(order, now)
 
     def peer_says(self, strays: StrayVerdicts, _: int) -> None:
         if not {*strays.verdicts} <= {*self._replica.book.strays}:
@@ -86,18 +38,6 @@ class OldDisks:
         records = (order.record for order in self._replica.book.open.values())
         if self._totals and not any(record.both_ends_restarted for record in records):
             self._totals.clear()
-
-    def review(self, order: LinkOrder, now: int) -> None:
-        """Stop an order that runs, if it has failed before or may have ended in any way."""
-        record = order.record
-        if record.both_ends_restarted and not record.ended:
-            if record.ticket.terms.is_resumable and self._failed.is_over(_opening(record), now):
-                reason = self._failed.reason_for(_opening(record), now)
-                if reason is None:  # It may have been fulfilled.
-                    self._replica.note(order, Notes(restored=BOTH_SIDES))
-                self._cancel(order, reason or Reason.HISTORY_LOST, now)
-            elif stages.trust_in(record) is stages.Trust.RESTORED:
-                self._cancel(order, Reason.HISTORY_LOST, now)
 
     def review_failure(self, order: LinkOrder, now: int) -> None:
         """Look for proof of a failure in the station's count and a standing order's timetable."""

@@ -32,6 +32,8 @@ def catch_up(end: End, message: Summary | ArchiveBacklog | Merged, now: int) -> 
     if isinstance(message, Summary):
         replica.lent_through = merge.lent_through
         end.host.copying.note_loan(end.link, bool(merge.lent_through))
+        if merge.has_lost_history:
+            replica.lost_at = now
         if merge.cold or merge.has_lost_archive:
             replica.cold_at = now
         elif not replica.has_merged:
@@ -62,6 +64,7 @@ def begin_epoch(end: End, epoch: Epoch, now: int) -> None:
         end.readout.begin(measuring_nonce(epoch.nonce))
     if is_new_session:
         end.coverage.begin_session(now)
+        end.third_copy.begin_session(now)
     end.role.new_epoch(now)
     if is_new_session:
         end.archive_copy.begin_session(now)

@@ -244,8 +244,6 @@ class Removal:
         end, was, lineage = self._end, self._end.book.removed, self._end.book.marks.lineage
         through = max(order.record.opened, was.through if was.lineage == lineage else 0)
         end.replica.save(replace(was, through=through, lineage=lineage))
-        if use := end.book.meter.set_aside(order.record):
-            end.replica.save(use)
         for entry in forgetting(order.record):
             end.replica.save(entry)
         end.changed(order, now)

@@ -58,11 +58,6 @@ class LinkEnd(Struct, frozen=True):
         return cls(peer, _NO_HARDWARE, address, _NOWHERE, secrets, (), _NOWHERE, (), True, removals)
 
     @property
-    def may_begin_records(self) -> bool:
-        """A removed link is not new. If both ends have moved, its records may be left behind."""
-        return not (self.is_removed and self.parties.own.number and self.parties.peer.number)
-
-    @property
     def is_removed(self) -> bool:
         return not self.station_secrets
 

@@ -102,7 +102,7 @@ class ServedLink(metaclass=Slotted):
         if end.fences.inherited and end.fences.has_just_closed(
             order, is_open=order.name in end.book.open
         ):
-            end.alarms[self._find_readers, None] = now
+            end.alarms[self.find_readers, None] = now
         if self.placing.asked:
             self.placing.acknowledged(order, now)
         if self.claims.pending:
@@ -128,12 +128,12 @@ class ServedLink(metaclass=Slotted):
         self.verdicts.recall_strays(now)
         self.removal.caught_up(now)
         self.claims.reconsider(now)
-        self._find_readers(None, now)
+        self.find_readers(None, now)
 
     def ask_again(self, now: int) -> None:
         self.claims.ask_again(now)
 
-    def _find_readers(self, _: None, now: int) -> None:
+    def find_readers(self, _: None, now: int) -> None:
         """Clients that are resuming their orders come before those that would adopt them."""
         self._parking.resume(self.end, now)
         self.receiving.adopt_orphans(now)
@@ -170,10 +170,6 @@ class ServedLink(metaclass=Slotted):
         self.holders.keep_house()
         self.removal.keep_house(retention_ns, now)
         end.calendar.keep_house(now)
-        if end.hold_times.unsaved:
-            end.hold_times.keep_house(now)
-        if end.book.meter.is_untidy:
-            end.book.meter.tidy(end.book.open.values())
         if end.replica.caught_up:
             self.last_words.keep_house(now)
             end.old_disks.keep_house()

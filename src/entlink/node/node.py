@@ -147,9 +147,7 @@ class Node(metaclass=Slotted):
             self.load.probe_at,
             self._audience.wake_at,
         )
-        for at in (*own, *links.wake_at.values()):
-            if at < wake_at:
-                wake_at = at
+        wake_at = min(wake_at, *own, *links.wake_at.values())
         self._timers_at = wake_at if wake_at < self._housekeeping_at else self._housekeeping_at
         self._timers_set_at = now
         if line.unarmed or line.flows:
@@ -223,7 +221,7 @@ class Node(metaclass=Slotted):
         self._host.line.cpu_ns = self.load.cpu_ns = cpu_ns
 
     def use_wall_clock(self, wall_ns: Callable[[], int]) -> None:
-        """The time of day names the hour in which an order is counted, and decides nothing."""
+        """The time of day dates the records, and decides nothing."""
         self._host.wall_ns = wall_ns
 
     def note_restored(self, noted: Callable[[], None]) -> None:
@@ -235,13 +233,10 @@ class Node(metaclass=Slotted):
     def stop(self, *, stays_away: bool = False) -> None:
         """Call before a planned exit. The next output then asks for a last sync."""
         for link in self._links:
-            if link.end.hold_times.unsaved:
-                link.end.hold_times.save(Pace.TWICE)
-                self._links.stirred[link] = None
             if self._host.draining:
                 link.end.peer.send(Draining(True, True, stays_away), Pace.TWICE)
                 self._links.stirred[link] = None
-        self._recording.stop()
+        self._recording.flush()
         self._timers_at = 0
         self._log.prepare_to_stop()
 

@@ -196,7 +196,7 @@ class Recorder:
         answer = Copies(question.ref, [], [])
         if isinstance(question, AskName):
             since_ms = now_s * 1000 - question.within_ms
-            links = [link for link in question.links if self._is_own(node, link)]
+            links = [link for link in self.store.known() if node in ends_of(link)]
             named = self.store.named(question.name, links, (since_ms - MAX_DEADLINE_MS) // HOUR_MS)
             last = {row.link: row for row in reversed(named)}.values()
             answer.found += [_copy(row) for row in last if _may_have_run(row, since_ms)]

@@ -11,7 +11,6 @@ from entlink.hardware.device import MIN_CUTOFF_NS, Sampled
 from entlink.hardware.optics import Optics, Trigger
 from entlink.model.cadence import Turn
 from entlink.model.config import StationConfig
-from entlink.model.failed_orders import FailedOrders, Failures
 from entlink.model.names import pair_prefix
 from entlink.model.slot import HANDOVER_LIMIT_NS
 from entlink.model.time import MS, NEVER
@@ -27,7 +26,6 @@ from entlink.wire.station_messages import (
     BatchMeasured,
     Counted,
     Dropped,
-    FailedOrderHashes,
     Herald,
     LinkHealth,
     Remind,
@@ -80,7 +78,6 @@ class Legacy:
     runs: list[int]
     finished: LastCounts
     """It has the grants of all those runs."""
-    failures: Failures
 
 
 class Station:
@@ -124,7 +121,6 @@ class Station:
         self._open: dict[int, _Open] = {}  # by stamp
         self._queue: list[tuple[int, int]] = []  # rank and stamp of those that both have armed
         self._finished = LastCounts(REMEMBERED_GRANTS)  # by stamp, the positions bound
-        self._failed = FailedOrders()
         self._measured, self._stored = StreamCounts(), StreamCounts()
         self._run = int.from_bytes(random_bytes(8)) or 1
         self._runs = [self._run]  # those whose grants `_finished` has
@@ -155,8 +151,6 @@ class Station:
                 self._sampled(end, message, now)
             elif isinstance(message, Remind):
                 self._remind(message.health, now)
-            elif isinstance(message, FailedOrderHashes):
-                self._failed.add(message.failures, now)
         if self._hold_ends_at < NEVER and not (channel.backlog or self.channels[1 - end].backlog):
             lag_ns = min(2 * (now - self._hold_ends_at), _MOST_LAG_NS)
             self._lag_ns = max(lag_ns, self._lag_ns * 7 // 8)
@@ -219,12 +213,11 @@ class Station:
         """Call once this run has ended."""
         for stamp, grant in self._open.items():
             self._finished.put(stamp, grant.bound)
-        return Legacy(self._runs[-_REMEMBERED_RUNS:], self._finished, self._failed.listed(now))
+        return Legacy(self._runs[-_REMEMBERED_RUNS:], self._finished)
 
     def inherit(self, legacy: Legacy, now: int) -> None:
         """Call before this run has had any input."""
         self._runs, self._finished = [*legacy.runs, self._run], legacy.finished
-        self._failed.add(legacy.failures, now)
 
     def _begin_session(self, end: int, now: int) -> None:
         """The end has forgotten its arms, and may have missed a herald."""
@@ -236,8 +229,6 @@ class Station:
         if end == LEAD:  # Both its nodes may have come back with old disks.
             self.channels[LEAD].send(self._stored.totals(self._run, are_stored=True))
             self.channels[LEAD].send(self._measured.totals(self._run))
-            if failures := self._failed.listed(now):
-                self.channels[LEAD].send(FailedOrderHashes(failures))
 
     def _send_health(self, pace: Pace) -> None:
         meter = self._meter

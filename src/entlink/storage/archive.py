@@ -56,6 +56,8 @@ class Extent(Struct, array_like=True):
     """The same for those that were forgotten before any file had them."""
     writers: list[tuple[int, int]] = []
     """The random numbers of the last processes that wrote, each with the place where it began."""
+    pinned: tuple[int, int] = (0, 0)
+    """No bound or full disk drops these places before every record store has them."""
 
 
 class Archive:
@@ -73,6 +75,7 @@ class Archive:
         """A record store lacks the entries from this place on."""
         self._forgotten_ns, self.dropped_ns = extent.forgotten_ns, extent.dropped_ns
         self.unwritten_ns, self._writers = extent.unwritten_ns, extent.writers
+        self._pinned = extent.pinned
         self._segments = Segments(disk, extent.end)
         self.rows_from, self.end_of_file = self._segments.rows_from, self._segments.end_of_file
         self.names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
@@ -100,7 +103,7 @@ class Archive:
         extent = Extent(self._secret, *span, forgotten, self.lacking, self._holes, highest)
         extent.kept_bytes, extent.writers = self._floor - self.kept, self._writers
         extent.forgotten_ns, extent.dropped_ns = self._forgotten_ns, self.dropped_ns
-        extent.unwritten_ns = self.unwritten_ns
+        extent.unwritten_ns, extent.pinned = self.unwritten_ns, self._pinned
         return extent
 
     @property
@@ -109,7 +112,20 @@ class Archive:
 
     @property
     def keeps_too_much(self) -> bool:
-        return self.kept < self._first_needed()
+        return self.kept < self._first_needed() or 0 < self._pinned[1] <= self.wanted < NEVER
+
+    @property
+    def is_pinned(self) -> bool:
+        return self._pinned != (0, 0)
+
+    def pin(self) -> None:
+        """The archive now has the only copy of an earlier release's usage."""
+        self._pinned = self.kept, self.end
+
+    def first_kept(self, place: int) -> int:
+        """The first place from this one on that a record store can still get."""
+        start, end = self._pinned
+        return max(place, start if place < end else self.kept)
 
     def name_writer(self, run: int) -> None:
         earlier = [writer for writer in self._writers if writer[1] < self.end]
@@ -230,6 +246,8 @@ class Archive:
             self._floor = batches[0].place if batches else self._segments.end
         self._last_found = None
         self._keep_only(self._first_needed())
+        if self._pinned[1] <= self.wanted < NEVER:
+            self._pinned = 0, 0
         self.names.sweep(self._floor)
         for link in set(links):
             self._links[link].forget(self._floor)
@@ -249,7 +267,7 @@ class Archive:
         """`tidy` then removes their files. A start with an earlier `extent` calls that damage."""
         if self.kept == self._segments.end:
             self._end_file()
-        self._segments.drop_before(self.kept)
+        self._segments.drop_before(self.kept, self._pinned)
 
     def _first_needed(self) -> int:
         """The bound goes by whole files, as a place within one may be within an entry."""

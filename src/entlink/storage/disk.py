@@ -5,11 +5,12 @@ from typing import Protocol
 
 from entlink.storage.interface import DiskError
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 LOGS = ("log.0", "log.1")
 SYNCED = "synced"
 SEGMENT_PREFIX = "archive-"
 SHELF_PREFIX = "usage-"
+"""Only formats 4 and 5 have such files."""
 READ_ATTEMPTS = 3
 
 

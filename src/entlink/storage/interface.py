@@ -1,6 +1,6 @@
 """What a node asks of its disk: a log of recent records, and an archive of finished orders."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Mapping
 from hashlib import blake2b
 from typing import NamedTuple, Protocol
 
@@ -60,27 +60,7 @@ class Spool(Protocol):
         """The next entries, of about so many bytes. It raises no error."""
 
 
-class Shelf(Protocol):
-    """Values that never expire by themselves, each under a link's name and a number.
-
-    A change is visible at once, and becomes durable with the ledger's next checkpoint.
-    """
-
-    def __iter__(self) -> Iterator[tuple[str, int]]:
-        """The keys. A start may find dropped ones again."""
-
-    def get(self, key: tuple[str, int]) -> bytes | None:
-        """None if it cannot be read. After damage, a start may find an earlier value."""
-
-    def put(self, key: tuple[str, int], value: bytes) -> None: ...
-
-    def drop(self, key: tuple[str, int]) -> None: ...
-
-
 class Ledger(Protocol):
-    @property
-    def shelf(self) -> Shelf: ...
-
     @property
     def lacking(self) -> dict[str, int]:
         """For each link with damaged entries, the position after which its peer must resend.

@@ -1,4 +1,4 @@
-"""The ledger: two log files that take turns, an archive, and a shelf.
+"""The ledger: two log files that take turns, and an archive.
 
 A checkpoint adds to the archive, writes the idle log, and erases the other. The new log says how
 far the archive reaches, and writing it is the one atomic step, so the two always agree.
@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec import Struct, msgpack
 
@@ -30,7 +31,6 @@ from entlink.storage.interface import ArchivedOrder, Damaged, DiskError
 from entlink.storage.jobs import Job, Jobs, run
 from entlink.storage.log import LENGTH
 from entlink.storage.log_pair import LogPair
-from entlink.storage.shelf import FileShelf, Stock
 from entlink.storage.spool import ArchiveSpool
 
 CHECKPOINT_BYTES = 256 << 10
@@ -55,7 +55,9 @@ class Head(Struct, array_like=True):
     owner: str = ""
     unarchived: list[ArchivedOrder] = []
     """Those for which the archive had no room."""
-    stock: Stock = Stock()
+
+
+_Head = TypeVar("_Head", bound=Head)
 
 
 def open_ledger(directory: Path | str, retention_s: float, *, owner: str = "") -> "DiskLedger":
@@ -63,7 +65,9 @@ def open_ledger(directory: Path | str, retention_s: float, *, owner: str = "") -
     return DiskLedger(Directory(Path(directory)), retention_s, owner=owner)
 
 
-def read_checkpoint(disk: Disk, logs: LogPair, owner: str) -> tuple[Head, list[bytes]]:
+def read_checkpoint(
+    disk: Disk, logs: LogPair, owner: str, kind: type[_Head]
+) -> tuple[_Head, list[bytes]]:
     """The current log's head and records. A disk that names another `owner` is refused."""
     try:
         disk.check_format()
@@ -72,7 +76,7 @@ def read_checkpoint(disk: Disk, logs: LogPair, owner: str) -> tuple[Head, list[b
     except DiskError as error:  # The log says the format too.
         _log.error("%s", error)
     first, *records = logs.recover()
-    head = msgpack.decode(first, type=Head)
+    head = msgpack.decode(first, type=kind)
     if owner and head.owner not in ("", owner):
         raise ForeignDisk(f"{disk} is the disk of {head.owner}, and not of {owner}")
     return head, records
@@ -263,6 +267,15 @@ class DiskLedger(metaclass=Slotted):
     def keep_from(self, place: int) -> None:
         self._archive.wanted = place
 
+    @property
+    def is_pinned(self) -> bool:
+        return self._archive.is_pinned
+
+    def pin(self) -> None:
+        """As `Archive.pin`, for all that has been filed. It counts from the next checkpoint."""
+        self.checkpoint([], now=0)
+        self._archive.pin()
+
     def note_missed(self, whole_for_ns: int) -> None:
         """Its entries are from another ledger, whose spool was whole for only so long."""
         missed_ns = self._running_ns - whole_for_ns
@@ -284,9 +297,6 @@ class DiskLedger(metaclass=Slotted):
         if has_lost_files or self._archive.is_tail_lost or self._running_ns >= self._check_files_at:
             self._check_files_at = self._running_ns + _CHECK_FILES_NS
             self._archive.check_files()
-            with suppress(DiskError):
-                for link in sorted(self.shelf.check_files()):
-                    self.lacking.setdefault(link, NEVER)
 
     def _note_log_damage(self, damage: str) -> None:
         if not self._is_log_damaged:
@@ -305,7 +315,6 @@ class DiskLedger(metaclass=Slotted):
                 self._carried = {}
                 while entries:
                     self._stop_waiting(entries.pop())
-            yield from self.shelf.write_if_due()
             yield from self._replace_log(snapshot)
         except DiskError:
             archive.forget(expiry_ns, NEVER)
@@ -348,17 +357,16 @@ class DiskLedger(metaclass=Slotted):
 
     def _replace_log(self, snapshot: Snapshot) -> Jobs:
         """Move to the next generation, which starts with the snapshot."""
-        logs, archive, shelf = self._logs, self._archive, self.shelf
-        head = Head(self._running_ns, archive.extent, self.owner, self._waiting(), shelf.stock)
+        logs, archive = self._logs, self._archive
+        head = Head(self._running_ns, archive.extent, self.owner, self._waiting())
         records, covered = [msgpack.encode(head), *snapshot()], len(self._unframed)
-        old_log, unused = logs.current, shelf.unused_files()
+        old_log = logs.current
         archive.drop_forgotten()
 
         def write() -> None:
             logs.advance(records)
             logs.erase_idle()
             archive.tidy()
-            shelf.remove_files(unused)
             with suppress(DiskError):
                 self._disk.declare_format()
 
@@ -389,12 +397,11 @@ class DiskLedger(metaclass=Slotted):
         return records
 
     def _resume(self) -> list[bytes]:
-        head, records = read_checkpoint(self._disk, self._logs, self.owner)
+        head, records = read_checkpoint(self._disk, self._logs, self.owner, Head)
         self.owner, self._running_ns = self.owner or head.owner, head.running_ns
         with suppress(DiskError):  # A node can start on a full disk. Its syncs try this again.
             self._logs.erase_idle()
         self._archive = Archive(self._disk, head.extent, head.running_ns)
-        self.shelf = FileShelf(self._disk, head.stock)
         for entry in head.unarchived:
             self.file(entry)
         if self.owner != head.owner:
@@ -408,7 +415,6 @@ class DiskLedger(metaclass=Slotted):
         if was_used or has_archive or not self._logs.is_blank:
             raise Corrupt("the log's checkpoint is damaged or missing")
         self._archive = Archive(self._disk, Extent(self._disk.new_secret()))
-        self.shelf = FileShelf(self._disk, Stock())
         run(self._replace_log(list))
         return []
 

@@ -15,6 +15,7 @@ from zlib import crc32
 
 from msgspec import msgpack
 
+from entlink.model.time import NEVER
 from entlink.storage.disk import SEGMENT_PREFIX, Disk, File, read_patiently
 from entlink.storage.index import Listing, Row
 from entlink.storage.interface import ArchivedOrder, DiskError
@@ -135,12 +136,12 @@ class Segments:
         *span, listing, checksum = _decode_listing(data[4:])
         return (listing, checksum) if span == [start, end] else None
 
-    def drop_before(self, floor: int) -> None:
-        """The last file goes too, once it has been ended."""
-        while len(self._starts) > 1 and self._starts[1] <= floor:
-            self._remove(0)
-        if self._starts and floor == self.end and self._tail is None:
-            self._remove(0)
+    def drop_before(self, floor: int, spared: tuple[int, int]) -> None:
+        """The last file goes too, once it has been ended. Files with `spared` places stay."""
+        ends = [*self._starts[1:], self.end if self._tail is None else NEVER]
+        for number in reversed(range(bisect_right(ends, floor) if self._starts else 0)):
+            if ends[number] <= spared[0] or self._starts[number] >= spared[1]:
+                self._remove(number)
 
     def tidy(self) -> None:
         """Remove the dropped files, and write the saved listings. Any thread may do this."""

@@ -71,8 +71,8 @@ class ArchiveSpool:
 
     def read(self, size: int) -> list[ArchivedOrder]:
         archive, early = self._archive, self._read_early
-        if self.place < archive.kept:
-            self.place, self._hole_ns = archive.kept, max(self._hole_ns, archive.dropped_ns)
+        if self.place < (first := archive.first_kept(self.place)):
+            self.place, self._hole_ns = first, max(self._hole_ns, archive.dropped_ns)
         entries = self._read_files(size) if self.place < archive.end else []
         self.is_at_end = self.place == archive.end
         if self.is_at_end:

@@ -1,7 +1,7 @@
-"""Turns the log records of disk format 4 into today's.
+"""Turns the log records of disk format 4 into today's, and its usage into that of format 5.
 
 Each field is passed on by name, so a new field has its default. Where that is wrong, or a field has
-gone, `MAKERS` has a function in place of the type. The archive and the shelf are not converted.
+gone, `MAKERS` has a function in place of the type. The archive is not converted.
 """
 
 from collections.abc import Callable
@@ -11,10 +11,9 @@ from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
 from entlink.link.history import entries
-from entlink.link.usage.meter import KEPT_DAYS
 from entlink.model import orders, physics
 from entlink.model.reservation import Reservation
-from entlink.upgrade import released
+from entlink.upgrade import old_usage, released
 from entlink.upgrade import released_4 as old
 from entlink.wire import records as new
 from entlink.wire import usage
@@ -22,10 +21,10 @@ from entlink.wire import usage
 _decode_entry = msgpack.Decoder(tuple[str, old.Entry]).decode
 
 
-def _usage_index(**fields: Any) -> usage.UsageIndex:
+def _usage_index(**fields: Any) -> old_usage.UsageIndex:
     """Format 4 did not record what it dropped, but took that to end with its next day to go."""
-    index = usage.UsageIndex(**fields)
-    if len(labels := index.labels) < KEPT_DAYS or not index.gaps:
+    index = old_usage.UsageIndex(**fields)
+    if len(labels := index.labels) < old_usage.KEPT_DAYS or not index.gaps:
         return index
     began_s, end_s = index.gaps[0][1], min(labels, key=lambda day: labels[day].rank) * usage.DAY_S
     return replace(index, dropped=((began_s, end_s),)) if began_s < end_s else index
@@ -54,15 +53,15 @@ MAKERS: dict[type[Struct], Callable[..., Struct]] = {
     old.Reservation: Reservation,
     old.Reserved: new.Reserved,
     old.Seat: new.Seat,
-    old.Sheet: usage.Sheet,
-    old.SheetLabel: usage.SheetLabel,
+    old.Sheet: old_usage.Sheet,
+    old.SheetLabel: old_usage.SheetLabel,
     old.TakenOver: new.TakenOver,
     old.Terms: orders.Terms,
     old.Ticket: new.Ticket,
     old.Uncopied: new.Uncopied,
     old.Untold: entries.Untold,
     old.UsageIndex: _usage_index,
-    old.UsageRows: usage.UsageRows,
+    old.UsageRows: old_usage.UsageRows,
     old.Verdict: new.RecordedVerdict,
     released.Accepted: new.Accepted,
     released.Basis: physics.Basis,

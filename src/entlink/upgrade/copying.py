@@ -16,7 +16,7 @@ _decode = msgpack.Decoder(tuple[str, Raw]).decode
 def copy_links(
     source: DiskLedger, target_of: Callable[[str], DiskLedger | None]
 ) -> list[tuple[str, bytes]]:
-    """Give each link's archive and shelf to its target. Returns the logs' records, by link.
+    """Give each link's archive to its target. Returns the logs' records, by link.
 
     The retention time of finished orders starts afresh. A link with no target is left out.
     """
@@ -27,9 +27,6 @@ def copy_links(
             _copy_archive(link, source, target)
         if forgotten := source.forgotten_through(link):
             records.append(msgpack.encode((link, Marks(0, 0, forgotten))))
-    for key in source.shelf:
-        if (target := target_of(key[0])) and (value := source.shelf.get(key)):
-            target.shelf.put(key, value)
     linked = ((_decode(record)[0], record) for record in (*records, *source.recover()))
     return [(link, record) for link, record in linked if target_of(link)]
 
@@ -47,6 +44,8 @@ def _copy_notes(source: DiskLedger, target_of: Callable[[str], DiskLedger | None
     for target in filter(None, map(target_of, source.links)):
         if spool.whole_for_ns < NEVER:
             target.note_missed(spool.whole_for_ns)
+    if source.is_pinned and (target := target_of("")):
+        target.pin()
 
 
 def _copy_archive(link: str, source: DiskLedger, target: DiskLedger) -> None:

@@ -2,10 +2,12 @@
 
 The converted orders are added after the end of the old archive, where the old log does not reach.
 One checkpoint then moves the archive's start to them and replaces the log. Until that checkpoint is
-whole, a start finds the old ledger and begins again. Of format 4, only the log is converted.
+whole, a start finds the old ledger and begins again. Formats 4 and 5 keep their archives, and
+only their usage is added to those.
 """
 
 import logging
+import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from itertools import islice
@@ -24,7 +26,7 @@ from entlink.storage.ledger import Head, read_checkpoint, set_aside
 from entlink.storage.log import declared_version
 from entlink.storage.log_pair import LogPair
 from entlink.storage.segments import Segments, scan
-from entlink.upgrade import conversion, conversion_4
+from entlink.upgrade import conversion, conversion_4, old_usage
 from entlink.upgrade.sqlite_archive import read_archive
 
 _CONVERTED_AT_ONCE = 4096
@@ -43,7 +45,7 @@ def convert_ledger(folder: Path, owner: str = "") -> None:
                 _from_sqlite(disk, logs, folder / DATABASE)
             elif logs.current.version in (2, 3):
                 _from_files(disk, logs, owner)
-            elif logs.current.version == 4:
+            elif logs.current.version in (4, 5):
                 _from_log(disk, logs, owner)
         except Corrupt as cause:
             set_aside(disk, cause)
@@ -62,15 +64,28 @@ def _from_sqlite(disk: Disk, logs: LogPair, database: Path) -> None:
 
 def _from_files(disk: Disk, logs: LogPair, owner: str) -> None:
     """Opening the old archive finds its damage, for which the links' peers then make up."""
-    head, records = read_checkpoint(disk, logs, owner)
+    head, records = read_checkpoint(disk, logs, owner, Head)
     extent = Archive(disk, head.extent, head.running_ns).extent
     _write(disk, logs, replace(head, extent=extent), records, _rows(disk, extent))
 
 
 def _from_log(disk: Disk, logs: LogPair, owner: str) -> None:
-    head, records = read_checkpoint(disk, logs, owner)
+    old, records = read_checkpoint(disk, logs, owner, old_usage.OldHead)
     _announce(disk, logs)
-    logs.advance([msgpack.encode(head), *conversion_4.log_records(records)])
+    if logs.current.version == 4:
+        records = conversion_4.log_records(records)
+    records, notes = old_usage.split(disk, old.stock, records, int(time.time()))
+    head = Head(old.running_ns, old.extent, old.owner, old.unarchived)
+    if notes:
+        archive = Archive(disk, old.extent, old.running_ns)
+        entries = (ArchivedOrder.note("", msgpack.encode(note)) for note in notes)
+        _add(disk, archive, ((old.running_ns, entry) for entry in entries))
+        archive.pin()
+        head.extent = archive.extent
+    logs.advance([msgpack.encode(head), *records])
+    for name in old_usage.shelf_files(disk):
+        with suppress(DiskError):
+            disk.remove(name)
 
 
 def _announce(disk: Disk, logs: LogPair) -> None:
@@ -92,19 +107,24 @@ def _write(disk: Disk, logs: LogPair, old: Head, records: list[bytes], rows: Ite
     _announce(disk, logs)
     records = conversion.log_records(records)
     archive = Archive(disk, replace(old.extent, floor=old.extent.end, holes=[]))
-    try:
-        while batch := list(islice(rows, _CONVERTED_AT_ONCE)):
-            run(archive.add([(filed_ns, _converted(entry)) for filed_ns, entry in batch]))
-            archive.tidy()
-    except DiskError:
-        with suppress(DiskError):  # The machine's other nodes may need the space.
-            Segments(disk, old.extent.end)  # This removes the files from there on.
-        raise
+    _add(disk, archive, ((filed_ns, _converted(entry)) for filed_ns, entry in rows))
     head = replace(old, extent=archive.extent, unarchived=list(map(_converted, old.unarchived)))
     logs.advance([msgpack.encode(head), *records])
     archive.drop_forgotten()
     with suppress(DiskError):  # The node's first checkpoint tries again.
         archive.tidy()
+
+
+def _add(disk: Disk, archive: Archive, rows: Iterator[Row]) -> None:
+    end = archive.end
+    try:
+        while batch := list(islice(rows, _CONVERTED_AT_ONCE)):
+            run(archive.add(batch))
+            archive.tidy()
+    except DiskError:
+        with suppress(DiskError):  # The machine's other nodes may need the space.
+            Segments(disk, end)  # This removes the files from there on.
+        raise
 
 
 def _converted(entry: ArchivedOrder) -> ArchivedOrder:

@@ -3,7 +3,7 @@
 import struct
 from hashlib import sha256
 
-VERSION = 5
+VERSION = 6
 ID_BYTES = 8
 TAG_BYTES = 4
 TAGS = 1 << 8 * TAG_BYTES

@@ -8,6 +8,7 @@ from entlink.model.orders import Quote, Reason
 from entlink.model.slot import Slot, Warmth
 from entlink.model.time import NEVER
 from entlink.wire.records import (
+    Covered,
     Drains,
     Fact,
     Forgotten,
@@ -19,7 +20,6 @@ from entlink.wire.records import (
     Ticket,
     Uncopied,
 )
-from entlink.wire.usage import Sheet, UsageRows, UsageSummary, WallTime
 
 # Catching up, at the start of each session
 
@@ -41,11 +41,9 @@ class Summary(Struct, frozen=True, array_like=True, tag=30):
     can_lend: bool = False
     """Its own archive is whole, so the other end can ask it about any name."""
     has_large_archive: bool = False
-    usage: UsageSummary = UsageSummary()
     is_current: bool = False
     """It knows that its disk is not old, even if it has restarted."""
-    began_ms: int = 0
-    """As in `Covered`."""
+    covered: Covered = Covered()
 
 
 class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
@@ -57,8 +55,6 @@ class ArchiveBacklog(Struct, frozen=True, array_like=True, tag=31):
     """More open orders follow."""
     gap_after: int = NEVER
     """Entries after this position have been left out, as the sender could not read them."""
-    sheets: list[Sheet] = []
-    """The days of usage that differ. They come after the last entry, and before any open order."""
 
 
 class Merged(Struct, frozen=True, array_like=True, tag=32):
@@ -125,6 +121,12 @@ class Echo(Struct, frozen=True, array_like=True, tag=39):
     asked_at: int
     """The time on the clock of the end that asks."""
     is_answer: bool = False
+
+
+class WallTime(Struct, frozen=True, array_like=True, tag=74):
+    """What an end's wall clock shows. The follower answers the lead's with its own."""
+
+    wall_ms: int
 
 
 class Marked(Struct, frozen=True, array_like=True, tag=110):
@@ -371,7 +373,6 @@ PeerMessage = (
     | AskReceiver
     | OfReceiver
     | Strain
-    | UsageRows
     | WallTime
     | Drains
     | StrayVerdicts

@@ -128,7 +128,7 @@ class Span(Struct, frozen=True, array_like=True):
     until_ms: int
     """The first instant after it. Cut it at your own clock, as the lead's may be far ahead."""
     lost_ms: int
-    """Orders may have been lost just before this time, unless it is 0. It is at most `since_ms`.
+    """Orders may have been lost just before this time, unless it is 0.
 
     A stretch between two spans is `incomplete` if it contains or ends at such a time, and otherwise
     `presumed`. A new link cannot be told from one that lost both disks, so it has such a time too.
@@ -255,11 +255,10 @@ class AskOpen(_Message):
 
 
 class AskName(_Message):
-    """The node may have lost an order of this name. Give each link's last admitted one, if any."""
+    """The node may have lost an order of this name. Give the last of each link that it has had."""
 
     ref: int
     name: str
-    links: list[str]
     within_ms: int
     """Leave out an order that ended longer ago than this, as its name may have been used again."""
 

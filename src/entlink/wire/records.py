@@ -7,13 +7,15 @@ are in `link/history/entries.py`. `upgrade/conversion.py` makes both from earlie
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from entlink.model.limits import MAX_REPLACED_HOLDERS
 from entlink.model.orders import Lost, Reason, Terms
 from entlink.model.physics import Basis, Calibration, Evidence, Measurements
 from entlink.model.reservation import Reservation
 from entlink.model.runs import NO_SPAN, Span
-from entlink.wire.usage import ORDERS, Counted
+from entlink.model.time import NEVER
+from entlink.wire.usage import Counted
 
 REQUESTER, RECEIVER = 0, 1
 BOTH_SIDES = 1 << REQUESTER | 1 << RECEIVER
@@ -212,9 +214,9 @@ class Record(Struct, array_like=True):
     hour: int | None = None
     """The hour of its admission, on the lead's wall clock. Without one it is not counted."""
     counted: Counted | None = None
-    """How much of the order the link's usage holds. If two copies differ, the greater is right."""
-    part: int = ORDERS
-    """The part of its hour's usage that it counts in."""
+    """How much of it the totals of format 4 or 5 hold. Of two copies, the greater is right."""
+    part: int = 0
+    """Which of those totals it was to count in."""
     admitted_ms: int = 0
     """Since 1970, on the clock that names `hour`. An order from before the record store has 0."""
     admitted_after_us: int = 0
@@ -413,6 +415,24 @@ class Uncopied(Struct, frozen=True, array_like=True):
     """The peer's lineage when the copy began."""
     is_lost: bool = False
     """The peer no longer has them all."""
+
+
+class Covered(Struct, frozen=True, array_like=True, tag=112):
+    """From when an end has filed, or still has open, every order of its link.
+
+    The times are on the link's calendar. The lead's next mark replaces each that is `NEVER`.
+    """
+
+    since_ms: int = NEVER
+    began_ms: int = NEVER
+    """The first mark that either end knows of."""
+    missed_ms: int = 0
+    """This disk lacks some orders from before this time, which the peer's had."""
+    lost_ms: int = 0
+    """Both disks lack some from before this time."""
+
+    def marked(self, ms: int) -> "Covered":
+        return Covered(*(ms if time == NEVER else time for time in astuple(self)))
 
 
 class Marks(Struct, frozen=True, array_like=True, tag=21):

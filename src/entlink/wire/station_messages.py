@@ -4,7 +4,6 @@ from msgspec import Struct
 
 from entlink.hardware.device import Sample, Sampled
 from entlink.model.cadence import Turn
-from entlink.model.failed_orders import Failures
 from entlink.model.physics import MAX_LOSS, Evidence, Measurements
 from entlink.model.slot import Slot
 from entlink.model.time import NEVER
@@ -109,12 +108,6 @@ class Remind(Struct, frozen=True, array_like=True, tag=12):
     health: LinkHealth
 
 
-class FailedOrderHashes(Struct, frozen=True, array_like=True, tag=13):
-    """Between the lead and the station, either way: these orders have failed, by their openings."""
-
-    failures: Failures
-
-
 class Totals(Struct, frozen=True, array_like=True, tag=20):
     """To the lead, when a session starts: the pairs that this run has made, by order's opening."""
 
@@ -125,16 +118,6 @@ class Totals(Struct, frozen=True, array_like=True, tag=20):
     are_stored: bool = False
 
 
-ToStation = Arm | Withdraw | Remind | Sampled | FailedOrderHashes
-FromStation = (
-    Herald
-    | Dropped
-    | Abandoned
-    | Counted
-    | BatchMeasured
-    | LinkHealth
-    | Sample
-    | FailedOrderHashes
-    | Totals
-)
+ToStation = Arm | Withdraw | Remind | Sampled
+FromStation = Herald | Dropped | Abandoned | Counted | BatchMeasured | LinkHealth | Sample | Totals
 """Each end passes a `Sample` on to its device, and `Sampled` back."""

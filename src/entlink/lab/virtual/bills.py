@@ -33,10 +33,14 @@ class Bill(NamedTuple):
         totals: defaultdict[Account, Amount] = defaultdict(lambda: NOTHING)
         for row in self.rows:
             account = row.link, f"{row.node}/{row.app}", row.receiver
-            counts = (getattr(row, name) for name in Figures._fields[:-3])
-            times_us = round(row.qubit_s_booked * 1e6), round(row.qubit_s_held * 1e6)
-            totals[account] = plus(totals[account], (*counts, *times_us, row.qubits_untimed))
+            totals[account] = plus(totals[account], figures_of(row))
         return {account: Figures(*total) for account, total in totals.items()}
+
+
+def figures_of(row: UsageRow) -> Figures:
+    counts = Figures(*(getattr(row, name) for name in Figures._fields[:-3]))
+    booked_us, held_us = round(row.qubit_s_booked * 1e6), round(row.qubit_s_held * 1e6)
+    return counts._replace(booked_us=booked_us, held_us=held_us, qubits_untimed=row.qubits_untimed)
 
 
 def bill(cluster: Cluster, store: int = 0, per: Per = "hour") -> Bill:

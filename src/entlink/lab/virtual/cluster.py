@@ -107,8 +107,12 @@ class Cluster:
             self.moves,
             self.history.append,
         )
+        self.observers = [self.faults.observe]
+        """Each is given what an application records."""
         for node in self.nodes.values():
             node.skews_ns.append(wall_skew_ns)
+        for recorder in self.recorders:
+            recorder.skew_s = wall_skew_ns // SECOND
         self._start()
         loop.run_until(warm_up_ns)
         self.start_ns = self.faults.start_ns = loop.now
@@ -235,7 +239,8 @@ class Cluster:
 
     def _record(self, record: HistoryRecord) -> None:
         self.history.append(record)
-        self.faults.observe(record)
+        for observe in self.observers:
+            observe(record)
 
     def _record_meddling(self, record: HistoryRecord) -> None:
         if isinstance(record, records.Cancelled | records.LookedUp):

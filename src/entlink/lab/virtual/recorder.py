@@ -40,6 +40,8 @@ class RecorderProcess(Process):
         self.store = self._new_store()
         self.slow_commits_ns: list[int] = []
         """Each adds to every commit."""
+        self.faults = 0
+        """How many of those that are planned have yet to end."""
         self.skew_s = 0
         self.core: Recorder
         self._nodes = nodes
@@ -50,6 +52,10 @@ class RecorderProcess(Process):
     @property
     def wall_s(self) -> int:
         return (WALL_CLOCK_NS + self.loop.now) // SECOND + self.skew_s
+
+    @property
+    def is_sound(self) -> bool:
+        return self.running and not (self.faults or self._blocked)
 
     def ask(self, question: Question, heard_since_s: int | None = None) -> Answer:
         """No time passes."""

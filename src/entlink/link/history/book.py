@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from entlink.link.history import deadlines, rules, stray_verdicts
 from entlink.link.history.entries import (
     Bequeathed,
-    Covered,
     DroppedOutcomes,
     Entry,
     Lacks,
@@ -27,17 +26,17 @@ from entlink.link.history.entries import (
 from entlink.link.history.owners import Owners
 from entlink.link.history.untold import UntoldOrders
 from entlink.link.order import LinkOrder
-from entlink.link.usage.meter import Meter
 from entlink.model.config import NodeConfig
 from entlink.model.counts import count_down
 from entlink.model.names import ends_of, origin_of
 from entlink.model.slotted import Slotted
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import NEVER
 from entlink.storage import interface as storage
 from entlink.wire.records import (
     STAMP_BITS,
     Acked,
     Change,
+    Covered,
     Drains,
     Epoch,
     Forgotten,
@@ -50,7 +49,6 @@ from entlink.wire.records import (
     StrayVerdict,
     StrayVerdicts,
 )
-from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows, part_of_history
 
 _MAX_ANCESTRY = 32
 _NOTHING = Lacks()
@@ -82,11 +80,9 @@ class Book(metaclass=Slotted):
         node: str,
         ledger: storage.Ledger,
         link_of_order: dict[str, str],
-        wall_ns: Callable[[], int] = int,
     ) -> None:
         self.link = link
         self.leads = node == ends_of(link)[0]
-        self.meter = Meter(link, ledger)
         self.open: dict[str, LinkOrder] = {}
         self.open_by_flow: Counter[str] = Counter()
         self.owners = Owners()
@@ -107,9 +103,10 @@ class Book(metaclass=Slotted):
         """Those that were copied late are kept apart, or they would crowd out newer ones."""
         self.absent: dict[str, None] = {}
         """Recent names that, by the peer's word, the uncopied part of the archive lacks."""
+        self.readmitted: set[int] = set()
+        """The `opened` of orders that a record store has shown to have been admitted again."""
         self._strays: tuple[StrayVerdict, ...] = ()
         self._node = node
-        self._wall_ns = wall_ns
         self._ledger = ledger
         self._link_of_order = link_of_order  # for every open order on this node
         self._filed_through = 0
@@ -154,20 +151,6 @@ class Book(metaclass=Slotted):
         revisions = (order.record.revision for order in self.open.values())
         gone = marks.filed_through, marks.forgotten_through, self.removed.through
         return max(*gone, archived, *revisions)
-
-    @property
-    def counted_through(self) -> int:
-        """The meter holds no order that was archived after this stamp."""
-        return max(self._filed_through, self.epoch << STAMP_BITS)
-
-    @property
-    def usage_part(self) -> int:
-        """For the orders that are admitted now."""
-        return part_of_history(self._lineage)
-
-    @property
-    def wall_s(self) -> int:
-        return self._wall_ns() // SECOND
 
     @property
     def archive_size(self) -> int:
@@ -255,8 +238,6 @@ class Book(metaclass=Slotted):
                 return self._close(name)
             case Untold(record):
                 self.untold.add(record)
-            case UsageRows() | UsageIndex() | Sheet() | SetAside():
-                self.meter.apply(entry)
             case Lacks():
                 self.lacks = entry
             case Removed():
@@ -283,12 +264,8 @@ class Book(metaclass=Slotted):
                     self.lacks = replace(self.lacks, uncopied=None)
                 if cold or entry.after_loss:
                     self._descend(nonce, self._ancestry)
-                self.meter.is_mixed = False
-                for record in (order.record for order in self.open.values()):
-                    record.counted = self.meter.reaffirm(record, number << STAMP_BITS)
-                    self.meter.note(record)
-                    if cold:
-                        record.both_ends_restarted |= not (record.failure and record.verdict)
+                for record in (order.record for order in self.open.values()) if cold else ():
+                    record.both_ends_restarted |= not (record.failure and record.verdict)
             case Marks(epoch, filed_through, forgotten_through, lineage, ancestry, noisy):
                 if entry.found:
                     self.apply(entry.found)
@@ -305,7 +282,6 @@ class Book(metaclass=Slotted):
 
     def snapshot(self) -> Iterator[Entry]:
         yield self.marks
-        yield from self.meter.snapshot()
         if self.lacks != _NOTHING:
             yield self.lacks
         if self.removed != Removed():
@@ -353,7 +329,6 @@ class Book(metaclass=Slotted):
             order.deviate()
             if order.record.opened == record.opened:
                 order.record = rules.merge(order.record, record)
-                self.meter.note(order.record)
                 order.erase_acknowledged_outcomes()
                 return self.owners.label(order)
             self._close(name)
@@ -377,7 +352,6 @@ class Book(metaclass=Slotted):
         self._ledger.file(
             storage.ArchivedOrder(name, self.link, position, record.opened, _encode(record))
         )
-        self.meter.note(record)
         if position > self._filed_through:
             self._filed_through = position
             self.untold.add(record)
@@ -386,8 +360,6 @@ class Book(metaclass=Slotted):
             (self.untold_copies if is_copy else self.untold).add(record)
         if mine is None or mine.record.opened != record.opened:
             return self._close(name)
-        if mine.record.counted is None:
-            mine.record.counted = record.counted
         if mine.record != record:
             mine.deviate()
             mine.record = rules.merge(mine.record, record)

@@ -1,7 +1,7 @@
 """The start of a session: both ends merge what they have, as neither can trust its own disk.
 
     Summary   how far my history reaches
-    Backlog   the archive entries that you lack, by position, then usage, then my open orders
+    Backlog   the archive entries that you lack, by position, then my open orders
     Merged    my disk has all of yours, and these of them are finished
 
 An end with an empty disk is not sent a large archive here, but copies it once the link serves.
@@ -24,7 +24,6 @@ from entlink.link.history.book import Book, submitted
 from entlink.link.history.entries import Entry, Lacks, Paired, SavedOutcomes, forgetting
 from entlink.link.history.left import LeftOrders, from_backups
 from entlink.link.order import LinkOrder
-from entlink.link.usage.exchange import UsageExchange
 from entlink.model.time import NEVER
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import ArchiveBacklog, Merged, Recalled, Summary
@@ -52,9 +51,8 @@ class CatchUp:
         paired: Paired = Paired(),  # noqa: B008 (it is frozen)
         may_serve: bool = True,
         is_current: bool = False,
-        may_begin_records: bool = True,
     ) -> None:
-        """The last four come from this end's `Succession`."""
+        """The last three come from this end's `Succession`."""
         self.sent_all = False
         """Whether the backlog is all sent. From then on, facts go to the peer as they happen."""
         self.cold = restarted
@@ -85,7 +83,6 @@ class CatchUp:
         self._corrections: deque[OrderArchived | Forgotten | OrderOpened] = deque()
         self.awaits_sync = False
         self._is_synced = self._merged_here = self._merged_there = False
-        self._usage = UsageExchange(book, save, is_current=is_current, may_begin=may_begin_records)
         marks = book.marks
         after = min(marks.filed_through, book.lacks.filed_after, book.lacking.get(book.link, NEVER))
         self._unread_through = 0
@@ -100,9 +97,8 @@ class CatchUp:
             uncopied=book.lacks.uncopied,
             can_lend=deferral.can_lend(book),
             has_large_archive=book.archive_size >= deferral.BOUNDS.large_archive,
-            usage=self._usage.summary,
             is_current=is_current or not restarted,
-            began_ms=book.covered.began_ms,
+            covered=book.covered,
         )
         channel.send(self._mine)
 
@@ -110,20 +106,25 @@ class CatchUp:
     def done(self) -> bool:
         return self._merged_here and self._merged_there
 
+    @property
+    def has_lost_history(self) -> bool:
+        """Two empty disks may also be those of a new link, unless an end has been elsewhere."""
+        mine, theirs = self._mine, self._theirs
+        if theirs is None or not (self.cold and mine.is_restored and theirs.is_restored):
+            return self.has_lost_archive
+        return bool(mine.marks.epoch or theirs.marks.epoch or self._paired != Paired())
+
     def receive(self, message: Summary | ArchiveBacklog | Merged) -> None:
         match message:
             case Summary() if not (message.may_serve or self._mine.may_serve):
                 self.awaits_operator = True
             case Summary():
                 self._begin(message)
-            case ArchiveBacklog(filed, known, more, gap_after, sheets):
+            case ArchiveBacklog(filed, known, more, gap_after):
                 gap_after = max(gap_after, self._unread_through)
                 self._take_archive(filed, gap_after)
-                for sheet in sheets:
-                    self._save(sheet)
                 if known:
                     self._take_open(known)
-                self._keep(self._usage.corrections())
                 if known is not None and not more:
                     self._finish(gap_after)
             case Merged(corrections, more):
@@ -159,7 +160,6 @@ class CatchUp:
             self._unread_through = 0
         self._review_coverage(theirs)
         self._plan_copy(theirs)
-        self._usage.begin(theirs.usage, is_one_history=_is_one_history(self._mine.marks, marks))
         self._they_are_left = _has_been_left(theirs, self._mine)
         self._they_are_behind = theirs.restarted and book.is_ahead_of(marks)
         if _has_been_left(self._mine, theirs):
@@ -171,27 +171,30 @@ class CatchUp:
 
     def _review_coverage(self, theirs: Summary) -> None:
         """This comes before any merging, which would hide how old this end's disk was."""
-        book, mine = self._book, self._mine
-        if 0 < theirs.began_ms < (mine.began_ms or NEVER):
-            self._save(replace(book.covered, began_ms=theirs.began_ms))
+        book, mine, other = self._book, self._mine, theirs.covered
         is_sure = mine.is_current or (book.removed.is_in_force and book.had_all_at_removal)
+        losses = mine.covered.lost_ms, other.lost_ms  # An old disk may be from before one's mark.
+        lost_ms = max((ms for ms in losses if 0 < ms < NEVER), default=max(losses))
+        self._cover(began_ms=min(mine.covered.began_ms, other.began_ms), lost_ms=lost_ms)
         if is_sure and (book.epoch or not theirs.marks.epoch):
             return
         if not (theirs.is_current and theirs.marks.epoch):
-            self._cover_afresh(follows_loss=mine.is_restored and theirs.is_restored)
-        elif (
-            mine.is_restored
-            or theirs.uncopied
-            or mine.marks.lineage != theirs.marks.lineage
-            or theirs.marks.forgotten_through > book.last_stamp
-        ):
-            self._cover_afresh(follows_loss=True)
+            self._cover(since_ms=NEVER)
+        if mine.is_restored and theirs.is_restored:
+            self._cover(lost_ms=NEVER)
+        elif mine.is_restored or theirs.marks.forgotten_through > book.last_stamp:
+            self._note_missed()
+        elif theirs.uncopied or mine.marks.lineage != theirs.marks.lineage:
+            self._cover(since_ms=NEVER)
 
-    def _cover_afresh(self, *, follows_loss: bool) -> None:
-        """This end may never get some of the orders so far, though its peer may have them."""
-        was = self._book.covered
-        covered = replace(was, since_ms=0, follows_loss=follows_loss or was.follows_loss)
-        if covered != was:
+    def _note_missed(self) -> None:
+        """This end may never get some orders. Any that its peer had missed are then on no disk."""
+        assert self._theirs is not None
+        lost_ms = max(self._book.covered.lost_ms, self._theirs.covered.missed_ms)
+        self._cover(since_ms=NEVER, missed_ms=NEVER, lost_ms=lost_ms)
+
+    def _cover(self, **times: int) -> None:
+        if (covered := replace(self._book.covered, **times)) != self._book.covered:
             self._save(covered)
 
     def _plan_copy(self, theirs: Summary) -> None:
@@ -228,10 +231,8 @@ class CatchUp:
         gap_after = min(book.gap_after(self._sent_from), self._left_out_after)
         if gap_after < self._sent_through or self._has_read_all:
             self._left_out_after = gap_after  # Skipped entries stay unsent, even if read later.
-        has_more = bool(unsent) or not self._has_read_all
-        sheets = [] if has_more else self._usage.next_sheets()
-        if has_more or self._usage.unsent_days:
-            self._channel.send(ArchiveBacklog(filed, gap_after=gap_after, sheets=sheets))
+        if unsent or not self._has_read_all:
+            self._channel.send(ArchiveBacklog(filed, gap_after=gap_after))
             return
         sent, orders = self._sent_open, book.open
         whole = deque(
@@ -251,7 +252,7 @@ class CatchUp:
                 if orders.get(name) is order and order.record != record
             ]
             self.sent_all, self._sent_open = True, {}
-        self._channel.send(ArchiveBacklog(filed, known, not self.sent_all, gap_after, sheets))
+        self._channel.send(ArchiveBacklog(filed, known, not self.sent_all, gap_after))
 
     # Receiving
 
@@ -270,8 +271,6 @@ class CatchUp:
                 continue
             if self._they_are_left and not book.has(entry.name):
                 self._brought_back.add(entry.name)
-            self._keep(self._usage.pins_for(entry.record))
-            self._usage.compare(entry.record, is_open=False)
             kept = self.left.give_way(entry.record)
             if self._gives_way_to(entry.record) and self._is_news(entry):
                 self._save(entry)
@@ -289,7 +288,6 @@ class CatchUp:
         book = self._book
         for entry in known:
             name, record = entry.name, entry.record
-            self._usage.compare(record, is_open=True)
             if self._they_are_left and name not in self._brought_back and book.find(name):
                 continue  # The peer takes this end's copy.
             self.their_revisions.setdefault(name, record.revision)
@@ -309,13 +307,10 @@ class CatchUp:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
         order = self._book.open.get(forgotten.name)
         if order and order.record.ended and order.record.verdict:
-            if row := self._usage.row_for_forgotten(order.record):
-                self._save(row)
-                self._channel.send(row)
-            for entry in forgetting(order.record):
+            for entry in forgetting(order.record, is_counted=not order.record.admitted_ms):
                 self._save(entry)
         elif order:
-            self._cover_afresh(follows_loss=True)
+            self._note_missed()
             self._save(forgotten)
 
     def _keep(self, entries: Iterable[OrderOpened | SavedOutcomes]) -> None:
@@ -337,13 +332,12 @@ class CatchUp:
             # This end never had the order open, so it may be among those that it did not copy.
             was_filed = self._mine.uncopied and self._they_are_behind and not record.ended
             is_over = was_never_safe or bool(was_filed) or record.opened <= self._expired_through()
-        if is_over:
+        if is_over or record.opened in self._book.readmitted:
             self._corrections.append(Forgotten(name))
             return
         is_from_backups = went_on or may_be_lost_here
-        kept = self._usage.counted_once(record, may_be_lost=is_from_backups)
-        self._save(known := from_backups(kept) if is_from_backups else OrderOpened(kept))
-        if is_from_backups or kept is not record:
+        self._save(known := from_backups(record) if is_from_backups else OrderOpened(record))
+        if is_from_backups:
             self._corrections.append(known)
 
     def _expired_through(self) -> int:
@@ -367,12 +361,11 @@ class CatchUp:
         assert self._theirs is not None
         self.left.finish()
         are_disks_old = self.cold and self._mine.is_restored and self._theirs.is_restored
-        self._usage.finish(have_both_restarted=self.cold, are_disks_old=are_disks_old)
         if are_disks_old:
             for order in list(self._book.open.values()):
                 self._save(from_backups(order.record))
         if gap_after < NEVER and not self._mine.is_current:
-            self._cover_afresh(follows_loss=True)
+            self._note_missed()
         self._note(Lacks(gap_after, uncopied=self._uncopied))
         theirs = self._theirs.marks
         self._save(replace(theirs, lineage=0) if self._theirs.restarted else theirs)

@@ -6,8 +6,16 @@ Entries are stored by position, so a release that changes one needs a new disk f
 from msgspec import Struct, msgpack
 
 from entlink.model.time import NEVER
-from entlink.wire.records import Drains, Fact, Forgotten, Marks, Record, StrayVerdicts, Uncopied
-from entlink.wire.usage import SetAside, Sheet, UsageIndex, UsageRows
+from entlink.wire.records import (
+    Covered,
+    Drains,
+    Fact,
+    Forgotten,
+    Marks,
+    Record,
+    StrayVerdicts,
+    Uncopied,
+)
 
 
 class SavedOutcomes(Struct, frozen=True, array_like=True, tag=20):
@@ -91,19 +99,6 @@ class LastWord(Struct, frozen=True, array_like=True, tag=39):
     """A line of the client protocol."""
 
 
-class Covered(Struct, frozen=True, array_like=True, tag=112):
-    """From when this end has filed, or still has open, every order of the link."""
-
-    since_ms: int = 0
-    """On the link's calendar. If it is 0, the lead's next mark sets it."""
-    lost_ms: int = 0
-    """As in `recording.Span`."""
-    follows_loss: bool = False
-    """That mark sets `lost_ms` too."""
-    began_ms: int = 0
-    """The first mark that either end knows of."""
-
-
 class Spooled(Struct, frozen=True, array_like=True, tag=113):
     """A note for the record stores, until a checkpoint puts it in the archive.
 
@@ -115,12 +110,15 @@ class Spooled(Struct, frozen=True, array_like=True, tag=113):
 
 Entry = (
     Fact | Forgotten | Marks | SavedOutcomes | DroppedOutcomes | Lacks | Paired | Removed | Untold
-    | Bequeathed | Drains | UsageRows | UsageIndex | Sheet | SetAside | LastWord | StrayVerdicts
-    | Covered | Spooled
+    | Bequeathed | Drains | LastWord | StrayVerdicts | Covered | Spooled
 )  # fmt: skip
 """The log stores each entry with the name of its link."""
 
 
-def forgetting(record: Record) -> list[Entry]:
-    """What drops a finished order that is not archived here. A client or a store may lack it."""
-    return [Untold(record), Spooled(msgpack.encode(record)), Forgotten(record.ticket.name)]
+def forgetting(record: Record, *, is_counted: bool = False) -> list[Entry]:
+    """What drops a finished order that is not archived here. A client may yet need its outcome.
+
+    So may a record store, unless the order `is_counted` in the totals of an earlier release.
+    """
+    spooled = [] if is_counted else [Spooled(msgpack.encode(record))]
+    return [Untold(record), *spooled, Forgotten(record.ticket.name)]

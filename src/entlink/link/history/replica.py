@@ -103,6 +103,8 @@ class Replica:
         """In this session, the peer serves without the archive up to this position."""
         self.cold_at = -NEVER
         """When both ends last restarted together. Earlier orders may have left no trace."""
+        self.lost_at = -NEVER
+        """When this end last learnt that neither disk has some of the link's finished orders."""
         self.awaits_peer = False
         """Whether the peer has yet to sync something that is being waited for."""
         self.unsafe_verdicts: dict[str, RecordedVerdict | None] = {}
@@ -188,7 +190,6 @@ class Replica:
                 paired=self._succession.paired,
                 may_serve=self._succession.may_serve(has_whole_history=self.has_had_history),
                 is_current=self.has_had_history,
-                may_begin_records=self._succession.config.may_begin_records,
             )
 
     def go_alone(self) -> None:

@@ -296,7 +296,7 @@ class Admissions:
             grant, slot, stamp = None, None, self._epochs.stamp()
         seat = Seat(0, holder, request.lifeline)
         record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
-        record.run, record.part = end.hardware.station.run_name, end.book.usage_part
+        record.run = end.hardware.station.run_name
         record.clock, record.reservation = request.clock, job.reservation
         record.submitted, record.admitted_ms = (
             request.submitted,

@@ -305,9 +305,7 @@ class Lead(metaclass=Slotted):
             return  # Filing starts the retention time, which an absent follower could outlast.
         is_over = record.ended and not record.grant
         if is_over and end.replica.is_safe(order) and order.name in end.book.open:
-            stamp = self._epochs.stamp()
-            counted = replace(record, counted=end.book.meter.count(record, stamp))
-            self._decide(records.OrderArchived(stamp, counted))
+            self._decide(records.OrderArchived(self._epochs.stamp(), record))
             if not order.is_ordinary:
                 end.applications.report(order, now)
                 if record.notes != records.Notes() or any(each.lost for each in record.cursors):

@@ -8,8 +8,6 @@ from entlink.model.runs import Runs, count_between, uncovered, union
 from entlink.wire.records import RECEIVER, REQUESTER, Record
 from entlink.wire.usage import NOTHING, Amount, Figures
 
-_OUTCOMES = Figures._fields.index("pairs")
-
 
 def plus(one: Amount, other: Amount) -> Amount:
     return tuple(map(add, one, other))
@@ -17,11 +15,6 @@ def plus(one: Amount, other: Amount) -> Amount:
 
 def minus(one: Amount, other: Amount) -> Amount:
     return tuple(map(sub, one, other))
-
-
-def furthest(one: Amount, other: Amount) -> Amount:
-    """Of two ends' amounts for one order, the surer outcome with the most pairs."""
-    return max(one[:_OUTCOMES], other[:_OUTCOMES]) + max(one[_OUTCOMES:], other[_OUTCOMES:])
 
 
 def amount_of(record: Record, is_open: bool) -> Amount:

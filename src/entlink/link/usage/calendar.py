@@ -11,7 +11,8 @@ from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.slotted import Slotted
 from entlink.model.time import MS, SECOND
 from entlink.wire.channel import Channel, Pace
-from entlink.wire.usage import HOUR_NS, WallTime
+from entlink.wire.peer_messages import WallTime
+from entlink.wire.usage import HOUR_NS
 
 TOLERANCE_NS = 60 * SECOND
 """Wall clocks that differ by no more than this agree."""
@@ -36,13 +37,13 @@ class Calendar(metaclass=Slotted):
         if not self._leads:
             self.tell(now, Pace.URGENT)
             return
-        self._offset_ns, self._own_offset_ns = theirs.wall_s * SECOND - now, self._wall_ns() - now
+        self._offset_ns, self._own_offset_ns = theirs.wall_ms * MS - now, self._wall_ns() - now
         self._stop_waiting(now)
 
     def tell(self, now: int, pace: Pace = Pace.LATER) -> None:
         wall_ns = self._wall_ns()
         self._own_offset_ns, self._told_at = wall_ns - now, now
-        self._channel.send(WallTime(wall_ns // SECOND), pace)
+        self._channel.send(WallTime(wall_ns // MS), pace)
 
     def keep_house(self, now: int) -> None:
         """The follower tells its time after a jump, and hourly, as steady clocks drift apart."""

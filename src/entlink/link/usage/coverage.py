@@ -4,6 +4,9 @@ Every few seconds the lead sends its time, which the follower echoes. The channe
 so both then have every order that was admitted before that time, and neither has been replaced.
 Each copies its open orders at that moment. The copies count once both disks have all facts so far,
 since a store that knew more than they do would take a power cut for two old disks.
+
+No order is acknowledged without either end. So an end that has had them all marks the time alone
+while its peer is away.
 """
 
 from collections import deque
@@ -11,14 +14,17 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
-from entlink.link.history.entries import Covered
+from entlink.link.alarms import Alarms
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.order import LinkOrder
+from entlink.model.limits import ANSWER_PATIENCE_NS
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.wire.channel import Channel, Pace
 from entlink.wire.peer_messages import Marked, WantMark
-from entlink.wire.recording import Span
+from entlink.wire.recording import Copies, OpenOrder, Span
+from entlink.wire.records import Record
 
 IDLE_MARK_NS = 60 * SECOND
 _MAX_UNSAFE = 8
@@ -26,6 +32,9 @@ _PASSAGE_MS = 1000
 """The lead's time has surely once reached the follower within this."""
 
 _NO_NEWS = None, (), (), 0, 0, 0, (0, 0), False
+
+TakeCopies = Callable[[Copies, bool, int], None]
+"""It gets a store's answer, whether that is the last, and the time."""
 
 _encode = msgpack.Encoder().encode
 
@@ -37,8 +46,12 @@ class Audience:
     is_expected: bool = False
     """Whether the network has any."""
     is_present: bool = False
+    is_up_to_date: bool = True
+    """Whether every store is connected, and has been sent the whole archive."""
     wake_at: int = NEVER
     """When to send them more."""
+    ask_about_open: Callable[[str, list[OpenOrder], TakeCopies], None] = lambda *_: None
+    """It asks every store about a link's orders, in place of any earlier question of that link."""
 
 
 @dataclass(slots=True, eq=False)
@@ -64,6 +77,7 @@ class Coverage:
         replica: Replica,
         channel: Channel,
         audience: Audience,
+        alarms: Alarms,
         time_ms: Callable[[int], int],
     ) -> None:
         """`time_ms` is the link's calendar."""
@@ -72,35 +86,40 @@ class Coverage:
         self.records: dict[LinkOrder, bytes] = {}
         """Orders that were open then or since, as both disks have them."""
         self.unsafe: deque[_Copies] = deque()
+        self.is_removed = False
+        """Whether the node's files lack the link."""
         self._replica, self._book = replica, replica.book
         self._channel = channel
         self._audience = audience
+        self._alarms = alarms
         self._time_ms = time_ms
         self._marked_at = self._asked_at = -NEVER
         self._marked_facts = 0, 0
         self._offset_ms = -NEVER  # of the lead's calendar from this node's clock, at most
+        self._lead_offset_ms: int | None = None  # the same, at least, as a follower last heard it
         self._early_ms = NEVER  # the first mark of a calendar that has been set back
         self._news: dict[LinkOrder, tuple[object, ...]] = {}
 
     def new_session(self) -> None:
         self.unsafe.clear()
-        self.mark, self.records, self._news = None, {}, {}
+        self.mark, self._news = None, {}
         self._marked_at = self._asked_at = self._offset_ms = -NEVER
 
     def span(self, whole_for_ns: int, now: int) -> Span | None:
         """The store has this end's `records`, and what it has filed within `whole_for_ns`."""
         covered, book = self._book.covered, self._book
-        if self.mark is None or not covered.since_ms:
+        if self.mark is None or covered.since_ms == NEVER:
             return None
         since_ms = covered.since_ms if covered.since_ms <= self.mark.ms else self._early_ms
-        lost_ms = covered.lost_ms if covered.lost_ms <= since_ms else 0
+        lost_ms = covered.lost_ms if covered.lost_ms <= self.mark.ms else 0
         if (whole_ms := self._offset_ms + (now - whole_for_ns) // MS) > since_ms:
-            since_ms = lost_ms = whole_ms
+            since_ms = whole_ms
+        lost_ms = max(lost_ms, whole_ms)
         if since_ms > self.mark.ms:
             return None
         still_open = [order.record.opened for order in self.records if self.is_open(order)]
         times = since_ms, self.mark.ms, lost_ms
-        return Span(book.link, *times, still_open, self._is_removed, covered.began_ms)
+        return Span(book.link, *times, still_open, self.is_removed, covered.began_ms)
 
     def is_open(self, order: LinkOrder) -> bool:
         return self._book.open.get(order.name) is order
@@ -111,8 +130,10 @@ class Coverage:
         """Returns whether the link may have something to send."""
         self._news = {order: news for order, news in self._news.items() if self.is_open(order)}
         is_busy = self._replica.facts != self._marked_facts
-        is_due = not self.unsafe and (is_busy or now - self._marked_at >= IDLE_MARK_NS)
-        return is_due and self._mark(now, Pace.ONCE if is_busy else Pace.LATER)
+        is_due = is_busy or now - self._marked_at >= IDLE_MARK_NS
+        if self._is_sure_alone(now) and (is_due or self.unsafe):
+            self._mark_alone(False, now)
+        return is_due and not self.unsafe and self._mark(now, Pace.ONCE if is_busy else Pace.LATER)
 
     def begin_session(self, now: int) -> None:
         """Call before the session admits any order."""
@@ -121,10 +142,15 @@ class Coverage:
 
     def hurry(self, now: int) -> bool:
         """Returns whether a mark from after this moment is likely to count soon."""
-        if self._is_paired(now) and not (self._book.leads or self._is_sure_alone):
-            self._channel.send(WantMark(now))
+        if self._is_sure_alone(now):
+            self._mark_alone(True, now)
             return True
-        return self._mark(now, Pace.URGENT)
+        if not self._is_paired(now):
+            return False
+        self._alarms.setdefault((self._mark_if_alone, None), now + ANSWER_PATIENCE_NS * 3 // 4)
+        if not self._book.leads:
+            self._channel.send(WantMark(now))
+        return self._mark(now, Pace.URGENT) or not self._book.leads
 
     def peer_asks(self, wanted: WantMark, now: int) -> None:
         self._asked_at = wanted.asked_at
@@ -134,6 +160,7 @@ class Coverage:
         is_urgent = marked.pace == Pace.URGENT
         if not self._book.leads:
             self._channel.send(marked, Pace(marked.pace))
+            self._lead_offset_ms = marked.ms - now // MS
             self._take(Mark(marked.ms, marked.asked_at, is_urgent, True), _PASSAGE_MS, now)
             return
         for copies in self.unsafe:
@@ -144,46 +171,81 @@ class Coverage:
         self.take_safe()
 
     def _mark(self, now: int, pace: Pace) -> bool:
-        is_alone, marks = self._is_sure_alone, sum(bool(copies.mark) for copies in self.unsafe)
-        if marks >= _MAX_UNSAFE or not (is_alone or (self._book.leads and self._is_paired(now))):
+        marks = sum(bool(copies.mark) for copies in self.unsafe)
+        if marks >= _MAX_UNSAFE or not (self._book.leads and self._is_paired(now)):
             return False
-        ms = self._time_ms(now)
-        if not is_alone:
-            self._channel.send(Marked(ms, self._asked_at, pace), pace)
-        self._take(Mark(ms, now, pace is Pace.URGENT, is_echoed=is_alone), 0, now)
+        self._channel.send(Marked(ms := self._time_ms(now), self._asked_at, pace), pace)
+        self._take(Mark(ms, now, pace is Pace.URGENT, is_echoed=False), 0, now)
         return True
 
     def _is_paired(self, now: int) -> bool:
         is_serving = self._replica.state is SERVING and not self._replica.is_alone
         return is_serving and not self._channel.is_silent(now)
 
-    @property
-    def _is_removed(self) -> bool:
-        return self._book.removed.is_in_force
-
-    @property
-    def _is_sure_alone(self) -> bool:
-        """A removed link admits nothing, so an end that had all of its orders needs no peer."""
-        replica, book = self._replica, self._book
-        is_settled = replica.is_alone or not book.open
-        return self._is_removed and is_settled and (replica.has_merged or book.had_all_at_removal)
-
     def _take(self, mark: Mark, passage_ms: int, now: int) -> None:
-        replica, covered = self._replica, self._book.covered
-        if not covered.since_ms:
-            lost_ms = mark.ms if covered.follows_loss else covered.lost_ms
-            replica.save(Covered(mark.ms, lost_ms, began_ms=covered.began_ms or mark.ms))
-        elif mark.ms < covered.since_ms:
-            self._early_ms = min(self._early_ms, mark.ms)
-        offset_ms = mark.ms + passage_ms - now // MS
-        self._offset_ms = max(self._offset_ms, offset_ms) if passage_ms else offset_ms
-        self._marked_at, self._marked_facts = now, replica.facts
+        replica = self._replica
+        self._note(mark, passage_ms, now)
         if self._book.open:  # The peer may have a recorder, even if this end has none.
             replica.make_safe(is_urgent=mark.is_urgent)
         if self._audience.is_present and len(self.unsafe) < 2 * _MAX_UNSAFE:
             records = {order: _encode(order.record) for order in self._book.open.values()}
             self.unsafe.append(_Copies(replica.facts if records else (0, 0), records, mark))
             self.take_safe()
+
+    def _note(self, mark: Mark, passage_ms: int, now: int) -> None:
+        """A removed link is not new, so disks that know nothing of it have lost its records."""
+        covered = self._book.covered
+        may_begin = covered.began_ms < NEVER or not self.is_removed
+        if may_begin and (marked := covered.marked(mark.ms)) != covered:
+            self._replica.save(marked, urgent=True)
+        elif mark.ms < covered.since_ms:
+            self._early_ms = min(self._early_ms, mark.ms)
+        offset_ms = mark.ms + passage_ms - now // MS
+        self._offset_ms = max(self._offset_ms, offset_ms) if passage_ms else offset_ms
+        self._marked_at, self._marked_facts = now, self._replica.facts
+
+    # Without the peer
+
+    def _is_sure_alone(self, now: int) -> bool:
+        """A removed link admits nothing, so an end that had all its orders need not have run."""
+        replica, book = self._replica, self._book
+        has_all = replica.has_merged or (book.removed.is_in_force and book.had_all_at_removal)
+        return has_all and (replica.is_alone or self._channel.is_silent(now))
+
+    def _mark_if_alone(self, _: None, now: int) -> None:
+        if self._is_sure_alone(now):
+            self._mark_alone(True, now)
+
+    def _mark_alone(self, is_urgent: bool, now: int) -> None:
+        """An order that the lead has admitted can reach a follower only within its patience."""
+        if (offset_ms := self._lead_offset_ms) is None or self._book.removed.is_in_force:
+            ms, passage_ms = self._time_ms(now), 0
+        else:
+            passage_ms = _PASSAGE_MS + ANSWER_PATIENCE_NS // MS
+            ms = offset_ms + max(now - ANSWER_PATIENCE_NS, self._marked_at) // MS
+        self._note(mark := Mark(ms, now, is_urgent, is_echoed=True), passage_ms, now)
+        self.unsafe.clear()
+        if self._audience.is_present:
+            records = {}
+            for order in self._book.open.values():
+                if order.record.opened <= self._replica.safe_stamp:
+                    records[order] = self._safe_part(order)
+                elif not (order.cancelled and self._replica.has_merged):  # as it is once refused
+                    mark.ms = min(mark.ms, order.record.admitted_ms)  # It may be acknowledged.
+            self.unsafe.append(_Copies((0, 0), records, mark))
+            self.take_safe()
+
+    def _safe_part(self, order: LinkOrder) -> bytes:
+        """No end asks the stores about a stored order, so only its verdict must be safe."""
+        replica, record = self._replica, order.record
+        if replica.state is SERVING and replica.are_safe(*replica.facts):
+            return _encode(record)
+        if not record.ticket.terms.is_resumable:
+            return _encode(replace(record, verdict=replica.safe_verdict(order)))
+        admitted = Record(record.ticket, record.chance, record.opened, 0, 0, record.holder)
+        admitted.submitted, admitted.counted = record.submitted, record.counted
+        admitted.hour, admitted.admitted_ms = record.hour, record.admitted_ms
+        return self.records.get(order) or _encode(admitted)
 
     # Copying
 

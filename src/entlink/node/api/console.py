@@ -6,7 +6,7 @@ from functools import partial
 from entlink.link.host import Host
 from entlink.model.config import is_drained
 from entlink.model.time import SECOND
-from entlink.node.api import reports, usage
+from entlink.node.api import reports
 from entlink.node.api.drain_wishes import DrainWishes, state_of
 from entlink.node.api.roll_call import RollCall
 from entlink.node.clients import Clients
@@ -14,19 +14,15 @@ from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire import header
-from entlink.wire.channel import Pace
 from entlink.wire.client_messages import (
     Drain,
     Error,
-    GetUsage,
     Inspect,
     LinkReport,
     Ok,
     Report,
-    Usage,
 )
 from entlink.wire.peer_messages import Draining
-from entlink.wire.usage import encode_page
 
 _logger = logging.getLogger("entlink.node")
 _OVERTAKEN = "this `drain` was delayed, and a later one stands"
@@ -50,13 +46,9 @@ class Console:
         self._starts = {"clean_starts": int(is_clean), "unplanned_starts": unplanned}
         self._run = started_at % 2**48  # Two runs do not start in the same nanosecond.
 
-    def handle(
-        self, connection: ClientConnection, request: GetUsage | Inspect | Drain, now: int
-    ) -> None:
+    def handle(self, connection: ClientConnection, request: Inspect | Drain, now: int) -> None:
         if not self._clients.is_operator(connection):
             connection.send(Error("denied", "only an operator may ask this", request.ref))
-        elif isinstance(request, GetUsage):
-            connection.send(self._usage(request))
         elif isinstance(request, Drain):
             self._consider(connection, request, now, now)
         elif request.fresh:
@@ -166,14 +158,6 @@ class Console:
         host.draining, host.skips_sets, host.pauses = state
         self._links.tell_condition(self._links, now)
 
-    def _usage(self, request: GetUsage) -> Usage:
-        if (link := self._links.to(request.peer)) is None:
-            return Usage(request.ref, b"")
-        days = request.first_day, request.last_day
-        page = usage.page_of(link.end, *days, is_hourly=request.hourly)
-        has_record = page.gaps or page.days or link.end.config.may_begin_records
-        return Usage(request.ref, encode_page(page) if has_record else b"")
-
     def _report(self, request: Inspect, now: int) -> Report:
         def reports_of(links: list[ServedLink]) -> list[LinkReport]:
             return [
@@ -185,8 +169,8 @@ class Console:
             asks_peer = self._host.draining or link.end.drain.is_on
             if reports.probe_quiet_hardware(link, now) or asks_peer:
                 self._links.stirred[link] = None
-            if self._host.pauses and link.end.hold_times.unsaved:  # A move would lose them.
-                link.end.hold_times.save(Pace.URGENT)
+        if self._host.pauses:
+            self._links.recording.flush()
         removed = reports_of(self._links.removed)
         return Report(
             request.ref,

@@ -126,7 +126,7 @@ def link_report(link: ServedLink, now: int, *, detailed: bool) -> LinkReport:
         unread_orders=sum(map(_is_unread, end.book.open.values())),
         is_paused=end.host.pauses,
         kept_orders=len(end.book.open) + end.book.archive_size,
-        has_usage=not end.book.meter.is_empty,
+        has_usage=bool(end.book.epoch) and not end.host.audience.is_up_to_date,
         copied_by=end.config.parties.peer.number if _has_peer_everything(link, now) else None,
     )
     if link.replaced_heard_at is not None:

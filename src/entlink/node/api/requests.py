@@ -64,7 +64,6 @@ class Requests:
             client.GetOrders: _contained(self._get_orders),
             client.GetLinks: _contained(self._get_links),
             client.Inspect: _contained(console.handle),
-            client.GetUsage: console.handle,
             client.Drain: console.handle,
             client.Revoke: clients.revoke,
             client.Hello: _refuse_hello,

@@ -13,24 +13,38 @@ from msgspec import DecodeError, msgpack
 
 from entlink.link.end import End
 from entlink.link.host import Host
+from entlink.link.usage.coverage import TakeCopies
 from entlink.model.config import NodeConfig
-from entlink.model.time import MS, NEVER
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
+from entlink.node.recording.questions import Answer, Message, Questions
 from entlink.node.recording.shipment import Shipment
 from entlink.wire import recording
 from entlink.wire.client_messages import MAX_REQUEST_BYTES
-from entlink.wire.recording import Copies, Denied, Hello, Hurry, Reply, Stored
+from entlink.wire.recording import (
+    AskName,
+    AskOpen,
+    Copies,
+    Copy,
+    Denied,
+    Hello,
+    Hurry,
+    OpenOrder,
+    Query,
+    Reply,
+    Stored,
+)
 
 RECORDERS = ".recorders"
 """Stands for them, among the names of applications."""
-MAX_UNANSWERED = 1024
+_LOOK_UP_NS, _QUERY_NS = SECOND, 30 * SECOND
+"""How long a client's request waits for the stores."""
 _PAUSE_NS = 2 * MS
 """A node serves its orders for this long between two batches."""
 
 _log = logging.getLogger("entlink.records")
-_Answer = Copies | Reply
 
 
 @dataclass(slots=True)
@@ -53,6 +67,8 @@ class Recording:
     ) -> None:
         """`use` gives the link of that name a turn."""
         self.worker = 0
+        self.has_link: Callable[[str], bool] = lambda _: True
+        """Whether a link of this name would be this worker's."""
         self.unread: set[int] = set()
         """The connections that have yet to say anything."""
         self.relay: Callable[[int, bytes], None] = lambda *_: None
@@ -63,6 +79,9 @@ class Recording:
         self._use = use
         self._callers: dict[int, _Caller] = {}
         self._confirmed: dict[str, int] = {}  # by store, a place in the archive
+        self._questions = Questions(self._tell)
+        self._about_open: dict[str, int] = {}  # by link, the `ref` of its last question
+        host.audience.ask_about_open = self._ask_about_open
         self._wall_offset_ns: int | None = None
         self._is_named = self._marks_next = False
 
@@ -138,6 +157,8 @@ class Recording:
                     expects_mark = self._links[name].end.coverage.hurry(now)
                     shipment.hurry(name, ref, now, expects_mark=expects_mark)
                 self._host.audience.wake_at = now
+            case Copies() | Reply() as answer, Shipment():
+                self._questions.answered(caller.store, answer, now)
             case _:
                 self._deny(caller, "`Hello` must come first, and only once")
 
@@ -158,6 +179,7 @@ class Recording:
         for name, end in self._ends.items():
             self._use(name)
             end.coverage.hurry(now)
+        self._questions.connected(store)
 
     def _store_of(self, recorder: str, digest: bytes) -> str:
         known = self._clients.config.recorders.get(recorder)
@@ -175,6 +197,70 @@ class Recording:
         """The node writes bytes as a JSON string, which makes the line."""
         caller.connection.send(msgpack.encode(message))  # type: ignore[arg-type]
 
+    # Questions
+
+    @property
+    def has_stores(self) -> bool:
+        return bool(self._confirmed)
+
+    def ask(self, body: bytes, then: Callable[[bytes | None, int], None], now: int) -> None:
+        """Pass a query on to one store. `then` gets None if none answers, perhaps at once."""
+
+        def answered(answer: Answer | None, _: bool, now: int) -> None:
+            then(answer.body if isinstance(answer, Reply) else None, now)
+
+        stores = sorted(caller.store for caller in self._greeted())[:1]
+        if not self._ask(Query(self._host.new_run(), body), stores, answered, now + _QUERY_NS):
+            then(None, now)
+
+    def find(
+        self, name: str, then: Callable[[list[Copy] | None, int], None], now: int, *, asks_all: bool
+    ) -> None:
+        """As `ask`, but for the last orders of this name that the quickest store has, or all."""
+        answers: list[Copies] = []
+
+        def answered(answer: Answer | None, is_last: bool, now: int) -> None:
+            answers.extend([answer] if isinstance(answer, Copies) else [])
+            if is_last or not asks_all:
+                self._questions.withdraw(question.ref)
+                own = [c for each in answers for c in each.found if self.has_link(c.link)]
+                then(own if answers else None, now)
+
+        within_ms = round(self._clients.config.retention_s * 1000)
+        question = AskName(self._host.new_run(), name, within_ms)
+        stores = sorted({caller.store for caller in self._greeted()})
+        if not self._ask(question, stores, answered, now + _LOOK_UP_NS):
+            then(None, now)
+
+    def _ask(
+        self,
+        message: Message,
+        stores: list[str],
+        then: Callable[[Answer | None, bool, int], None],
+        until: int,
+    ) -> bool:
+        if can_ask := bool(stores) and self._questions.has_room:
+            self._questions.ask(message, stores, then, until)
+            self._host.audience.wake_at = min(self._host.audience.wake_at, until)
+        return can_ask
+
+    def _ask_about_open(self, link: str, orders: list[OpenOrder], take: TakeCopies) -> None:
+        """A store that is away is asked when it is back."""
+
+        def answered(answer: Answer | None, is_last: bool, now: int) -> None:
+            if isinstance(answer, Copies):
+                self._use(link)
+                take(answer, is_last, now)
+
+        self._questions.withdraw(self._about_open.pop(link, 0))
+        if orders:
+            self._about_open[link] = ref = self._host.new_run()
+            self._questions.ask(AskOpen(ref, link, orders), [*self._confirmed], answered, NEVER)
+
+    def _tell(self, store: str, message: Message) -> None:
+        if caller := next((each for each in self._greeted() if each.store == store), None):
+            self._send(caller, message)
+
     # Shipping
 
     def keep_house(self, now: int) -> None:
@@ -188,18 +274,22 @@ class Recording:
                 if end.coverage.keep_house(now):
                     self._use(name)
 
-    def stop(self) -> None:
+    def flush(self) -> None:
+        """The node is about to stop or move, which would lose its last totals."""
         self._save_totals()
         self._host.audience.wake_at = 0
 
     def advance(self, now: int) -> None:
-        wake_at = NEVER
+        self._questions.advance(now)
+        wake_at = self._questions.due_at
         for caller in self._callers.values():
             if (shipment := caller.shipment) and shipment.has_room:
                 if batch := shipment.next_batch(self._ends, now):
                     self._send(caller, batch)
                 wake_at = min(wake_at, now + _PAUSE_NS if shipment.has_more else shipment.due_at)
         self._host.audience.wake_at = wake_at
+        sent = {each.store for each in self._greeted() if each.shipment and each.shipment.is_done}
+        self._host.audience.is_up_to_date = sent >= self._confirmed.keys()
 
     def _save_totals(self) -> None:
         if not self._confirmed or self._wall_offset_ns is None:

@@ -45,6 +45,10 @@ class Shipment:
         return sum(size for *_, size in self._unconfirmed) < MAX_UNCONFIRMED_BYTES
 
     @property
+    def is_done(self) -> bool:
+        return self.has_room and not self.has_more
+
+    @property
     def due_at(self) -> int:
         """When a `Hurry` must be answered, even with no span."""
         return min((until for *_, until in self._hurries.values()), default=NEVER)

@@ -362,7 +362,8 @@ class Readers(metaclass=Slotted):
             told = self._tally.earlier_refusal(
                 ticket, connection.client, order.record.submitted or 0
             )
-            self._tally.refuse(connection, ticket, quote, now, is_counted=told is not None)
+            is_counted = told is not None or order.side == RECEIVER  # at the requester's node
+            self._tally.refuse(connection, ticket, quote, now, is_counted=is_counted)
             self._unlink(order.name)
 
     def _send_period(self, order: LinkOrder, reader: _Reader, now: int) -> None:

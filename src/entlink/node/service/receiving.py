@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from entlink.link import knowledge
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
 from entlink.model.limits import VERDICT_GRACE_NS
@@ -84,7 +85,7 @@ class Receiving:
         record = order.record
         if order.side != RECEIVER or (record.ended and order.cursor.through >= record.committed):
             return
-        if order not in self._readers and order.name not in self._end.fences.inherited:
+        if order not in self._readers and not knowledge.must_wait(self._end, order.name):
             self._adopt(order, newcomer, now)
         if order.attended and record.receiver_bases is None and not record.ended:
             # The order may have been accepted on a disk that is now lost.

@@ -140,7 +140,7 @@ class Tally:
         is_heard = quote.reason is not Reason.DEADLINE  # or its client has long since given up
         kind: Kind = connection.app, "refused" if is_heard else "failed", quote.reason, quote.cause
         refused_at = connection.clock.at_least(now + US)
-        if (flow := connection.flow) not in self._refusals:
+        if (flow := ticket.name.rpartition("/")[0]) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
         refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
         self._refusals[flow].put(ticket.name, refusal, now)

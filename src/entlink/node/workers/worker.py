@@ -113,6 +113,7 @@ class Worker(Node):
         self._programs.halves = halves
         self._recorders = RecorderLanes(lambda: self.streams, share.others)
         self._recording.worker, self._recording.relay = worker, self._relay
+        self._recording.has_link = lambda link: division.worker_of(link) == worker
         self._dialled_by: set[int] = set()  # the recorders' own connections
         self._note_links(config)
         self._handlers: dict[type, Callable[[int, Any, int], None]] = {

@@ -125,7 +125,7 @@ def _share_out(
     for source in sources:
         for link, record in copy_links(source, target_of):
             records[division.worker_of(link)].append(record)
-        if source.has_unreadable_entries or source.shelf.has_unread_files:
+        if source.has_unreadable_entries:
             raise DiskError("a part of the archive cannot be read")
         for link, position in source.lacking.items():
             if target := target_of(link):  # Its peer will send the damaged entries.

@@ -153,9 +153,3 @@ class Report(BaseEvent):
     is_moving: bool = False
     """Whether it is drained until it has moved."""
     wire_version: int = UNSTATED_WIRE_VERSION
-
-
-class Usage(BaseEvent):
-    ref: int
-    page: bytes
-    """It is for `entlink usage` of the same release, and is empty if the node lacks the link."""

@@ -308,15 +308,6 @@ class Inspect(_Question, omit_defaults=True):
     """The node first finds out whether each link's other parts answer. That can take a second."""
 
 
-class GetUsage(_Question):
-    """Operators only: some days of one link's usage. Days count from 1970, in UTC."""
-
-    peer: Name
-    first_day: int
-    last_day: int
-    hourly: bool
-
-
 class Drain(_Question, omit_defaults=True):
     """Operators only: refuse new orders, or stop refusing them."""
 
@@ -339,5 +330,5 @@ Request = (
     Hello | ShowToken | Pong
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
-    | GetUsage | Choose | GetReceiver | Revoke
+    | Choose | GetReceiver | Revoke
 )  # fmt: skip

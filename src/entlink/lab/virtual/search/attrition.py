@@ -10,7 +10,7 @@ from entlink.lab.virtual.injector import ON_TIME
 from entlink.lab.virtual.search.case import Case, CaseOrder, Strike
 from entlink.lab.virtual.search.strikes import LOSES_DISK, draw_moment, log_uniform, some_of
 from entlink.link.history import deferral
-from entlink.model import failed_orders, runs
+from entlink.model import runs
 from entlink.model.orders import Terms
 from entlink.model.time import SECOND
 from entlink.policy.bookings import MAX_BATCH_NS
@@ -75,11 +75,8 @@ def bounds_of(case: Case) -> Iterator[None]:
     usual, copying = (runs.SETTLE_AT, runs.MAX_LISTED), deferral.BOUNDS
     deferral.BOUNDS = case.copying or copying
     runs.SETTLE_AT, runs.MAX_LISTED = case.listed_runs or usual
-    kept_failures = failed_orders.MAX_FAILED_ORDERS
-    failed_orders.MAX_FAILED_ORDERS = case.kept_failures or kept_failures
     try:
         yield
     finally:
         runs.SETTLE_AT, runs.MAX_LISTED = usual
         deferral.BOUNDS = copying
-        failed_orders.MAX_FAILED_ORDERS = kept_failures

@@ -72,8 +72,6 @@ class Case(Struct, frozen=True):
     copying: CopyBounds | None = None
     """In place of the real bounds: which archives an empty end copies late, and how slowly."""
     groups: tuple[CaseGroup, ...] = ()
-    kept_failures: int | None = None
-    """In place of the real bound: how many failures a station keeps one by one."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -81,8 +79,6 @@ class Case(Struct, frozen=True):
             yield "the applications read their machines' system clocks"
         if self.listed_runs:
             yield "lost runs are settled at {}, and at most {} listed".format(*self.listed_runs)
-        if self.kept_failures:
-            yield f"failures are merged past {self.kept_failures}"
         if self.copying:
             yield str(self.copying)
         if self.processor != DEFAULT_PROCESSOR:

@@ -17,7 +17,7 @@ from entlink.runtime.setup import DEFAULT_RETENTION_S
 
 _DEADLINE_MS = 30_000
 _NEWS_S = 0.5
-"""By then the station has heard of a failure, or a restarted link serves."""
+"""By then the record store has heard of a failure, or a restarted link serves."""
 _ARCHIVED_S = 5
 """By then an order has usually ended and gone into the archive."""
 
@@ -108,7 +108,7 @@ def _remembered(case: Case) -> Case:
 
 
 def _many_failures(rng: Random, case: Case, link: Link) -> Case:
-    """Only the station, which has little room, still knows how the revived orders ended."""
+    """Only the record store still knows how the revived orders ended."""
     app, at_s = case.requests[0].app, case.requests[0].at_s
     requests, copy_times = [], []
     for number in range(rng.randint(3, 7)):
@@ -124,8 +124,7 @@ def _many_failures(rng: Random, case: Case, link: Link) -> Case:
     habits = {
         who: replace(each, resumes=True, saves_outcomes=False) for who, each in case.habits.items()
     }
-    case = replace(case, habits=habits, kept_failures=rng.choice((1, 1, 2)))
-    return _with_only(case, requests, faults)
+    return _with_only(replace(case, habits=habits), requests, faults)
 
 
 def _meeting_histories(rng: Random, case: Case, link: Link) -> Case:

@@ -23,8 +23,8 @@ from entlink.lab.virtual.search.attrition import bounds_of
 from entlink.lab.virtual.search.case import Case, CaseGroup, CaseOrder, Meddler, Meddling
 from entlink.lab.virtual.search.checks import PROBE, Failure
 from entlink.lab.virtual.search.group_checks import groups_are_true
+from entlink.lab.virtual.search.records import RecordChecks, first_skew_ns, store_fault
 from entlink.lab.virtual.search.repeats import SecondClients
-from entlink.lab.virtual.search.usage import first_skew_ns, jump_wall_clocks, usage_is_exact
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
@@ -54,7 +54,8 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
         try:
             cluster = _build(case, trace)
             watchdog.loop = cluster.loop
-            repeats = SecondClients(cluster)
+            repeats, stores = SecondClients(cluster), RecordChecks(case, cluster)
+            stores.strike()
             _play(cluster, case, repeats)
             failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
@@ -62,6 +63,9 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.serves_again(cluster)
             failures += checks.drains(cluster, case)
             cluster.finish(checks.SETTLE_S)
+            ended = len(cluster.history)
+            failures += stores.failures(repeats.placed)
+            del cluster.history[ended:]
             report = cluster.audit()
             failures += (Failure(v.kind.value, str(v)) for v in report.violations)
             failures += checks.patient_orders_fulfilled(case, report)
@@ -70,7 +74,6 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             failures += checks.outcomes_last(case, cluster)
             failures += checks.handed_in_pairs_stay_good(case, cluster)
             failures += checks.swaps_are_right(cluster)
-            failures += usage_is_exact(case, cluster)
             failures += groups_are_true(cluster)
             failures += repeats.failures()
             failures += (Failure("served_in_two_places", k) for k in cluster.moves.served_twice)
@@ -90,6 +93,7 @@ def _build(case: Case, trace: Trace | None) -> Cluster:
         checkpoint_bytes=case.checkpoint_bytes,
         wall_skew_ns=first_skew_ns(case),
         processor=case.processor,
+        stores=2 if store_fault(case) else 1,
         trace=trace,
     )
     for who, habits in case.habits.items():
@@ -104,7 +108,6 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
             cluster.faults.schedule(strike.fault, strike.moment)
     faults = [strike.fault for strike in case.strikes]
     strike_hosts(cluster, case.links, faults, case.timing.hosting, case.seed)
-    jump_wall_clocks(cluster, case)
     for request in case.requests:
         requester = cluster.app(request.node, request.app)
         cluster.at(request.at_s, requester.post, _place, requester, request)

@@ -1,0 +1,181 @@
+"""Holds the record stores to what the applications recorded, under jumping clocks and store faults.
+
+The first store is sound, as two old disks need one. The second fails in a way that the seed draws.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator
+from random import Random
+
+from entlink.lab.audit import records
+from entlink.lab.audit.evidence.faults import STOPS_NODE
+from entlink.lab.usage_check import disagreements
+from entlink.lab.virtual.bills import Bill, bill
+from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.recorder import RecorderProcess
+from entlink.lab.virtual.search.case import Case
+from entlink.lab.virtual.search.checks import Failure
+from entlink.lab.virtual.search.strikes import both_disks_lost, log_uniform
+from entlink.model.names import ends_of
+from entlink.model.time import SECOND
+from entlink.wire.queries import Certainty, Coverage
+from entlink.wire.usage import HOUR_NS
+
+STORE_FAULTS = "down", "slow", "restored", "lost"
+
+
+def store_fault(case: Case) -> str | None:
+    return Random(f"store/{case.seed}").choice((*STORE_FAULTS, None, None))
+
+
+def first_skew_ns(case: Case) -> int:
+    """Far from the link's clock, no follower overrules its lead, and so every jump counts."""
+    return 365 * 24 * HOUR_NS if case.seed % 8 == 1 else 0
+
+
+def _has_jumps(case: Case) -> bool:
+    """No span says anything true of a time that a wrong clock has named."""
+    return case.seed % 4 == 1 or any(strike.fault.action == "skew" for strike in case.strikes)
+
+
+class RecordChecks:
+    def __init__(self, case: Case, cluster: Cluster) -> None:
+        self._case = case
+        self._cluster = cluster
+        self._admitted: dict[str, tuple[str, int]] = {}
+        """The link and time of each acknowledged order, as its node had them at that moment."""
+        cluster.observers.append(self._observe)
+
+    def strike(self) -> None:
+        case, cluster, rng = self._case, self._cluster, Random(f"records/{self._case.seed}")
+        for request in case.requests if case.seed % 4 == 1 else ():
+            if rng.random() < 0.3:  # Only this spreads a case's orders over hours and days.
+                skews = cluster.nodes[rng.choice((request.node, request.peer))].skews_ns
+                cluster.at(request.at_s, skews.append, rng.choice((-30, -1, 1, 30)) * HOUR_NS)
+        if fault := store_fault(case):
+            times = [each.at_s for each in case.requests] + [s.fault.at_s for s in case.strikes]
+            at_s = max(rng.choice(times or [0]) + rng.uniform(-5, 5), 0)
+            _strike(cluster, cluster.recorders[1], fault, at_s, log_uniform(rng, 0.1, 150))
+
+    def failures(self, used_again: Collection[str]) -> Iterator[Failure]:
+        """Call once every order is over."""
+        case, cluster = self._case, self._cluster
+        cluster.run_until(lambda: all(each.is_sound for each in cluster.recorders), within_s=400)
+        cluster.run(1)
+        yield from self._check(0, None, used_again)
+        if fault := store_fault(case):
+            yield from self._check(1, fault, used_again)
+            cluster.recorders[1].take_from(cluster.recorders[0])
+            yield from self._check(1, None, used_again)
+
+    def _check(
+        self, store: int, fault: str | None, used_again: Collection[str]
+    ) -> Iterator[Failure]:
+        found = bill(self._cluster, store)
+        lossy = [link for link in self._cluster.links if self._may_lack_orders(link, fault)]
+        failures = (
+            *self._check_states(found, lossy),
+            *self._check_rows(found, lossy, used_again),
+            *self._check_figures(found, lossy),
+        )
+        yield from (Failure(kind, f"store {store}, {fault}: {detail}") for kind, detail in failures)
+
+    def _observe(self, record: records.HistoryRecord) -> None:
+        if isinstance(record, records.Acknowledged):
+            ends = (
+                link.end for core in self._cluster.nodes[record.node].cores for link in core.links
+            )
+            for end in ends:
+                if order := end.book.open.get(record.order):
+                    self._admitted[record.order] = end.link, order.record.admitted_ms
+
+    def _may_lack_orders(self, link: str, fault: str | None) -> bool:
+        """Until it hears from its twin, a store lacks what has expired or left with a disk."""
+        faults = (each for each in self._cluster.history if isinstance(each, records.Fault))
+        if fault and {each.target for each in faults if each.action == "move"} >= {*ends_of(link)}:
+            return True
+        is_set_back = fault in ("restored", "lost") and self._case.retention_s < self._cluster.now_s
+        return is_set_back or both_disks_lost(self._case.strikes, link)
+
+    def _check_states(self, found: Bill, lossy: list[str]) -> Iterator[tuple[str, str]]:
+        for link in () if _has_jumps(self._case) else self._cluster.links:
+            state = found.links[link].state if link in found.links else "unavailable"
+            if link not in lossy and state not in _sound_states(self._cluster, link):
+                yield "needless_gap", f"{link} is {found.links.get(link)}"
+
+    def _check_rows(
+        self, found: Bill, lossy: list[str], used_again: Collection[str]
+    ) -> Iterator[tuple[str, str]]:
+        billed = Counter(row.order for row in found.orders if row.billed)
+        for name in (name for name, count in billed.items() if count > 1 + (name in used_again)):
+            yield "billed_twice", f"{name} has {billed[name]} rows"
+        for name, (link, at_ms) in self._admitted.items():
+            is_named = _has_jumps(self._case) or _is_in_doubt(found.links.get(link), at_ms)
+            if not (billed[name] or (link in lossy and is_named)):
+                yield "unnamed_gap", f"{name} of {at_ms} ms has no row, in {found.links.get(link)}"
+        told, has_jumps = defaultdict[str, set[str]](set), _has_jumps(self._case)
+        for record in self._cluster.history:
+            if isinstance(record, records.Outcome | records.LookedUp):
+                told[record.order].add(record.state)
+        for row in (row for row in found.orders if row.billed and row.order not in used_again):
+            is_sure = not (row.doubted or row.outcome in ("unconfirmed", "running"))
+            opposite = "failed" if row.outcome == "fulfilled" else "fulfilled"
+            is_stale = row.outcome == "running" and not (row.link in lossy and has_jumps)
+            if is_stale or (is_sure and opposite in told[row.order]):
+                yield "wrong_row", f"{row}, though its applications heard {told[row.order]}"
+
+    def _check_figures(self, found: Bill, lossy: list[str]) -> Iterator[tuple[str, str]]:
+        """Figures that are called complete from the link's start must be so after any fault."""
+        began_s = self._cluster.recorders[0].wall_s - self._cluster.now_s
+        exact = {
+            link
+            for link, known in found.links.items()
+            if known.state == "complete" and (known.since_s or 0) <= began_s
+        }
+        inexact = [link for link in lossy if link not in exact or _has_jumps(self._case)]
+        for detail in disagreements(self._cluster.history, found.accounts, inexact):
+            yield "wrong_usage", detail
+
+
+def _strike(
+    cluster: Cluster, recorder: RecorderProcess, fault: str, at_s: float, for_s: float
+) -> None:
+    """A restored store goes back to the fault's beginning."""
+    backups: list[bytes] = []
+
+    def begin() -> None:
+        if fault == "slow":
+            recorder.slow_commits_ns.append(round(for_s * SECOND / 2))
+        elif fault == "restored":
+            backups.append(recorder.backup())
+        else:
+            recorder.kill()
+
+    def end() -> None:
+        recorder.slow_commits_ns.clear()
+        if fault == "restored":
+            recorder.kill()
+        if fault in ("restored", "lost"):
+            recorder.replace_store(*backups)
+        if fault != "slow":
+            recorder.revive()
+        recorder.faults -= 1
+
+    recorder.faults += 1
+    cluster.at(at_s, begin)
+    cluster.at(at_s + for_s, end)
+
+
+def _is_in_doubt(known: Coverage | None, at_ms: int) -> bool:
+    if known is None or known.since_s is None:
+        return True
+    doubts = (0, known.since_s + 1), *known.gaps, *known.presumed, *known.unverified
+    return any(start * 1000 <= at_ms < end * 1000 for start, end in doubts)
+
+
+def _sound_states(cluster: Cluster, link: str) -> set[Certainty]:
+    """Figures are only `presumed` if both ends have restarted."""
+    faults = (record for record in cluster.history if isinstance(record, records.Fault))
+    restarted = {fault.target for fault in faults if fault.action in STOPS_NODE}
+    have_both = "*" in restarted or restarted.issuperset(ends_of(link))
+    return {"complete", "presumed"} if have_both else {"complete"}
