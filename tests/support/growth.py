@@ -12,6 +12,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.link.history import untold
 from entlink.link.lead import track_record
+from entlink.model import failed_orders
 from entlink.model.orders import Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
@@ -61,8 +62,10 @@ def caps():
     owed = len(APPS) * (untold.MAX_UNTOLD + 1)  # clients: each is owed an order at least
     return {
         "Device._operations": device.MAX_OPERATIONS,
+        "FailedOrders._kept": failed_orders.MAX_FAILED_ORDERS,
         "HeardFailures._heard": failures.MAX_FAILURES,
         "Lags._apps": len(APPS),
+        "Meter.recent": 3 * 2 * len(APPS) * (len(APPS) + 1),  # rows, ends, requesters, receivers
         "OrderBook.finished": book.MAX_FINISHED,
         "OrderBook.known": orders,
         "OrderBook.past": book.MAX_PAST,

@@ -92,7 +92,7 @@ def test_a_seed_that_failed_in_some_lives_breaks_no_promise_in_several(draw, see
 
 @pytest.mark.xfail(reason="all 25 are refused for `delay`", raises=AssertionError, strict=True)
 def test_an_idle_link_serves_some_of_a_burst_of_tight_orders():
-    """One order alone has a chance of 0.84, and asks for 0.5. A third of all lives fail."""
+    """One order alone has a chance of 0.84, and asks for 0.5. One life in 300 fails."""
     case = case_of(97002111, "mixed", True)
-    for life in range(40):
+    for life in 153, *range(40):
         assert run_case(replace(case, seed=life)).failures == [], life

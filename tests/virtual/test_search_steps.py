@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from entlink.lab.virtual.search.sweep import case_of, sweep
 from entlink.lab.virtual.search.trial import run_case
-from entlink.link import drain, old_disks
+from entlink.link import drain, old_disks, third_copy
 from entlink.link.history import catch_up
 from entlink.link.history.replica import Replica
 from entlink.link.lead import lead
@@ -47,6 +47,8 @@ def test_it_finds_a_returning_disk_that_keeps_its_archive_to_itself(monkeypatch)
 
 
 def test_it_finds_a_guessed_timetable_that_fails_a_fulfilled_order(monkeypatch):
+    monkeypatch.setattr(third_copy, "_news", lambda *_: None)  # as if the store were down
+
     def trust_the_guess(order, now):
         sure = SimpleNamespace(record=order.record, expires=order.expires, uncertainty_ns=0)
         return has_periods_left(sure, now)

@@ -184,7 +184,8 @@ class Verdicts:
         verdict, wait_ns = statements.verdict(end, order, request, now), None
         if record.verdict is None or record.verdict.state == "unconfirmed":
             terms = record.ticket.terms
-            if record.submitted is not None and not terms.is_resumable:  # on its holder's clock
+            is_prompt = not (terms.is_resumable or request.client)  # A repeat comes later.
+            if is_prompt and record.submitted is not None and record.submitted >= holder.greeted_at:
                 wait_ns = min(max(request.now - record.submitted, 0), terms.deadline_ns)
             self._tally.decided(record, verdict, wait_ns, now)
             self._undecided.discard(order)
@@ -197,7 +198,9 @@ class Verdicts:
         else:
             self.unrecorded[order.name] = [holder]
         if verdict != record.verdict:
-            after_us = wait_ns // US if wait_ns else deadlines.age_us(order, now)
+            after_us = wait_ns // US if wait_ns else 0
+            if not wait_ns and record.ticket.terms.is_resumable:
+                after_us = deadlines.age_us(order, now)
             self._steps.decide(order, Decided(order.name, verdict, after_us), now)
         else:
             end.changed(order, now)
