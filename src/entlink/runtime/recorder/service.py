@@ -198,6 +198,10 @@ class Service:
             return msgpack.encode(Failure(str(error), is_bad_question=True))
         if not (question.of.party and question.of.party.node == node):
             return msgpack.encode(Failure("a node may ask only for its own", is_bad_question=True))
+        if self._shift and (following := self._shift[1]).is_filling:
+            await following.catch_up(APPLICATIONS_PATIENCE_S)
+            if following.is_filling and not following.trouble:
+                return msgpack.encode(Failure("the record store is still filling from its twin"))
         if self._shift and not question.after:
             links = question.of.links or links_at(node, self.settings.network.links)
             await self._shift[0].hurry([*links], APPLICATIONS_PATIENCE_S)

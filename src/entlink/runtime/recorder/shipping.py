@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Iterable
@@ -53,6 +54,8 @@ class _Contact:
     failed_at_s: float = 0
     is_wanted: asyncio.Event = field(default_factory=asyncio.Event)
     queries: int = 0
+    hurried: dict[str, int] = field(default_factory=dict)
+    """By link, the last `Hurry` that it has answered."""
 
 
 class Shipping:
@@ -104,26 +107,39 @@ class Shipping:
         for contact in contacts.values():
             contact.is_wanted.set()
 
-        def unnamed(core: Recorder) -> set[str]:
+        def named(core: Recorder) -> dict[str, set[str]]:
             """Each worker of a node first names its links."""
-            pending = (node for node, at in contacts.items() if at.failed_at_s < began_s)
-            return {n for n in pending if contacts[n].why_absent or due[n] - {*core.links(n)}}
+            own = {node: {*core.links(node)} for node in contacts}
+            return own if wanted is None else {node: own[node] & wanted for node in own}
 
-        ref, unasked, fewest, until_s = 0, set[str](), None, began_s + patience_s
+        refs: dict[tuple[str, str], int] = {}
+        fewest, until_s = math.inf, math.inf
         while True:
-            arriving = await self._keeper.call(unnamed)
-            if not ref or unasked - arriving:
-                ref, requests = await self._keeper.call(lambda core: core.hurry(wanted))
+            own = await self._keeper.call(named)
+            if unasked := [(n, link) for n in own for link in own[n] if (n, link) not in refs]:
+                asked = {link for _, link in unasked}
+                ref, requests = await self._keeper.call(partial(Recorder.hurry, links=asked))
                 self._send(requests)
-                unasked = arriving
-            awaited = await self._keeper.call(partial(Recorder.awaited, ref=ref, links=wanted))
-            if fewest is None or len(awaited) + len(arriving) < fewest:
-                fewest, until_s = len(awaited) + len(arriving), time.monotonic() + patience_s
-            if not (awaited or arriving) or time.monotonic() > until_s:
-                silent = {*arriving, *(end for link in awaited for end in ends_of(link))}
-                whys = {node: at.why_absent for node, at in contacts.items()}
-                return {n: why or "it is late" for n, why in whys.items() if why or n in silent}
+                refs |= dict.fromkeys(unasked, ref)
+            late = {
+                node
+                for node, at in contacts.items()
+                if at.failed_at_s < began_s
+                and (
+                    at.why_absent
+                    or due[node] - own[node]
+                    or any(at.hurried.get(link, 0) < refs[node, link] for link in own[node])
+                )
+            }
+            if len(late) < fewest:
+                fewest, until_s = len(late), time.monotonic() + patience_s
+            if not late or time.monotonic() > until_s:
+                break
             await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
+        self._send(await self._keeper.call(lambda core: core.commit(now_s())))
+        whys = {node: at.why_absent for node, at in contacts.items()}
+        lost = {node for node, at in contacts.items() if at.failed_at_s >= began_s}
+        return {node: whys[node] or "it does not answer" for node in late | lost}
 
     async def _keep_in_touch(self, node: str, contact: _Contact) -> None:
         names, told = BackgroundResolver(*contact.address[:2]), None
@@ -179,6 +195,8 @@ class Shipping:
         if not isinstance(message, Query):
             if await self._keeper.call(partial(_receive, node, message)):
                 self._is_urgent.set()
+            for each in () if isinstance(message, AskOpen | AskName) else message.hurried:
+                contact.hurried[each.link] = each.ref
         elif contact.queries < MAX_QUERIES_A_NODE:  # The node gives up on any others.
             contact.queries += 1
             self._tasks.create_task(self._reply(node, contact, line, message))
