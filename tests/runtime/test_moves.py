@@ -32,8 +32,11 @@ class Hosts:
         self.running = {}
         self._folder, self._stack = folder, stack
         stations = {e.station: placed[k[0]] for k, e in load_network(self.first).links.items()}
-        edit_hosts(self.first, placed | stations)
-        for host in sorted(set(placed.values())):
+        hosts = sorted(set(placed.values()))
+        edit_hosts(
+            self.first, placed | stations | {"recorder.0": hosts[0], "recorder.1": hosts[-1]}
+        )
+        for host in hosts:
             self.start(host)
         for supervisor in self.running.values():
             supervisor.wait_ready()

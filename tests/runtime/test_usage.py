@@ -90,6 +90,7 @@ def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, cap
         for words in (), ("--node", "c"):
             assert [row["link"] for row in usage(layout, capsys, *words)["rows"]] == ["a:c"]
         assert command(layout, "reload") == 0
+        time.sleep(1)  # Spans are dated to the second.
 
 
 def test_the_time_before_both_disks_were_lost_is_incomplete(make_cluster, capsys):

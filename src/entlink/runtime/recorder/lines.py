@@ -47,6 +47,8 @@ class Health(Struct, tag=True):
     """The time since it was last in step with its twin, or else since it began to try."""
     absent: dict[str, str] = {}
     """Why each of these nodes is not connected."""
+    incarnations: dict[str, int] = {}
+    """Those of the recorders, by its files. A twin that has been replaced learns it here."""
 
 
 class Refresh(Struct, tag=True):

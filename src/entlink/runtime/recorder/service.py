@@ -146,6 +146,8 @@ class Service:
         trouble, aside = self.keeper.stuck or self.keeper.failure, self.keeper.place.damaged_file
         health = Health(str(trouble or "") or None, self._is_damaged, twin=self.settings.twin)
         health.set_aside = str(aside) if aside and os.path.exists(aside) else None
+        network = self.settings.network
+        health.incarnations = {n: network.incarnation(n).number for n in network.recorders}
         health.is_filling = bool(health.twin)
         if self._shift:
             shipping, following = self._shift

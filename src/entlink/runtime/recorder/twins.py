@@ -5,6 +5,7 @@ import time
 from contextlib import closing
 from functools import partial
 
+from entlink.model.incarnations import Replaced
 from entlink.records.database import StoreError
 from entlink.records.recorder import Recorder
 from entlink.runtime.errors import NetworkError
@@ -76,6 +77,9 @@ class Following:
 
     async def _fetch(self) -> None:
         with closing(await call_twin(self._settings)) as twin:
+            name, network = self._settings.name, self._settings.network
+            if (latest := twin.health.incarnations.get(name, 0)) > network.incarnation(name).number:
+                raise Replaced(name, latest)
             while True:
                 changes = await twin.ask(await self._keeper.call(Recorder.ask_twin), Changes)
                 await self._keeper.call(partial(_take, changes))
