@@ -90,17 +90,14 @@ def run(args: argparse.Namespace) -> int:
     were_held = [node for node in hosts if node in readings and _is_held(readings[node])]
     moving = hosts.keys() & have_run
     waiting, left = _check(network, moving, readings, is_forced=args.force)
-    at_stake = records_at_stake(layout, network, {*running} | moving - network.nodes.keys())
-    if at_stake and not args.force:
-        raise CommandError(
-            f"nothing was moved. {listed(at_stake)}.\nStart a recorder, and move the recorders in "
-            "turn. To leave these records behind instead, add --force."
-        )
     silent = sorted(moving & network.nodes.keys() - {*running})
     if not (args.now or args.force):
         _check_are_lost(layout, network, {node: readings[node] for node in silent})
     to_drain, failures = [] if args.now else running, list[str]()
     asked = {node: network.incarnation(node).number for node in readings}
+    with_records = {*running} | moving - network.nodes.keys()
+    if network.takeover or not to_drain:
+        left += _check_stores(layout, network, with_records, is_forced=args.force)
     with tidying_on_signals():
         if not to_drain:
             changes.move_parts(layout, hosts, running, asked)
@@ -112,12 +109,13 @@ def run(args: argparse.Namespace) -> int:
             with steering.draining(args, running, Depth.PAUSED, is_forced=args.force) as clients:
                 readings = _ask_around(layout, network, hosts)  # The drains can take minutes.
                 waiting, left = _check(network, moving, readings, is_forced=args.force)
+                left += _check_stores(layout, network, with_records, is_forced=args.force)
                 left += left_by_force({node: readings[node] for node in running}, args.force)
                 with _drained_until_moved(layout, network, clients, is_forced=args.force):
                     changes.move_parts(layout, hosts, running, asked)
     for part, host in hosts.items():
         print(f"{part} moves from {network.parts[part].host} to {host}.")
-    for problem in (*left, *at_stake):
+    for problem in left:
         print(f"Despite this: {problem}.")
     if were_held and not network.takeover:
         print(f"The drain or stop of {', '.join(were_held)} does not go along to another host.")
@@ -215,6 +213,18 @@ def _check(
             f"serve. If their host is lost, add --force.{_CARRY_IT if left else ''}"
         )
     return [*waiting], left
+
+
+def _check_stores(
+    layout: Layout, network: Network, parts: set[str], *, is_forced: bool
+) -> list[str]:
+    """Returns the records that force leaves behind."""
+    if (at_stake := records_at_stake(layout, network, parts)) and not is_forced:
+        raise CommandError(
+            f"nothing was moved. {listed(at_stake)}.\nStart a recorder, and move the recorders in "
+            "turn. To leave these records behind instead, add --force."
+        )
+    return at_stake
 
 
 def _check_are_lost(layout: Layout, network: Network, silent: Mapping[str, Reading]) -> None:
