@@ -157,6 +157,15 @@ def test_explain_refusals_and_levels_outlive_the_nodes(cluster, alice, history, 
     assert run("orders")[0] == 1
 
 
+def test_a_refusal_is_explained_straight_after_a_restart(alice, run):
+    """A node saves refusals only from its first housekeeping turn."""
+    eventually(lambda: json.loads(run("status", "--json")[1])["nodes"][0]["uptime_s"] > 3)
+    with pytest.raises(Refused) as refused:
+        alice.create_keep("b", "bob", pairs=21, together=True, **PATIENT)
+    assert run("restart", "a")[0] == 0
+    assert "refused (too_few_qubits)" in run("explain", refused.value.order)[1]
+
+
 def test_levels_show_the_periods_that_a_standing_order_missed(alice, run):
     order = alice.create_standing("b", "bob", pairs=1, min_fidelity=0.5, period_ms=200, periods=15)
     assert run("drain", "a:b")[0] == 0

@@ -66,8 +66,9 @@ class Explanation(Struct, frozen=True):
 def completed_from_store(story: Explanation, layout: Layout, timeout_s: float) -> Explanation:
     if story.outcome not in ("unknown", "undecided"):
         return story
+    links = links_at(_origin_of(story.order), load_network(layout).links)
     try:
-        with store_of(layout, timeout_s, fresh=False) as store:
+        with store_of(layout, timeout_s, (*links,)) as store:
             return with_record(story, store.ask(FindOrder(story.order), OrdersAnswer))
     except NoStore as error:
         return replace(story, no_store=str(error))

@@ -180,7 +180,7 @@ def _node_row(node: NodeView) -> list[str]:
 
 
 def _recorder_row(view: RecorderView) -> list[str]:
-    sizes = ("-" if n is None else f"{n / 1e9:,.2f} GB" for n in (view.size_bytes, view.max_bytes))
+    sizes = ("-" if n is None else f"{n / 1e6:,.0f} MB" for n in (view.size_bytes, view.max_bytes))
     notes = [*view.troubles.values()]
     notes += [f"old disks gave {view.two_outcomes:,} orders two outcomes"] * bool(view.two_outcomes)
     return [view.name, _words(view.state), *sizes, view.host or "-", "; ".join(notes)]
