@@ -72,9 +72,12 @@ class ApplicationConfig(Struct, frozen=True):
     weight: float = 1.0
     operator: bool = False
     generation: int = 0
-    """Its new orders carry this. It rises whenever the name is added again."""
+    """Its ID, which its new orders carry. No other application of that name has it."""
     first_generation: int = 0
-    """Orders that carry a lower one are a removed namesake's."""
+    """The lowest that its orders have. It differs only for an application from before 0.6.0."""
+
+    def owns(self, id: int) -> bool:
+        return self.first_generation <= id <= self.generation
 
     @property
     def usable_weight(self) -> float:
@@ -132,7 +135,7 @@ class NodeConfig(Struct, frozen=True):
     processor: ProcessorEnd | None = None
     incarnation: int = 0
     last_generation: int = 0
-    """The highest that any application had been given when these files were written."""
+    """An application that it lacks has been removed, if its ID is no higher than this."""
     start: Start = Start()
     clock: str = ""
     """The name of the node's clock, if a client can tell that it reads the same one."""

@@ -22,11 +22,7 @@ class Owners:
         """A namesake's order gets an `app` that no client can have, so none can reach it."""
         name, generation = _owner_of(order)
         present = self._applications.get(name)
-        is_namesakes = (
-            present
-            and generation is not None
-            and not present.first_generation <= generation <= present.generation
-        )
+        is_namesakes = present and generation is not None and not present.owns(generation)
         order.app = f"{name}.{generation}" if is_namesakes else name
         return order
 

@@ -104,10 +104,12 @@ def look_up(
     possible = [link for link in links if origin_of(name) in (node, link.end.config.peer)]
     sure = [link for link in possible if not _awaits_order(link, name)]
     if operator or connection.may_place(name):
+        app = clients.config.applications.get(connection.app)
         for link in sure:
             asked = link.placing.asked.get(name)
             refused = link.tally.refusal_to_explain(name)
-            if refused and not (asked and asked.connection):
+            is_visible = refused and (operator or (app and app.owns(refused.app_id)))
+            if refused and is_visible and not (asked and asked.connection):
                 peer, terms, quote = link.end.config.peer, refused.terms, refused.answer.quote
                 return Status(name, "unknown", ref, peer=peer, terms=terms, refusal=quote)
     return Status(name, "unknown" if sure == possible else "catching_up", ref)

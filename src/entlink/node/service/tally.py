@@ -41,6 +41,7 @@ class Refusal(NamedTuple):
     """A time on the client's clock, after it sent the order and before it could hear back."""
     submitted: int | None
     """The refused request's `submitted`, or None if the request may have been admitted."""
+    app_id: int
 
 
 class NotedSetback(NamedTuple):
@@ -142,7 +143,9 @@ class Tally:
         refused_at = connection.clock.at_least(now + US)
         if (flow := ticket.name.rpartition("/")[0]) not in self._refusals:
             self._refusals[flow] = Recent(_REMEMBERED_REFUSALS)
-        refusal = Refusal(ticket.terms, answer, connection.client, refused_at, submitted)
+        refusal = Refusal(
+            ticket.terms, answer, connection.client, refused_at, submitted, ticket.generation
+        )
         self._refusals[flow].put(ticket.name, refusal, now)
         if not is_counted:
             self._totals.refused(self._link, flow, ticket, quote, now)
