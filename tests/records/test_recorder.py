@@ -9,7 +9,6 @@ from entlink.wire.recording import (
     AskOpen,
     Batch,
     HoldTotal,
-    Hurried,
     OldUsage,
     OpenOrder,
     Stored,
@@ -126,16 +125,14 @@ def test_orders_from_before_the_store_are_billed_for_what_the_sheets_lack(host):
     assert [(row.hour, row.billed) for row in host.rows()] == [(None, False)] + [(HOUR, True)] * 2
 
 
-def test_a_hurry_is_awaited_until_one_end_has_a_span_or_both_have_none(host):
+def test_a_hurry_goes_to_each_connected_end(host):
     recorder = host.recorder
     for node, links in ("a", ["a:b", "a:c"]), ("b", ["a:b"]), ("c", ["a:c"]):
         recorder.hello(node, "recorder.0", "token")
         host.send(node=node, links=links)
     assert [node for node, _ in recorder.hurry(["a:b"])[1]] == ["a", "b"]
-    ref, _ = recorder.hurry()
-    host.send(hurried=[Hurried("a:b", ref - 1, True)])
-    assert recorder.awaited(ref) == {"a:b", "a:c"}
-    host.send(hurried=[Hurried("a:b", ref, True), Hurried("a:c", ref, False)])
-    assert recorder.awaited(ref) == {"a:c"}
     recorder.forget("c")
-    assert not recorder.awaited(ref)
+    assert [(node, each.links) for node, each in recorder.hurry()[1]] == [
+        ("a", ["a:b", "a:c"]),
+        ("b", ["a:b"]),
+    ]

@@ -185,7 +185,7 @@ def test_a_returned_host_that_nobody_can_tell_is_the_only_one_to_serve(make_host
 
 def test_a_key_order_outlives_a_planned_move_and_the_move_back(make_hosts):
     hosts = make_hosts(KEY_CHAIN, a=OTHER, b=OLD, c=OTHER)
-    with key_order(hosts.first, KEY_PAIRS, restarts=True) as key:
+    with key_order(hosts.first, 4 * KEY_PAIRS, restarts=True) as key:
         key.await_progress()
         assert command(hosts.first, "move", "--from", OLD, "--to", NEW) == 0
         hosts.reload(OTHER, OLD)

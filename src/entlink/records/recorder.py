@@ -58,7 +58,6 @@ class Recorder:
         self._questions: dict[str, list[AskOpen | AskName]] = defaultdict(list)
         self._links: dict[str, dict[int, list[str]]] = {}  # by connected node and worker
         self._hurries = 0
-        self._answered: dict[tuple[str, str], int] = {}  # the last hurry, by link and node
         self._warned: set[str] = set()
 
     # Nodes
@@ -102,11 +101,6 @@ class Recorder:
         if batches or self._rows or self._notes or self._spans:
             with self._writing(now_s) as writer:
                 writer.db.put(tables.CURSORS, [(*key, each.cursor) for key, each in last.items()])
-        for node, batch in batches:
-            for each in (each for each in batch.hurried if self._is_own(node, each.link)):
-                for end in ends_of(each.link) if each.has_span else (node,):
-                    key = each.link, end
-                    self._answered[key] = max(each.ref, self._answered.get(key, 0))
         replies: list[tuple[str, Stored | Copies]]
         replies = [(node, Stored(worker, each.number)) for (node, worker), each in last.items()]
         for node, asked in questions.items():
@@ -119,11 +113,6 @@ class Recorder:
         self._hurries += 1
         asked = ((node, self._among(node, links)) for node in self._links)
         return self._hurries, [(node, Hurry(self._hurries, own)) for node, own in asked if own]
-
-    def awaited(self, ref: int, links: Collection[str] | None = None) -> set[str]:
-        """Those for which a connected end may yet bring a span in answer to that request."""
-        ends = ((link, node) for node in self._links for link in self._among(node, links))
-        return {end[0] for end in ends if self._answered.get(end, 0) < ref}
 
     def _among(self, node: str, links: Collection[str] | None) -> list[str]:
         return [link for link in self.links(node) if links is None or link in links]

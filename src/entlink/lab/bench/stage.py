@@ -25,7 +25,7 @@ from entlink.lab.scenario import Scenario
 from entlink.model.time import SECOND
 from entlink.runtime import linux
 from entlink.runtime.config.layout import Layout
-from entlink.runtime.config.network import is_hardware
+from entlink.runtime.config.network import RECORDER_PREFIX, is_hardware
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.linux import now_ns
@@ -163,16 +163,18 @@ class ReplayStage:
 
     @contextmanager
     def _measuring(self, usage: Usage) -> Iterator[None]:
-        def read() -> tuple[float, float, float, float]:
+        def read() -> tuple[float, ...]:
             by_part = self.supervisor.cpu_by_part()
             stations_s = sum(cpu_s for part, cpu_s in by_part.items() if is_hardware(part))
-            nodes_s = sum(by_part.values()) - stations_s
-            return time.monotonic(), nodes_s, stations_s, self._pool.cpu_s()
+            recorders_s = sum(s for part, s in by_part.items() if part.startswith(RECORDER_PREFIX))
+            nodes_s = sum(by_part.values()) - stations_s - recorders_s
+            return time.monotonic(), nodes_s, stations_s, recorders_s, self._pool.cpu_s()
 
         before = read()
         yield
         span_s, *cpu_s = (end - start for start, end in zip(before, read(), strict=True))
-        usage.node_cores, usage.station_cores, usage.generator_cores = (s / span_s for s in cpu_s)
+        cores = (each / span_s for each in cpu_s)
+        usage.node_cores, usage.station_cores, usage.recorder_cores, usage.generator_cores = cores
         usage.memory_mb = self.supervisor.memory_mb()
         usage.processes = len(self.supervisor.pids())
 

@@ -23,6 +23,7 @@ class Usage(Struct):
     startup_s: float | None = None
     node_cores: float = 0.0
     station_cores: float = 0.0
+    recorder_cores: float = 0.0
     generator_cores: float = 0.0
     memory_mb: float = 0.0
     processes: int = 0

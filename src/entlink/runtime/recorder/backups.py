@@ -63,7 +63,8 @@ def restore(path: Path, place: Place, scratch: Path) -> bool:
 def _is_damaged(place: Place) -> bool:
     try:
         if place.inode:
-            stores.check(place)
+            with closing(stores.connect(place)) as store:
+                store.check()
     except StoreError as error:
         return error.is_damage
     return False
@@ -72,9 +73,8 @@ def _is_damaged(place: Place) -> bool:
 def _owner_of(path: Path, how: str = "immutable=1") -> int | None:
     address = f"{path.absolute().as_uri()}?{how}"
     with suppress(sqlite3.Error), closing(sqlite3.connect(address, uri=True)) as db:
-        return dict[str, int](db.execute(f"SELECT {COUNTS.names()} FROM {COUNTS.name}")).get(
-            "network"
-        )
+        counts = dict[str, int](db.execute(f"SELECT {COUNTS.names()} FROM {COUNTS.name}"))
+        return counts.get("network")
     return None
 
 

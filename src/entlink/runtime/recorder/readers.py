@@ -28,7 +28,8 @@ _NICENESS = 3
 
 class _Errand(Struct):
     place: Place
-    question: Question
+    question: Question | None
+    """None asks for a check of the whole store, which only a `Failure` answers."""
     heard_since_s: int | None
 
 
@@ -43,7 +44,9 @@ class Reader:
         self._line: lines.Line | None = None
         self._reading: asyncio.Task[bytes] | None = None
 
-    async def ask(self, place: Place, question: Question, heard_since_s: int | None) -> bytes:
+    async def ask(
+        self, place: Place, question: Question | None, heard_since_s: int | None = None
+    ) -> bytes:
         """The answer stays encoded. A question that is cancelled while in line costs nothing."""
         async with self._turn:
             self._line = self._line or lines.Line(*await asyncio.open_connection(sock=self._socket))
@@ -73,13 +76,16 @@ def _serve(parent: socket.socket) -> None:
         parent.sendall(lines.framed(msgpack.encode(_answer(errand))))
 
 
-def _answer(errand: _Errand) -> Answer:
+def _answer(errand: _Errand) -> Answer | None:
     """The store is opened for each question, as it may have been replaced since the last."""
     try:
         if errand.place.file and not errand.place.inode:
             raise StoreError(errand.place.where, "it does not exist")
         with closing(stores.connect(errand.place)) as store:
             stores.check_owner(store, errand.place.network)
+            if errand.question is None:
+                store.check()
+                return None
             return answer(store, errand.question, now_s(), errand.heard_since_s)
     except StoreError as error:
         return Failure(str(error), is_damage=error.is_damage)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import time
 from contextlib import closing, suppress
 from functools import partial
 from typing import cast
@@ -38,6 +39,8 @@ SOUND_AFTER_S = 5
 ORPHANS_EVERY_S = 5
 CHECK_S = 60, 86_400
 """When a whole file is first read for damage, and how often."""
+CHECKS_SHARE = 0.005
+"""A large file is read less often, so that this takes no more of the time."""
 APPLICATIONS_PATIENCE_S = 1
 _FAILURE = msgpack.encode(Failure(""))[1:14]
 """Its type comes first in each encoded answer, after one byte for the number of its fields."""
@@ -51,6 +54,7 @@ class Service:
         self.keeper = Keeper(settings.place)
         self._readers = Reader(f"{settings.name}.q"), Reader(f"{settings.name}.a")
         """Operators do not wait behind applications."""
+        self._checker = Reader(f"{settings.name}.c")
         self._shift: tuple[Shipping, Following] | None = None
         self._has_tried = asyncio.Event()
 
@@ -62,7 +66,7 @@ class Service:
             each.configure(settings)
 
     def end(self) -> None:
-        for reader in self._readers:
+        for reader in (*self._readers, self._checker):
             reader.end()
 
     async def run(self) -> None:
@@ -122,8 +126,15 @@ class Service:
         """Otherwise old pages could rot unseen, until the twin's had too."""
         await asyncio.sleep(CHECK_S[0])
         while self.keeper.place.file:
-            await asyncio.to_thread(stores.check, self.keeper.place)
-            await asyncio.sleep(CHECK_S[1])
+            began_s = time.monotonic()
+            self._heed(await self._checker.ask(self.keeper.place, None))
+            await asyncio.sleep(max(CHECK_S[1], (time.monotonic() - began_s) / CHECKS_SHARE))
+
+    def _heed(self, data: bytes) -> None:
+        """An encoded answer may show damage that no write has met."""
+        if data.startswith(_FAILURE, 1) and (said := msgpack.decode(data, type=Failure)).is_damage:
+            problem = said.message.partition(" is damaged: ")[2]
+            self.keeper.fail(StoreError(self.keeper.place.shown, problem, is_damage=True))
 
     async def _close_orphans(self, following: Following) -> None:
         """Once both its nodes have left, a link's records have a gap up to now, and then end."""
@@ -181,9 +192,7 @@ class Service:
         else:
             reader = self._readers[is_applications]
             data = await reader.ask(self.keeper.place, question, heard_since_s)
-        if data.startswith(_FAILURE, 1) and msgpack.decode(data, type=Failure).is_damage:
-            problem = msgpack.decode(data, type=Failure).message.partition(" is damaged: ")[2]
-            self.keeper.fail(StoreError(self.keeper.place.shown, problem, is_damage=True))
+        self._heed(data)
         return data
 
     async def _answer_at_once(self, question: Question) -> bytes:

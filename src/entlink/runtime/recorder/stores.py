@@ -5,7 +5,7 @@ import secrets
 import time
 import zlib
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -90,12 +90,6 @@ def open_store(place: Place) -> Store:
         store.close()
         raise
     return store
-
-
-def check(place: Place) -> None:
-    """Read a whole file, and raise `StoreError` if it is damaged."""
-    with closing(connect(place)) as store:
-        store.check()
 
 
 def check_owner(store: Store, network: str) -> bool:

@@ -39,6 +39,7 @@ class Cores(Struct, frozen=True):
     """With their simulators."""
     generator: float
     """The applications, which `service_cores` leaves out."""
+    recorders: float = 0
 
 
 class Periods(Struct, frozen=True):
@@ -214,8 +215,9 @@ def _add_costs(figures: Figures, usages: Sequence[Usage]) -> None:
         round(sum(usage.node_cores for usage in usages), 3),
         round(sum(usage.station_cores for usage in usages), 3),
         round(sum(usage.generator_cores for usage in usages), 3),
+        round(sum(usage.recorder_cores for usage in usages), 3),
     )
-    figures.service_cores = round(cores.nodes + cores.stations, 3)
+    figures.service_cores = round(cores.nodes + cores.stations + cores.recorders, 3)
     figures.service_memory_mb = round(sum(usage.memory_mb for usage in usages), 1)
     figures.processes = sum(usage.processes for usage in usages)
     startups = [round(usage.startup_s, 2) for usage in usages if usage.startup_s is not None]

@@ -151,8 +151,8 @@ def _costs(figures: Figures) -> str:
     ready = "" if figures.startup_s is None else f", ready in {figures.startup_s:.1f} s"
     return (
         f"{figures.service_cores:.2f} cores (nodes {figures.cores.nodes:.2f}, stations "
-        f"{figures.cores.stations:.2f}), {figures.service_memory_mb:,.0f} MB in "
-        f"{figures.processes} processes{ready}"
+        f"{figures.cores.stations:.2f}, recorders {figures.cores.recorders:.2f}), "
+        f"{figures.service_memory_mb:,.0f} MB in {figures.processes} processes{ready}"
     )
 
 
