@@ -12,8 +12,8 @@ from tests.support.virtual import link
 def test_a_refusal_stands_for_a_retry_but_not_for_a_new_submission(node, peer, reconnects):
     cluster = Cluster([link()], ("app", "raw"))
     client = RawClient(cluster, node, "raw")
-    cluster.inject("dark", "a:b", for_s=0.2)
-    cluster.run(0.1)
+    cluster.inject("dark", "a:b", for_s=0.8)
+    cluster.run(0.7)
     order = {"id": "o", "peer": peer, "receiver": "raw", "terms": terms()}
     submitted = cluster.loop.now
     refused = client.answer_to(client.line("order", submitted=submitted, **order))

@@ -80,3 +80,9 @@ def test_groups_that_come_at_once_are_told_that_the_links_are_taken(count):
     cluster.run(2)
     causes = {each.result.cause for each in groups if isinstance(each.result, Refused)}
     assert causes and causes <= {"queue", "qubits"}
+
+
+def test_a_quote_for_a_brief_order_can_wait_for_a_distant_sign_of_life():
+    cluster = Cluster([replace(link(), km=1000)])
+    cluster.run(2)
+    assert quote(cluster, Terms("keep", 500, 0.9, 10)).reason is Reason.HOPELESS

@@ -26,6 +26,7 @@ _JAMMED_NS, _JAMMED_ORDERS = 30 * MS, 8
 _BOOKING_AHEAD_NS = 50 * MS
 """A later turn is not booked yet, as the cost may have changed by then."""
 _WAITS_PART = 0.7
+LONGEST_WAIT_NS = int(_WAITS_PART * ANSWER_PATIENCE_NS)
 MAX_IN_LINE = MAX_OPEN_PER_LINK
 """One flow may have this many orders in line, counting those that nobody awaits any more."""
 _MISLEADING_NS = MS // 5

@@ -15,7 +15,7 @@ from entlink.link.lead.offers import Search
 from entlink.link.lead.reservations import Reservations
 from entlink.link.lead.timing import FOR_DELAYS
 from entlink.link.lead.track_record import TrackRecord
-from entlink.link.line import last_call
+from entlink.link.line import LONGEST_WAIT_NS, last_call
 from entlink.link.order import LinkOrder
 from entlink.model.limits import MAX_OPEN_PER_APPLICATION, MAX_OPEN_PER_LINK
 from entlink.model.names import flow_of, origin_of
@@ -152,7 +152,9 @@ class Admissions:
 
     def _take(self, request: Request, now: int, job: Job | None = None, until: int = 0) -> None:
         ticket, is_unsure = request.ticket, self._is_unsure(request, job, now)
-        if is_unsure and now < (until := until or self._last_call(request, now)):
+        if is_unsure and not until:  # A quote's own time is not running.
+            until = self._last_call(request, now) if request.holder else now + LONGEST_WAIT_NS
+        if is_unsure and now < until:
             self._unjudged[ticket.name] = request, now, until
             self._end.alarms[self._take_again, ticket.name] = min(now + _LOOK_AGAIN_NS, until)
         elif quote := self._objection(request, now):

@@ -258,6 +258,8 @@ class Placing:
 
 
 def _patience_ns(request: Request) -> int:
+    if request.holder is None:
+        return ANSWER_PATIENCE_NS
     return min(ANSWER_PATIENCE_NS, 3 * request.ticket.terms.deadline_ns // 4)
 
 
