@@ -90,6 +90,7 @@ def serve_turns_last(patch):
 
 def book_the_reserve(patch):
     patch.setattr(standing_admission, "beyond_the_hardware", lambda *_: None)
+    patch.setattr(standing_admission, "leaves_the_reserve", lambda *_: True)
     for module in (schedule, standing_admission):
         patch.setattr(module, "most_for", lambda terms, room: 1.0)
 

@@ -11,6 +11,7 @@ from entlink.model.time import MS, SECOND, US
 from entlink.policy import policies
 from entlink.policy.admission import PLACES, Admission
 from entlink.policy.job import Job
+from entlink.policy.reserve import FOR_SMALL_FLOWS
 from tests.support.virtual import SENSING, link
 
 NOW = 100 * SECOND
@@ -75,7 +76,7 @@ def test_a_key_order_that_is_too_tight_is_offered_about_the_time_that_it_needs(m
     quote = policy_for(SERIAL).admit(job(key(50_000, minutes * 60_000)), NOW)
     assert quote.reason and quote.retry_after_ms is None
     later = [offer.terms for offer in quote.counter_offers if offer.terms.pairs == 50_000]
-    assert [110 < terms.deadline_ms / 60_000 <= 120 for terms in later] == [True]
+    assert [148 < terms.deadline_ms / 60_000 <= 160 for terms in later] == [True]
 
 
 def test_a_busy_link_refuses_with_a_time_to_retry_and_an_offer_that_it_would_admit():
@@ -125,11 +126,11 @@ def test_bookings_leave_the_reserve_to_newcomers(reserve):
 
     first, second = booked("a/first") + booked("a/first"), booked("a/second")
     assert first >= 100 * (1 - reserve) ** 2 - 1
-    assert second >= 100 * reserve * (1 - reserve) - 2
-    assert 100 * (1 - reserve) - 6 <= first + second <= 100 * (1 - reserve)
+    assert second >= 100 * reserve * (1 - reserve - FOR_SMALL_FLOWS) - 2
+    assert first + second >= 100 * (1 - reserve - FOR_SMALL_FLOWS * reserve) - 2
     third = booked("a/third")
     assert third >= 1
-    assert first + second + third <= 100 * (1 - 0.75 * reserve)
+    assert first + second + third + booked("a/next") <= 100 * (1 - reserve)
     brief = key(int(0.75 * reserve * (1 - reserve) * 200 * 20), 20_000)
     assert policy.admit(job(brief, "a/fourth"), NOW).reason is None
 
@@ -146,15 +147,17 @@ def test_long_orders_of_any_kinds_leave_a_newcomer_the_reserve(seed):
     policy, rng = policy_for(), Random(seed)
     for flow in "uvwxyz":
         terms_for = LASTING[rng.choice(list(LASTING))]
-        for part in 0.5, 0.3, 0.15, 0.08, 0.04, 0.02, 0.01, 0.005:
+        for part in 0.72, 0.5, 0.3, 0.15, 0.08, 0.04, 0.02, 0.01, 0.005:
             policy.admit(job(terms_for(part), f"a/{flow}"), NOW)
+    queued = sum(entry.work.time[0] / (entry.expires - NOW) for entry in policy.queue.entries)
+    assert sum(policy.booked("")) + queued < 0.75 + 7.5 / 3600  # The reserve may be lent for 30 s.
     assert policy.admit(job(key(500, 20_000), "a/new"), NOW).reason is None
 
 
 def test_a_key_order_that_would_keep_the_reserve_for_hours_is_offered_a_part_of_its_pairs():
     policy = policy_for()
     assert policy.admit(job(key(1_200_000, 3 * HOUR_MS), "a/first"), NOW).reason is None
-    assert policy.admit(job(key(400_000, 3 * HOUR_MS), "a/second"), NOW).reason is None
+    assert policy.admit(job(key(330_000, 3 * HOUR_MS), "a/second"), NOW).reason is None
     quote = policy.admit(job(key(150_000, 3 * HOUR_MS)), NOW)
     (offer,) = quote.counter_offers
     assert quote.cause is Cause.RESERVE and offer.terms.pairs > 800
@@ -184,10 +187,11 @@ def test_a_hoarder_leaves_a_newcomer_a_small_long_hold():
 @pytest.mark.parametrize("kind", LASTING)
 def test_two_bookings_leave_a_newcomer_a_small_long_order(kind):
     policy = policy_for()
-    for flow, part in ("a/first", 0.5), ("a/second", 0.245):
+    for flow, part in ("a/first", 0.5), ("a/second", 0.215):
         assert policy.admit(job(key(int(part * 2_160_000), 3 * HOUR_MS), flow), NOW).reason is None
-    for flow in "a/third", "a/fourth":
-        assert policy.admit(job(LASTING[kind](0.015), flow), NOW).reason is None
+    assert policy.admit(job(key(30_000, 3 * HOUR_MS), "a/second"), NOW).cause is Cause.RESERVE
+    for flow, part in ("a/third", 0.015), ("a/fourth", 0.008):
+        assert policy.admit(job(LASTING[kind](part), flow), NOW).reason is None
 
 
 def test_a_chance_allows_for_the_heralds_flight():
@@ -319,7 +323,7 @@ def test_a_booking_of_hours_is_not_refused_for_the_sake_of_an_order_of_seconds()
     assert policy.bookings.lines[hours].starts > policy.queue.entries[-1].expires
 
 
-@pytest.mark.parametrize(("booked", "wanted"), [(0.55, 0.3), (0.55, 0.5), (0.3, 0.6)])
+@pytest.mark.parametrize(("booked", "wanted"), [(0.55, 0.3), (0.55, 0.5), (0.3, 0.5)])
 def test_beside_a_booking_of_a_week_the_offer_is_about_the_nearest_deadline(booked, wanted):
     policy, week = policy_for(), key(int(booked * 720_000 * 168), 168 * HOUR_MS)
     assert policy.admit(job(week, "a/first"), NOW).reason is None
@@ -328,3 +332,13 @@ def test_beside_a_booking_of_a_week_the_offer_is_about_the_nearest_deadline(book
     assert policy.quote(job(offer.terms), NOW).reason is None
     nearer = replace(terms, deadline_ms=offer.terms.deadline_ms / 1.35)
     assert policy.quote(job(nearer), NOW).reason
+
+
+@pytest.mark.parametrize("mode", ["measure", "keep"])
+@pytest.mark.parametrize("seconds", [10, 35, 45, 60, 120, 600, 86_400])
+def test_an_order_that_would_leave_others_too_little_gets_offers_that_are_admitted(mode, seconds):
+    terms = Terms(mode, int(0.78 * 200 * seconds), 0.8, 1000 * seconds)
+    quote = policy_for().admit(job(terms), NOW)
+    assert (quote.cause, quote.retry_after_ms) == (Cause.RESERVE, None) and quote.counter_offers
+    for offer in quote.counter_offers:
+        assert policy_for().admit(job(offer.terms), NOW).reason is None

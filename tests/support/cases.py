@@ -37,10 +37,11 @@ def queue_slots():
 
 
 def long_booking():
-    """One order books 74% of three hours. Twelve more then need 2.3% each."""
+    """One order asks for 74% of three hours, and then for 56%. Twelve more then need 2.3% each."""
     link = _link()
     keys = (_measure(2 * n, "modestkey", link, 50_000, 3 * HOUR_MS) for n in range(1, 13))
-    return _lossy([link], [_measure(0, "booker", link, 1_600_000, 3 * HOUR_MS), *keys])
+    bookings = (_measure(0, "booker", link, pairs, 3 * HOUR_MS) for pairs in (1_600_000, 1_210_000))
+    return _lossy([link], [*bookings, *keys])
 
 
 def first_hoarder():

@@ -47,10 +47,7 @@ def test_it_leaves_them_no_less_room_than_is_known(share_beside_a_thinned_flood)
     assert share_beside_a_thinned_flood > 0.62
 
 
-@pytest.mark.parametrize(
-    "most",
-    [400_000, pytest.param(530_000, marks=still_open("one order leaves others only the reserve"))],
-)
+@pytest.mark.parametrize("most", [400_000, 530_000])
 def test_four_flows_that_book_all_they_can_leave_a_newcomer_its_quarter(most):
     cluster, orders = Cluster([link(success_prob=1e-4)], [*"wxyz", "modest"]), []
     for app in "wxyz":

@@ -120,7 +120,7 @@ def test_a_late_key_order_takes_nothing_from_a_punctual_one(trouble):
 
 @pytest.mark.parametrize("first", [[], [Request(0, "stored", keep(2000, 60_000))]])
 def test_an_absent_reader_runs_up_no_debt(first):
-    later = [Request(25, "key", key(80_000, 600_000)), *steadily("new", keep(4, 500), 2, 26, 40)]
+    later = [Request(25, "key", key(66_000, 600_000)), *steadily("new", keep(4, 500), 2, 26, 40)]
     run = Run([*first, Request(0.1, "away", key(500, 100_000)), *later], 0.5, LINK)
     run.cluster.inject("kill_app", "a/away", for_s=100)
     run.cluster.run(41)
@@ -128,7 +128,7 @@ def test_an_absent_reader_runs_up_no_debt(first):
 
 
 def test_an_order_whose_reader_has_stalled_keeps_nobody_out():
-    stalled = [Request(0, "slow", keep(300, 40_000)), Request(0.01, "slow", keep(5000, 41_000))]
+    stalled = [Request(0, "slow", keep(300, 40_000)), Request(0.01, "slow", keep(4500, 41_000))]
     run = Run(stalled + steadily("new", keep(2, 500), 2, 18, 34), 0.5, LINK)
     run.cluster.inject("pause_app", "a/slow", for_s=100)
     run.cluster.run(35)
@@ -259,10 +259,10 @@ def quote(cluster, terms, app="app"):
 
 def test_a_quote_has_forgotten_an_old_flood():
     run = Run(traffic(3, one=(keep(8, 200), 40), two=(keep(8, 200), 40)), 18, LINK, apps=["app"])
-    assert quote(run.cluster, key(72_000, 600_000)).reason is None
+    assert quote(run.cluster, key(66_000, 600_000)).reason is None
 
 
-@pytest.mark.parametrize("first", [key(400_000, 3_000_000), Terms.standing(8, 0.8, 100, 36_000)])
+@pytest.mark.parametrize("first", [key(330_000, 3_000_000), Terms.standing(8, 0.8, 100, 36_000)])
 def test_a_booking_that_does_not_fit_is_told_when_the_one_in_its_way_ends(first):
     run = Run([Request(0, "first", first)], 1, LINK, apps=["app"])
     run.cluster.inject("kill_app", "a/first", for_s=100)
@@ -310,7 +310,7 @@ def test_a_rationed_order_uses_the_qubits_that_an_earlier_hold_leaves():
 def test_a_key_order_leaves_room_for_holds_that_it_can_afford(qubits, held):
     holds = steadily("holder", keep(held, 1000, hold_ms=1000), 0.5, 2, 12)
     hardware = link(qubits=qubits, success_prob=2e-3 / qubits, decay_ms=2000)
-    run = Run([Request(0, "key", key(50_000, 340_000)), *holds], 14, hardware)
+    run = Run([Request(0, "key", key(38_000, 340_000)), *holds], 14, hardware)
     assert run.share_fulfilled("holder") == 1 and run.most_behind_s("key") < 5
 
 

@@ -41,7 +41,7 @@ def test_a_queue_of_small_key_orders_leaves_places_for_others(play):
 def test_a_long_booking_leaves_a_quarter_of_the_link(play):
     kinds = play(cases.long_booking())
     assert still_running(kinds["booker"]) == 1
-    assert still_running(kinds["modestkey"]) >= 8
+    assert still_running(kinds["modestkey"]) >= 6
 
 
 def test_a_hoarder_that_comes_first_is_refused_with_a_counter_offer(play):

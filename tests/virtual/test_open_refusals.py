@@ -44,10 +44,10 @@ def test_it_does_so_at_any_pace_of_that_sender(is_seldom):
     assert share_at_a_flooded_receiver(every_s=6 if is_seldom else 4) == 1
 
 
-@fails_if("is_larger", "small flows may keep only a quarter of the reserve")
+@fails_if("is_larger", "long orders must leave the reserve for the next newcomer")
 def test_a_newcomer_can_book_a_part_of_the_reserve_for_long(is_larger):
     cluster = Cluster([link(success_prob=1e-4)], ["first", "second", "new"])
-    for app, part in ("first", 0.5), ("second", 0.22), ("new", 0.12 if is_larger else 0.03):
+    for app, part in ("first", 0.5), ("second", 0.2), ("new", 0.12 if is_larger else 0.03):
         order = cluster.app("a", app).order("b", key(int(part * PAIRS_AN_HOUR), HOUR_MS))
         cluster.run(0.1)
         assert order.chance, order.declined

@@ -41,7 +41,7 @@ def test_removed_applications_leave_no_rows_behind():
     "terms",
     [
         Terms("keep", 8, 0.85, 3_100_000, together=True, hold_ms=5, period_ms=100, periods=30_000),
-        key(700_000, 3_000_000),
+        key(660_000, 3_000_000),
     ],
     ids=["standing", "measured"],
 )
@@ -65,7 +65,7 @@ def test_their_orders_give_up_their_part_of_the_link(node, terms):
 @pytest.mark.parametrize("node", "ab")
 def test_their_orders_are_cancelled_though_they_are_added_again_at_once(node):
     cluster = Cluster([link()], ["app", "old"], seed=1)
-    order = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    order = cluster.app("a", "old").order("b", key(660_000, 3_000_000))
     cluster.run(2.5)
     cluster.reload(node, without=["old"])
     cluster.run(0.01)
@@ -84,7 +84,7 @@ def replace_application(cluster, node):
 @pytest.mark.parametrize("node", "ab")
 def test_their_orders_are_cancelled_although_the_link_had_yet_to_catch_up(node):
     cluster, (peer,) = Cluster([link()], ["app", "old"], seed=1), {*"ab"} - {node}
-    order = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    order = cluster.app("a", "old").order("b", key(660_000, 3_000_000))
     cluster.run(1)
     for each in "ab":
         cluster.nodes[each].kill()
@@ -103,7 +103,7 @@ def test_a_namesake_reaches_none_of_their_orders_and_keeps_its_own(node, fault):
     cluster, (peer,) = Cluster([link()], ["app", "old"], seed=1), {*"ab"} - {node}
     finished = cluster.app("a", "old").order("b", key(20, 10_000))
     assert run_to_end(cluster, finished) == ["fulfilled"]
-    unread = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    unread = cluster.app("a", "old").order("b", key(660_000, 3_000_000))
     cluster.run(1)
     (app := cluster.app(node, "old")).pause()
     cluster.run(0.5)
@@ -112,7 +112,7 @@ def test_a_namesake_reaches_none_of_their_orders_and_keeps_its_own(node, fault):
     app.revive()
     app.resume()
     cluster.run(2)
-    own = cluster.app("a", "old").order("b", key(700_000, 3_000_000))
+    own = cluster.app("a", "old").order("b", key(660_000, 3_000_000))
     cluster.run(1)
     if fault != "none":
         cluster.nodes[node].kill()

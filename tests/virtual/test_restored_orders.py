@@ -109,7 +109,7 @@ def test_a_node_sleeps_while_a_failing_order_s_grant_is_being_closed():
 def test_an_order_waits_on_a_noisy_link_even_once_it_is_hopeless(best):
     fast = replace(link(success_prob=2e-3), best_fidelity=best)
     cluster = Cluster([fast])
-    order = cluster.app("a").order("b", key(9_000_000, 3_600_000))
+    order = cluster.app("a").order("b", key(7_500_000, 3_600_000))
     cluster.inject("noisy", "a:b", for_s=1000, value=0.25)
     while cluster.inspect("a").links[0].state != "noisy":
         cluster.run(1)

@@ -183,7 +183,7 @@ def test_bookings_leave_a_light_flow_the_time_that_it_is_using():
     requests = [Request(n * 0.4, "modest", SENSING) for n in range(150)]
     for at_s, app in enumerate("wxyz", 6):
         for n in range(20):
-            requests.append(Request(at_s + n / 50, app, key(531_000 >> n // 2, 3_600_000)))
+            requests.append(Request(at_s + n / 50, app, key(400_000 >> n // 2, 3_600_000)))
     run = Run(requests, 61, link(success_prob=1e-4))
     assert run.orders("w")[0].chance
     assert run.share_fulfilled("modest", after_s=40) > 0.9

@@ -86,7 +86,7 @@ def test_a_link_whose_slow_spells_fail_too_many_orders_refuses_between_them():
 @pytest.mark.parametrize(
     ("first", "change_s"),  # While the loss changes, stored pairs on their way keep orders out.
     [
-        (Terms("measure", 63_000, 0.9, 45_000), 0),
+        (Terms("measure", 58_000, 0.9, 45_000), 0),
         (Terms("keep", 30_000, 0.9, 45_000, False, 0), 0.2),
     ],
 )
@@ -100,7 +100,7 @@ def test_an_order_that_waits_for_a_noisy_link_keeps_its_place(first, change_s):
     cluster.run(change_s)
     later = cluster.app("a", "later").order("b", Terms("measure", 30_000, 0.5, 25_000))
     run_to_end(cluster, first, later)
-    assert first.outcome.fulfilled and later.declined.cause == "queue"
+    assert first.outcome.fulfilled and later.declined.cause in ("queue", "reserve")
 
 
 def test_a_hold_counts_though_its_order_ended_before_the_lead_had_its_herald():

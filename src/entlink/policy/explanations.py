@@ -25,7 +25,7 @@ from entlink.policy.plans import (
     plan_for,
     rationed,
 )
-from entlink.policy.reserve import LENT_NS
+from entlink.policy.reserve import LENT_NS, least_deadline_ns
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many, ration
 
@@ -296,7 +296,7 @@ def fits_an_idle_link(
     chance = alone(plan, terms, is_warm=False, late_ns=late_ns)
     holds = plan.fullest(plan.pairs, plan.alone) if plan.kept_ns > SECOND else []
     held = sum([count for _, count in holds])
-    is_too_long = plan.alone.time[0] > max((1 - reserve) * 0.99 * terms.deadline_ns, 0.9 * SECOND)
+    is_too_long = least_deadline_ns(plan.alone.time[0], reserve) > 0.99 * terms.deadline_ns
     if is_too_long or (held and holds_too_many(link.qubits, held, 0, reserve)):
         return 0.0
     return chance if chance >= terms.confidence else 0.0
@@ -346,7 +346,7 @@ def _nearby(
     time, allowed_risk = _within_reserve(plan, reserve).alone.time, max(1 - terms.confidence, 0.001)
     needs_ns = quantile(*time, allowed_risk * 0.8)
     needs_ns += max(needs_ns - SECOND, 0) * reserve / (1 - reserve) * (terms.mode == "keep")
-    needs_ns = max(needs_ns, time[0] / (1 - reserve) * 1.02 * (time[0] > SECOND))
+    needs_ns = max(needs_ns, least_deadline_ns(time[0], reserve) * 1.02)
     needs_ms = (needs_ns + max(plan.opening_ns, terms.start_ns) + plan.closing_ns) / MS * 1.025 + 3
     later = (replace(terms, deadline_ms=_rounded(needs_ms * factor)) for factor in (1, 1.25, 2))
     if 1 < needs_ms / terms.deadline_ms <= _FAR_LATER:

@@ -4,11 +4,13 @@ from entlink.policy.bookings import ROUND_NS
 from entlink.policy.entries import Entry
 from entlink.policy.hoards import beside_ration, long_held
 from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
-from entlink.policy.reserve import FOR_SMALL_FLOWS, LENT_NS, leaves_the_reserve
+from entlink.policy.reserve import LENT_NS, leaves_the_reserve
 from entlink.policy.schedule import Schedule
 from entlink.policy.shares import holds_too_many
 from entlink.policy.standing import Booking
 
+_LONG_LOANS = 0.25
+"""Newcomers may together hold this part of the reserved qubits for longer than `LENT_NS`."""
 _Costs = list[tuple[Booking, float]]
 
 
@@ -33,8 +35,8 @@ def _outlasts_a_loan(schedule: Schedule, entry: Entry, now: int) -> bool:
     """Whether the entry would keep qubits that are only for brief loans."""
     qubits, reserve = schedule.link.qubits, schedule.reserve_for(entry.job)
     own, others = long_held(schedule.queue, entry.job.flow, now + LENT_NS, LENT_NS, entry)
-    if own < qubits * reserve * FOR_SMALL_FLOWS + 1:
-        reserve *= 1 - FOR_SMALL_FLOWS
+    if own < qubits * reserve * _LONG_LOANS + 1:
+        reserve *= 1 - _LONG_LOANS
     return holds_too_many(qubits, own + others, 0, reserve)
 
 

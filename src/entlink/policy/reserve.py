@@ -1,21 +1,21 @@
 """The check that ends the admission of every kind of order: the reserve of time is still there.
 
-The reserve is for newcomers, whose own orders may be long. So small ones may keep a part of it,
-and the rest can be lent, but only briefly.
-A flow's long orders also leave room outside the reserve for another flow's, as those cannot use it.
+The reserve is for newcomers, and is lent to them only briefly. Their own orders may be long too, so
+each flow's long orders also leave room outside the reserve for the next flow's.
 """
 
 from typing import NamedTuple
 
 from entlink.model.time import SECOND
+from entlink.policy.bookings import ROUND_NS
 from entlink.policy.job import Job
-from entlink.policy.plans import NEWCOMER_WAITS_NS
+from entlink.policy.plans import BRIEF_HOLD_NS, NEWCOMER_WAITS_NS
 from entlink.policy.schedule import Schedule
 
 LENT_NS = 30 * SECOND
 """All flows together may borrow the whole reserve for this long, or a part of it for longer."""
-FOR_SMALL_FLOWS = 0.25
-"""Flows that ask for little may together keep this part of the reserve for any time."""
+FOR_SMALL_FLOWS = 0.125
+"""Beside the reserve, large flows leave this part of it again, for small flows' long orders."""
 
 
 class _Promise(NamedTuple):
@@ -29,22 +29,32 @@ class _Promise(NamedTuple):
 def leaves_the_reserve(schedule: Schedule, job: Job, part: float, for_ns: float, now: int) -> bool:
     """Whether the job may be promised that part of the link for so long, beside other jobs."""
     reserve = schedule.reserve
-    is_slight = part * for_ns <= reserve * NEWCOMER_WAITS_NS
-    if is_slight or not reserve or not (promises := _promises(schedule, now)):
+    if part * for_ns <= reserve * NEWCOMER_WAITS_NS or not reserve:
         return True
-    promises.append(_Promise(for_ns, part, job))
+    promises = [*_promises(schedule, now), _Promise(for_ns, part, job)]
     own = [each for each in promises if each.job.flow == job.flow]
     others = [each for each in promises if each.job.flow != job.flow]
-    most = max([(1 - reserve) ** 2, *(each.part for each in own)])  # One order cannot be divided.
-    if _time_above(own, most, for_ns) > _loan_ns(reserve, 0):
+    whole = max([each.part for each in own if _is_whole(each.job)], default=0)
+    if _time_above(own, max((1 - reserve) ** 2, whole), for_ns) > _loan_ns(reserve, 0):
         return False
-    # No single order shuts out other flows' long ones. Beside a huge one, they use the reserve.
-    largest = max([each.part for each in promises])
-    most = max(1 - reserve, min(largest, 1 - reserve) + reserve * (1 - reserve))
-    # A flow that keeps some of the reserve leaves half as much as it has for the next small one.
-    most += max(FOR_SMALL_FLOWS * (1 - most) - sum([each.part for each in own]) / 2, 0)
+    left = min(sum([each.part for each in own]) / 2, FOR_SMALL_FLOWS * reserve)
+    most = max(1 - reserve - left, min(whole, 1 - reserve))
     lent_ns = _time_above(others, most, for_ns)
     return _time_above(promises, most, for_ns) - lent_ns <= _loan_ns(reserve, lent_ns)
+
+
+def least_deadline_ns(time_ns: float, reserve: float) -> float:
+    """With a nearer deadline, an order of so much link time would leave others too little."""
+    if time_ns < 0.9 * NEWCOMER_WAITS_NS:
+        return 0.0
+    unlent_ns = time_ns - _loan_ns(reserve, 0)
+    slack_ns = 2 * ROUND_NS * (unlent_ns > 0)  # A booking ends so much before its deadline.
+    return max(time_ns / (1 - reserve), unlent_ns / (1 - reserve) ** 2 + slack_ns)
+
+
+def _is_whole(job: Job) -> bool:
+    """A standing order cannot go slower, and one that renews its holds leaves gaps anyway."""
+    return bool(job.terms.periods) or job.terms.hold_ns > BRIEF_HOLD_NS
 
 
 def _loan_ns(reserve: float, lent_ns: float) -> float:
