@@ -19,14 +19,17 @@ from entlink.lab.scenario.builtin import SCENARIOS, build
 
 def ms_an_order(*parts: str) -> Callable[[Report], float]:
     return lambda r: (
-        1000 * r["seconds"] * sum(r["cores"][p] for p in parts) / max(1, r["orders"]["fulfilled"])
+        1000
+        * r["seconds"]
+        * sum(r["cores"].get(p, 0) for p in parts)
+        / max(1, r["orders"]["fulfilled"])
     )
 
 
 FIGURES: dict[str, Callable[[Report], float]] = {
     "service, cores": lambda r: r["service_cores"],
     "applications, cores": lambda r: r["cores"]["generator"],
-    "service, ms an order": ms_an_order("nodes", "stations"),
+    "service, ms an order": ms_an_order("nodes", "stations", "recorders"),
     "  nodes": ms_an_order("nodes"),
     "  stations": ms_an_order("stations"),
     "applications, ms": ms_an_order("generator"),

@@ -78,7 +78,6 @@ def test_usage_outlives_kills_lost_disks_restores_workers_and_removals(
     assert [link["link"] for link in usage(layout, capsys, "--no-removed")["links"]] == ["b:c"]
 
 
-@pytest.mark.xfail(strict=True, reason="a link that its ends lack states no last span")
 def test_a_link_that_the_network_file_has_lost_is_still_billed(make_cluster, capsys):
     layout = make_cluster(CHAIN | {("a", "c"): FAST}).layout
     assert_serves(layout, "a", "c")
@@ -146,7 +145,6 @@ def test_a_link_whose_figures_cannot_be_had_is_named_in_every_form(tmp_path, cap
         assert "a:b is unavailable" in capsys.readouterr().err
 
 
-@pytest.mark.xfail(strict=True, reason="an end states no span without its peer")
 @pytest.mark.parametrize("node", "ab")
 def test_one_end_that_has_kept_running_vouches_for_the_bills(make_cluster, capsys, node):
     cluster = make_cluster({("a", "b"): FAST})

@@ -64,12 +64,12 @@ def _back_up_store(args: argparse.Namespace, path: Path) -> None:
         raise CommandError(f"{args.file} is among the stores that it would copy")
     if not store_backups.is_replaceable(path, place.network):
         raise CommandError(f"{args.file} exists, and is no backup of this network's records")
-    if place.file and not place.inode:
-        raise CommandError(f"the record store {place.file} does not exist")
     network = load_network(layout)
     network.recorders = {args.node: network.recorders[args.node]}
     with suppress(NoStore), asking_store(layout, network, steering.LEAST_WAIT_S) as store:
         store.ask(GetState(), StoreState)  # It first fetches what the nodes have.
+    if place.file and not place.inode:
+        raise CommandError(f"the record store {place.file} does not exist")
     with scratch_in(path.parent, f"{place.network}/{args.node}") as scratch:
         store_backups.save(place, draft := scratch / "backup.db")
         files.flush([draft])
