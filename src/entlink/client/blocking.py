@@ -16,7 +16,7 @@ from queue import SimpleQueue
 from typing import Any, Concatenate, ParamSpec, Self
 from weakref import WeakSet
 
-from entlink.client.calls import groups, orders, qubits, questions, voids
+from entlink.client.calls import groups, orders, past, qubits, questions, voids
 from entlink.client.calls.base import DEFAULT_TIMEOUT_S, BaseClient
 from entlink.client.calls.programs import Program
 from entlink.client.connection import LINGER_S, Connection
@@ -136,6 +136,8 @@ class Client(BaseClient):
     await_voids = _method(voids.await_voids)
     hand_in = _method(voids.hand_in)
     open_orders = _method(questions.open_orders)
+    past_orders = _method(past.past_orders)
+    usage = _method(past.usage)
     cancel = _method(questions.cancel)
     links = _method(questions.links)
     inspect = _method(questions.inspect)

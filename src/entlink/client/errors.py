@@ -62,6 +62,10 @@ class NodeBusy(EntlinkError):
     """The node turned the call away for now. Slow down and repeat it."""
 
 
+class StoreUnavailable(EntlinkError):
+    """No record store answered the node. Orders go on, and are recorded later."""
+
+
 class NoOrder(EntlinkError, TimeoutError):
     """No order came in for as long as `receive` was to wait."""
 
@@ -132,6 +136,7 @@ class HeldElsewhere(EntlinkError):
 def error_for(error: Error) -> EntlinkError:
     """The exception that an `error` line stands for."""
     kinds = {"denied": Denied, "version": ProtocolError, "too_fast": NodeBusy, "busy": NodeBusy}
+    kinds["no_store"] = StoreUnavailable
     return kinds.get(error.code, InvalidRequest)(error.message)
 
 

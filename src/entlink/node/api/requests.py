@@ -14,6 +14,7 @@ from entlink.node.api.absences import is_about, made_no_order
 from entlink.node.api.console import Console
 from entlink.node.api.look_up import answer_look_up, link_for, open_orders
 from entlink.node.api.ordering import Ordering
+from entlink.node.api.past import Past
 from entlink.node.api.syncs import Syncs
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection, Handlers
@@ -41,6 +42,7 @@ class Requests:
         self._held_back = links.inquiries.held_back
         self.ordering = Ordering(links, clients)
         self._syncs = Syncs(links.log)
+        past = Past(links.recording, clients)
         self.handlers: Handlers = {
             None: self._greet,
             client.Order: self._order,
@@ -64,6 +66,8 @@ class Requests:
             client.GetOrders: _contained(self._get_orders),
             client.GetLinks: _contained(self._get_links),
             client.Inspect: _contained(console.handle),
+            client.GetPastOrders: past.handle,
+            client.GetOwnUsage: past.handle,
             client.Drain: console.handle,
             client.Revoke: clients.revoke,
             client.Hello: _refuse_hello,

@@ -28,7 +28,7 @@ class Routes:
 
     def __init__(self, node: str, division: Division) -> None:
         self.runner = division.worker_of(node)
-        """The worker that runs every program."""
+        """The worker that runs every program, and passes on every question for the store."""
         self._node = node
         self._division = division
         self._held = Recent[str, tuple[int]](HELD_ORDERS)
@@ -57,7 +57,7 @@ class Routes:
                     self._left.put(name, route, 0)
             case client.Operate(actions):
                 return (division.worker_of(link_of(actions[0].pair)),)
-            case client.RunProgram():
+            case client.RunProgram() | client.GetPastOrders() | client.GetOwnUsage():
                 return (self.runner,)
             case client.LookUp() | client.Inspect():  # Their `peer` only singles one link out.
                 return division.workers

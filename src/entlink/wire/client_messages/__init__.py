@@ -6,11 +6,12 @@ reading of that clock, from which the node converts its limits, always erring on
 
 # ruff: noqa: F403, F405
 from entlink.wire.client_messages.events import *
+from entlink.wire.client_messages.past import *
 from entlink.wire.client_messages.reports import *
 from entlink.wire.client_messages.requests import *
 
 Event = (
     Welcome | Ping | Ok | Error | Acknowledged | Refused | Quoted | Incoming | StoredPairs
     | MeasuredPairs | LostPairs | Void | Complete | Ended | Recorded | Status | Orders | Results
-    | Links | Report | Period | ProgramResults | Receiver
+    | Links | Report | Period | ProgramResults | Receiver | PastOrders | OwnUsage
 )  # fmt: skip

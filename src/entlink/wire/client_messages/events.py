@@ -46,8 +46,9 @@ class Error(BaseEvent):
     """With no `ref`, the node closes the connection after this line."""
 
     code: Literal[
-        "malformed", "too_large", "version", "denied", "too_fast", "busy", "invalid", "over_limit"
-    ]
+        "malformed", "too_large", "version", "denied", "too_fast", "busy", "invalid", "over_limit",
+        "no_store",
+    ]  # fmt: skip
     message: str
     ref: int | None = None
     limit: Limit | None = None

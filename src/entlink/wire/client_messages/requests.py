@@ -8,6 +8,7 @@ from entlink.model.names import CLIENT_PATTERN, NAME_PATTERN, ORDER_ID_PATTERN
 from entlink.model.orders import MAX_HOLD_MS, MAX_PAIRS, Bases, Lost, Reason, Terms
 from entlink.model.physics import Basis, X, Z
 from entlink.wire.program_messages import Operation
+from entlink.wire.queries import Cursor, Per
 
 VERSION = 1
 MAX_REQUEST_BYTES = 64 * 1024
@@ -27,6 +28,9 @@ Landmark = tuple[Count, Annotated[str, Meta(max_length=200)]]
 """A position, and the ID of its pair."""
 Lifeline = Annotated[str, Meta(max_length=100)]
 """A text by which another client can tell for sure that this one is gone."""
+WholeHour = Annotated[int, Meta(ge=0, le=1 << 36, multiple_of=3600)]
+"""In seconds since 1970."""
+MAX_PAGE_ROWS = 200
 MAX_WITHHELD = 1_000_000
 Outcome = Literal["fulfilled", "failed"]
 
@@ -308,6 +312,28 @@ class Inspect(_Question, omit_defaults=True):
     """The node first finds out whether each link's other parts answer. That can take a second."""
 
 
+class _AboutThePast(_Question, kw_only=True):
+    since_s: WholeHour = 0
+    until_s: WholeHour | None = None
+    """The first hour to leave out."""
+    peer: Name | None = None
+    after: Cursor = ""
+    """The `next` of the page before, which the same request had."""
+    limit: Annotated[int, Meta(ge=1, le=MAX_PAGE_ROWS)] = MAX_PAGE_ROWS
+
+
+class GetPastOrders(_AboutThePast):
+    """A page of the recorded orders that this application placed or accepted."""
+
+    newest_first: bool = False
+
+
+class GetOwnUsage(_AboutThePast):
+    """A page of their usage. It ends with the link's period in which it reaches `limit` rows."""
+
+    per: Per = "total"
+
+
 class Drain(_Question, omit_defaults=True):
     """Operators only: refuse new orders, or stop refusing them."""
 
@@ -330,5 +356,5 @@ Request = (
     Hello | ShowToken | Pong
     | Accept | Order | GetQuote | Ack | Resume | LetGo | Verdict | Cancel | LookUp
     | GetOrders | Operate | Release | GetLinks | Inspect | Drain | Sync | RunProgram | Hurry
-    | Choose | GetReceiver | Revoke
+    | Choose | GetReceiver | Revoke | GetPastOrders | GetOwnUsage
 )  # fmt: skip
