@@ -110,5 +110,6 @@ def test_quotes_that_nobody_awaits_do_not_pile_up(cluster, monkeypatch):
         lines = (client.line("get_quote", ref=first + n, **asked) for n in range(20))
         client.write(b"".join(lines))
         cluster.run(0.01)
+    cluster.run(1)
     assert len(client.of_type("quoted")) == 200
     assert sum(map(len, cluster.nodes["a"].node._host.line.flows.values())) == 50

@@ -82,7 +82,8 @@ def test_groups_that_come_at_once_are_told_that_the_links_are_taken(count):
     assert causes and causes <= {"queue", "qubits"}
 
 
-def test_a_quote_for_a_brief_order_can_wait_for_a_distant_sign_of_life():
-    cluster = Cluster([replace(link(), km=1000)])
+def test_a_quote_for_a_brief_order_can_wait_for_a_late_sign_of_life():
+    cluster = Cluster([link()])
     cluster.run(2)
+    cluster.inject("pause", "b", for_s=0.02)
     assert quote(cluster, Terms("keep", 500, 0.9, 10)).reason is Reason.HOPELESS

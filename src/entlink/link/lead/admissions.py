@@ -152,8 +152,10 @@ class Admissions:
 
     def _take(self, request: Request, now: int, job: Job | None = None, until: int = 0) -> None:
         ticket, is_unsure = request.ticket, self._is_unsure(request, job, now)
-        if is_unsure and not until:  # A quote's own time is not running.
-            until = self._last_call(request, now) if request.holder else now + LONGEST_WAIT_NS
+        if is_unsure and not until:
+            until = self._last_call(request, now)
+            if request.holder is None:  # A quote can wait as long as any order.
+                until += LONGEST_WAIT_NS - last_call(request, 0)
         if is_unsure and now < until:
             self._unjudged[ticket.name] = request, now, until
             self._end.alarms[self._take_again, ticket.name] = min(now + _LOOK_AGAIN_NS, until)
