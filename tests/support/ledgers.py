@@ -44,3 +44,11 @@ def flip_bit(path, bit):
         (byte,) = file.read(1)
         file.seek(bit // 8)
         file.write(bytes([byte ^ 1 << bit % 8]))
+
+
+def spooled(spool):
+    """All that it has yet to give."""
+    entries = spool.read(4000)
+    while not spool.is_at_end:
+        entries += spool.read(4000)
+    return entries

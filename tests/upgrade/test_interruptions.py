@@ -18,7 +18,7 @@ from entlink.storage.ledger import DiskLedger, open_ledger
 from entlink.storage.memory import MemoryDisk, PowerCut
 from entlink.upgrade import ledger as upgrade
 from entlink.upgrade.folder import convert_folder
-from tests.support.ledgers import flip_bit
+from tests.support.ledgers import flip_bit, spooled
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 HUB = "network-0.3.0/network/data/b"
@@ -28,7 +28,7 @@ HUB = "network-0.3.0/network/data/b"
 def contents(ledger):
     with closing(ledger):
         archive = {link: ledger.filed_after(link, -1, 10_000) for link in ledger.links}
-        return ledger.recover(), archive, dict(ledger.lacking)
+        return ledger.recover(), archive, dict(ledger.lacking), spooled(ledger.spool(()))
 
 
 def converted(folder):
@@ -42,7 +42,9 @@ def hub(tmp_path):
 
 
 @pytest.mark.parametrize("fault", [PowerCut(), DiskError("I/O error")], ids=["power", "error"])
-@pytest.mark.parametrize("name", ["ledger-1/a", "ledger-1.2/a", "ledger-2.1/a", "ledger-4/a", HUB])
+@pytest.mark.parametrize(
+    "name", ["ledger-1/a", "ledger-1.2/a", "ledger-2.1/a", "ledger-4/a", "usage-5/a", HUB]
+)
 def test_it_can_stop_at_any_step_and_again_at_the_next_start(name, fault, tmp_path, monkeypatch):
     folder = shutil.copytree(FIXTURES / name, tmp_path / "old")
     expected = converted(shutil.copytree(folder, tmp_path / "undisturbed"))
@@ -79,9 +81,9 @@ def test_it_leaves_no_copy_of_the_old_archive(hub):
 
 
 def test_a_damaged_order_is_asked_for_again_and_the_rest_are_kept(hub, tmp_path):
-    _, whole, _ = converted(shutil.copytree(hub, tmp_path / "whole"))
+    _, whole, *_ = converted(shutil.copytree(hub, tmp_path / "whole"))
     flip_bit(min(hub.glob("archive-*")), 8 * 50_000)
-    _, archive, lacking = converted(hub)
+    _, archive, lacking, _ = converted(hub)
     (lost,) = {*whole["a:b"]} - {*archive["a:b"]}
     assert lacking == {"a:b": lost.position - 1} and archive["b:c"] == whole["b:c"]
 

@@ -145,9 +145,13 @@ def assert_usage_and_reservations_are_kept(ledgers, kept, folder):
     fixture.shut_down(cluster)
 
 
-@pytest.mark.parametrize("kept", ["ab", "a", "b"])
-@pytest.mark.parametrize("name", sorted(path.name for path in FIXTURES.glob("usage-*")))
+@pytest.mark.parametrize(
+    ("name", "kept"),
+    [(path.name, "ab") for path in sorted(FIXTURES.glob("usage-*"))]
+    + [(name, node) for name in ("usage-4", "usage-5") for node in "ab"],
+)
 def test_a_kept_ledgers_usage_and_reservations_are_all_there(name, kept, tmp_path):
+    """From format 6, an end has only its own hold times."""
     assert_usage_and_reservations_are_kept(FIXTURES / name, kept, tmp_path)
 
 

@@ -226,6 +226,18 @@ def test_refusals_are_counted_through_restarts(is_store_up):
     assert orders[-1].name in {each.order for each in group.recent}
 
 
+@pytest.mark.parametrize("workers", [1, 3])
+def test_an_id_in_use_and_an_unknown_neighbour_count_as_refusals(workers):
+    cluster = recorded_cluster(STAR, timing=replace(Timing(), workers=workers))
+    run_to_end(cluster, cluster.app("a").order("b", ONE_PAIR, id="mine"))
+    other = cluster.app("a").second_client(lambda _: None)
+    run_to_end(cluster, other.order("c", ONE_PAIR, id="mine"), other.order("nobody", ONE_PAIR))
+    bill(cluster)
+    groups = cluster.recorders[0].ask(GetRefusals()).groups
+    counted = {each.reason: each.count for each in groups}
+    assert counted == {Reason.ID_IN_USE: 1, Reason.NO_SUCH_LINK: 1}
+
+
 def test_an_idle_link_s_time_is_covered_once_a_minute():
     cluster = recorded_cluster()
     cluster.run(600)

@@ -44,7 +44,7 @@ def test_it_finds_files_that_are_not_kept_for_a_store_that_is_down(monkeypatch):
 
 
 def test_it_finds_a_span_that_covers_what_a_restored_store_can_no_longer_get(monkeypatch):
-    monkeypatch.setattr(ArchiveSpool, "whole_for_ns", NEVER)
+    monkeypatch.setattr(ArchiveSpool, "missed_ns", -NEVER)
     assert finds("forgetful", "unnamed_gap")
 
 

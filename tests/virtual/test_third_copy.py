@@ -64,6 +64,20 @@ def test_a_failed_order_stays_failed_when_only_a_store_knows(requester, receiver
     assert not any(pair for pair in delivered(cluster, requester, order) if "00000002-" in pair[0])
 
 
+def test_every_one_of_many_revived_orders_stays_failed():
+    cluster = recorded_cluster(seed=1)
+    orders = [acknowledged(cluster, "a", "b", key(3000, 3_000_000)) for _ in range(20)]
+    cluster.run(0.1)
+    disks = copy_disks(cluster)
+    for order in orders[1::2]:
+        cluster.app("a").cancel(order)
+    cluster.run(1.1)
+    restart_applications(cluster)
+    restart(cluster, disks)
+    cluster.run(1)
+    assert states(cluster, cluster.operator("b"), orders[1::2]) == {"failed"}
+
+
 def test_a_store_that_answers_too_late_still_stops_the_order():
     cluster = recorded_cluster(seed=1)
     order = cancelled_and_revived(cluster, "a", "b")

@@ -236,7 +236,7 @@ class Node(metaclass=Slotted):
             if self._host.draining:
                 link.end.peer.send(Draining(True, True, stays_away), Pace.TWICE)
                 self._links.stirred[link] = None
-        self._recording.flush()
+        self._recording.flush(self._timers_set_at)
         self._timers_at = 0
         self._log.prepare_to_stop()
 

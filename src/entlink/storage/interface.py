@@ -53,8 +53,12 @@ class Spool(Protocol):
         """With this a later spool goes on from `place`, even after a restart or on an old disk."""
 
     @property
+    def missed_ns(self) -> int:
+        """No entry that was filed after this running time has been skipped. It may be `-NEVER`."""
+
+    @property
     def whole_for_ns(self) -> int:
-        """No entry that was filed within this much running time has been skipped, or `NEVER`."""
+        """How long ago that was, or `NEVER`."""
 
     def read(self, size: int) -> list[ArchivedOrder]:
         """The next entries, of about so many bytes. It raises no error."""

@@ -65,9 +65,12 @@ class ArchiveSpool:
         return msgpack.encode(_Cursor(last, max(self._missed_ns, self._hole_ns)))
 
     @property
+    def missed_ns(self) -> int:
+        return max(self._missed_ns, self._hole_ns, self._archive.unwritten_ns)
+
+    @property
     def whole_for_ns(self) -> int:
-        missed_ns = max(self._missed_ns, self._hole_ns, self._archive.unwritten_ns)
-        return NEVER if missed_ns == -NEVER else self._running_ns() - missed_ns
+        return NEVER if self.missed_ns == -NEVER else self._running_ns() - self.missed_ns
 
     def read(self, size: int) -> list[ArchivedOrder]:
         archive, early = self._archive, self._read_early

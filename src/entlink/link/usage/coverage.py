@@ -105,16 +105,18 @@ class Coverage:
         self.mark, self._news = None, {}
         self._marked_at = self._asked_at = self._offset_ms = -NEVER
 
-    def span(self, whole_for_ns: int, now: int) -> Span | None:
-        """The store has this end's `records`, and what it has filed within `whole_for_ns`."""
+    def latest_ms(self, at: int) -> int:
+        """The latest that the calendar showed at this time of the node's. It needs a `mark`."""
+        return self._offset_ms + at // MS
+
+    def span(self, whole_ms: int) -> Span | None:
+        """The store has this end's `records`, and all that it has filed since `whole_ms`."""
         covered, book = self._book.covered, self._book
         if self.mark is None or covered.since_ms == NEVER:
             return None
         since_ms = covered.since_ms if covered.since_ms <= self.mark.ms else self._early_ms
         lost_ms = covered.lost_ms if covered.lost_ms <= self.mark.ms else 0
-        if (whole_ms := self._offset_ms + (now - whole_for_ns) // MS) > since_ms:
-            since_ms = whole_ms
-        lost_ms = max(lost_ms, whole_ms)
+        since_ms, lost_ms = max(since_ms, whole_ms), max(lost_ms, whole_ms)
         if since_ms > self.mark.ms:
             return None
         still_open = [order.record.opened for order in self.records if self.is_open(order)]

@@ -170,7 +170,7 @@ class Console:
             if reports.probe_quiet_hardware(link, now) or asks_peer:
                 self._links.stirred[link] = None
         if self._host.pauses:
-            self._links.recording.flush()
+            self._links.recording.flush(now)
         removed = reports_of(self._links.removed)
         return Report(
             request.ref,

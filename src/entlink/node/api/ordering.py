@@ -52,7 +52,7 @@ class Ordering:
             link.placing.note_unchecked(order, unchecked)
             _place_again(link, order, connection, ticket, submitted, deadline, now)
         elif used_on is not None and used_on is not link:
-            connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+            _refuse_id(link, connection, ticket, now)
         elif refused := link.tally.earlier_refusal(ticket, connection.client, submitted):
             connection.send(refused)
         elif name in link.placing.asked:
@@ -81,7 +81,7 @@ class Ordering:
             is_unsure = is_cut and not connection.is_first_with(name, submitted)
             link.tally.refuse(connection, ticket, quote, now, submitted, is_given_up=is_unsure)
         elif is_made_up and not request.id.startswith(connection.client + MADE_UP):
-            connection.send(client.Refused(name, refusal(Reason.ID_IN_USE)))
+            _refuse_id(link, connection, ticket, now)
         elif unchecked and request.unique_id:
             link.tally.refuse(connection, ticket, refusal(Reason.CATCHING_UP), now, submitted)
         elif quote := end.ration.objection(ticket, now, withheld):
@@ -90,6 +90,17 @@ class Ordering:
         else:
             asking = _request(link, connection, ticket, deadline, request, now)
             link.placing.ask(asking, connection, None, deadline, now, unchecked)
+
+    def refuse_id(
+        self,
+        name: str,
+        link: ServedLink,
+        connection: ClientConnection,
+        order: client.Order,
+        now: int,
+    ) -> None:
+        ticket = self._ticket(name, connection, order.terms, order.receiver, order.bases)
+        _refuse_id(link, connection, ticket, now)
 
     def quote(self, connection: ClientConnection, request: client.GetQuote, now: int) -> None:
         link = self._links.to(request.peer)
@@ -122,6 +133,12 @@ class Ordering:
         return Ticket(name, receiver, terms, bases, app.usable_weight, app.generation)
 
 
+def _refuse_id(link: ServedLink, connection: ClientConnection, ticket: Ticket, now: int) -> None:
+    """The tally must not remember this, as the name is another order's."""
+    connection.send(client.Refused(ticket.name, in_use := refusal(Reason.ID_IN_USE)))
+    link.end.host.totals.refused(link.end.link, connection.flow, ticket, in_use, now)
+
+
 def _place_again(
     link: ServedLink,
     order: LinkOrder,
@@ -133,7 +150,7 @@ def _place_again(
 ) -> None:
     """The link already has an order of this name. Only the request that made it is a retry."""
     if not is_same_order(order.record.ticket, ticket):
-        connection.send(client.Refused(order.name, refusal(Reason.ID_IN_USE)))
+        _refuse_id(link, connection, ticket, now)
     elif not statements.is_placing(order.record, connection.client, submitted):
         connection.send(link.holders.status(order, now))
     else:

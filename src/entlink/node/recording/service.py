@@ -5,7 +5,8 @@ Nothing here is on an order's path. It reads the archive and the copies of the o
 
 import logging
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 from hashlib import sha256
 from hmac import compare_digest
 
@@ -41,6 +42,8 @@ RECORDERS = ".recorders"
 """Stands for them, among the names of applications."""
 _LOOK_UP_NS, _QUERY_NS = SECOND, 30 * SECOND
 """How long a client's request waits for the stores."""
+_ORDERS_A_QUESTION = 8
+"""So many records fit one line, even if each has a full window of unsaved pairs."""
 _PAUSE_NS = 2 * MS
 """A node serves its orders for this long between two batches."""
 
@@ -50,7 +53,7 @@ _log = logging.getLogger("entlink.records")
 @dataclass(slots=True)
 class _Caller:
     connection: ClientConnection
-    partial: bytes = b""
+    unread: bytearray = field(default_factory=bytearray)
     recorder: str = ""
     token_digest: bytes = b""
     store: str = ""
@@ -80,9 +83,8 @@ class Recording:
         self._callers: dict[int, _Caller] = {}
         self._confirmed: dict[str, int] = {}  # by store, a place in the archive
         self._questions = Questions(self._tell)
-        self._about_open: dict[str, int] = {}  # by link, the `ref` of its last question
+        self._about_open: dict[str, set[int]] = {}  # by link, its questions' `ref`s
         host.audience.ask_about_open = self._ask_about_open
-        self._wall_offset_ns: int | None = None
         self._is_named = self._marks_next = False
 
     def configure(self, config: NodeConfig) -> None:
@@ -115,14 +117,15 @@ class Recording:
                 self._callers[number] = _Caller(connection)
         if (caller := self._callers.get(number)) is None:
             return False
-        *lines, caller.partial = (caller.partial + data).split(b"\n")
-        for line in lines:
+        caller.unread += data
+        *lines, caller.unread = caller.unread.split(b"\n") if b"\n" in data else [caller.unread]
+        for line in map(bytes, lines):
             if not connection.closed:
                 self._read(caller, line, now)
             if not connection.closed:
                 self.relay(number, line + b"\n")
         most = recording.MAX_LINE_BYTES if caller.store else MAX_REQUEST_BYTES
-        if len(caller.partial) > most:
+        if len(caller.unread) > most:
             self._deny(caller, f"a line is at most {most} bytes")
         return True
 
@@ -150,8 +153,7 @@ class Recording:
                     self._keep_files()
                     self._host.audience.wake_at = now
             case Hurry(ref, links), Shipment() as shipment:
-                self._wall_offset_ns = self._host.wall_ns() - now
-                self._save_totals()
+                self._save_totals(now)
                 for name in filter(self._links.get, self._links if links is None else links):
                     self._use(name)
                     expects_mark = self._links[name].end.coverage.hurry(now)
@@ -191,7 +193,7 @@ class Recording:
         if not caller.connection.closed:
             _log.warning("dropped a connection of %s: %s", caller.recorder or "a recorder", why)
         self._send(caller, Denied(why))
-        caller.connection.closed, caller.shipment, caller.partial = True, None, b""
+        caller.connection.closed, caller.shipment, caller.unread = True, None, bytearray()
 
     def _send(self, caller: _Caller, message: object) -> None:
         """The node writes bytes as a JSON string, which makes the line."""
@@ -203,13 +205,18 @@ class Recording:
     def has_stores(self) -> bool:
         return bool(self._confirmed)
 
-    def ask(self, body: bytes, then: Callable[[bytes | None, int], None], now: int) -> None:
-        """Pass a query on to one store. `then` gets None if none answers, perhaps at once."""
+    def ask(
+        self, body: bytes, then: Callable[[bytes | None, int], None], now: int, turn: int = 0
+    ) -> None:
+        """Pass a query on to the store whose `turn` it is, of those that are connected.
+
+        `then` gets None if there is no answer, perhaps at once.
+        """
 
         def answered(answer: Answer | None, _: bool, now: int) -> None:
             then(answer.body if isinstance(answer, Reply) else None, now)
 
-        stores = sorted(caller.store for caller in self._greeted())[:1]
+        stores = sorted({caller.store for caller in self._greeted()})[turn:][:1]
         if not self._ask(Query(self._host.new_run(), body), stores, answered, now + _QUERY_NS):
             then(None, now)
 
@@ -247,15 +254,20 @@ class Recording:
     def _ask_about_open(self, link: str, orders: list[OpenOrder], take: TakeCopies) -> None:
         """A store that is away is asked when it is back."""
 
-        def answered(answer: Answer | None, is_last: bool, now: int) -> None:
+        def answered(ref: int, answer: Answer | None, is_last: bool, now: int) -> None:
+            if is_last:
+                unanswered.remove(ref)
             if isinstance(answer, Copies):
                 self._use(link)
-                take(answer, is_last, now)
+                take(answer, not unanswered, now)
 
-        self._questions.withdraw(self._about_open.pop(link, 0))
-        if orders:
-            self._about_open[link] = ref = self._host.new_run()
-            self._questions.ask(AskOpen(ref, link, orders), [*self._confirmed], answered, NEVER)
+        for ref in self._about_open.get(link, ()):
+            self._questions.withdraw(ref)
+        self._about_open[link] = unanswered = set[int]()
+        for start in range(0, len(orders), _ORDERS_A_QUESTION):
+            question = AskOpen(self._host.new_run(), link, orders[start:][:_ORDERS_A_QUESTION])
+            unanswered.add(question.ref)
+            self._questions.ask(question, self._confirmed, partial(answered, question.ref), NEVER)
 
     def _tell(self, store: str, message: Message) -> None:
         if caller := next((each for each in self._greeted() if each.store == store), None):
@@ -265,18 +277,18 @@ class Recording:
 
     def keep_house(self, now: int) -> None:
         """One turn marks the links' times, and the next sends what those marks cover."""
-        self._marks_next, self._wall_offset_ns = not self._marks_next, self._host.wall_ns() - now
+        self._marks_next = not self._marks_next
         if not self._marks_next:
-            self._save_totals()
+            self._save_totals(now)
             self._host.audience.wake_at = now
         elif self._confirmed:
             for name, end in self._ends.items():
                 if end.coverage.keep_house(now):
                     self._use(name)
 
-    def flush(self) -> None:
+    def flush(self, now: int) -> None:
         """The node is about to stop or move, which would lose its last totals."""
-        self._save_totals()
+        self._save_totals(now)
         self._host.audience.wake_at = 0
 
     def advance(self, now: int) -> None:
@@ -291,10 +303,10 @@ class Recording:
         sent = {each.store for each in self._greeted() if each.shipment and each.shipment.is_done}
         self._host.audience.is_up_to_date = sent >= self._confirmed.keys()
 
-    def _save_totals(self) -> None:
-        if not self._confirmed or self._wall_offset_ns is None:
+    def _save_totals(self, now: int) -> None:
+        if not self._confirmed:
             self._host.totals.clear()
-        elif totals := self._host.totals.take_news(self._wall_offset_ns):
+        elif totals := self._host.totals.take_news(self._host.wall_ns() - now):
             self._host.log.spool(totals)
 
     def _keep_files(self) -> None:

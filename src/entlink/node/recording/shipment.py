@@ -25,6 +25,9 @@ class _Sent:
 
     mark: Mark | None = None
     records: dict[LinkOrder, bytes] = field(default_factory=dict)
+    missed_ns: int = -NEVER
+    whole_ms: int = 0
+    """The spool's `missed_ns` on the link's calendar. A store would keep each new estimate."""
 
 
 class Shipment:
@@ -99,7 +102,10 @@ class Shipment:
 
     def _add_span(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> None:
         coverage, mark = end.coverage, end.coverage.mark
-        span = coverage.span(self._spool.whole_for_ns, now)
+        if mark and sent.missed_ns != self._spool.missed_ns:
+            sent.missed_ns = self._spool.missed_ns
+            sent.whole_ms = coverage.latest_ms(now - self._spool.whole_for_ns)
+        span = coverage.span(sent.whole_ms)
         if mark is not sent.mark:
             sent.mark = mark
             sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}

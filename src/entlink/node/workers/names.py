@@ -12,8 +12,6 @@ from functools import partial
 from entlink.link.host import Host
 from entlink.model.counts import count_down
 from entlink.model.names import MADE_UP, flow_of
-from entlink.model.orders import Reason
-from entlink.model.refusals import refusal
 from entlink.node.api.ordering import Ordering
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -22,7 +20,7 @@ from entlink.node.links import NodeLinks
 from entlink.node.workers.marks import NameMarks
 from entlink.node.workers.messages import CheckName, NameChecked, Tell
 from entlink.node.workers.switchboard import STALLED
-from entlink.wire.client_messages import Order, Refused
+from entlink.wire.client_messages import Order
 
 MAX_CLAIMS = 16_384
 """So many of an application's claims may be unanswered. They outlast their connections."""
@@ -75,7 +73,7 @@ class ClaimingOrdering(Ordering):
         if claim and claim.link is link and claim.unanswered:
             self._links.parking.park(name, link.end, connection, request, now)
         elif claim and claim.is_taken and not claim.link.end.book.has(name):
-            connection.send(Refused(name, refusal(Reason.ID_IN_USE)))
+            self.refuse_id(name, link or claim.link, connection, request, now)
         else:
             if claim and not (request.new_id and MADE_UP in request.id):
                 unchecked = tuple(sorted(claim.unchecked))

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 from random import Random
 
 from entlink.lab.audit import records
-from entlink.lab.audit.evidence.faults import STOPS_NODE
+from entlink.lab.audit.evidence.faults import STOPS_NODE, removes_link
 from entlink.lab.usage_check import disagreements
 from entlink.lab.virtual.bills import Bill, bill
 from entlink.lab.virtual.cluster import Cluster
@@ -74,7 +74,7 @@ class RecordChecks:
         found = bill(self._cluster, store)
         lossy = [link for link in self._cluster.links if self._may_lack_orders(link, fault)]
         failures = (
-            *self._check_states(found, lossy),
+            *self._check_states(found, lossy, store),
             *self._check_rows(found, lossy, used_again),
             *self._check_figures(found, lossy),
         )
@@ -94,13 +94,17 @@ class RecordChecks:
         faults = (each for each in self._cluster.history if isinstance(each, records.Fault))
         if fault and {each.target for each in faults if each.action == "move"} >= {*ends_of(link)}:
             return True
-        is_set_back = fault in ("restored", "lost") and self._case.retention_s < self._cluster.now_s
-        return is_set_back or both_disks_lost(self._case.strikes, link)
+        return self._is_set_back(fault) or both_disks_lost(self._case.strikes, link)
 
-    def _check_states(self, found: Bill, lossy: list[str]) -> Iterator[tuple[str, str]]:
+    def _is_set_back(self, fault: str | None) -> bool:
+        return fault in ("restored", "lost") and self._case.retention_s < self._cluster.now_s
+
+    def _check_states(self, found: Bill, lossy: list[str], store: int) -> Iterator[tuple[str, str]]:
+        is_set_back = store > 0 and self._is_set_back(store_fault(self._case))
         for link in () if _has_jumps(self._case) else self._cluster.links:
             state = found.links[link].state if link in found.links else "unavailable"
-            if link not in lossy and state not in _sound_states(self._cluster, link):
+            sound = _sound_states(self._cluster, link, is_set_back=is_set_back)
+            if link not in lossy and state not in sound:
                 yield "needless_gap", f"{link} is {found.links.get(link)}"
 
     def _check_rows(
@@ -173,9 +177,16 @@ def _is_in_doubt(known: Coverage | None, at_ms: int) -> bool:
     return any(start * 1000 <= at_ms < end * 1000 for start, end in doubts)
 
 
-def _sound_states(cluster: Cluster, link: str) -> set[Certainty]:
-    """Figures are only `presumed` if both ends have restarted."""
-    faults = (record for record in cluster.history if isinstance(record, records.Fault))
+def _sound_states(cluster: Cluster, link: str, *, is_set_back: bool) -> set[Certainty]:
+    """Figures are only `presumed` if both ends have restarted, or one while it was alone.
+
+    A store that was set back cannot tell such a time from one whose orders it has lost.
+    """
+    faults = [record for record in cluster.history if isinstance(record, records.Fault)]
     restarted = {fault.target for fault in faults if fault.action in STOPS_NODE}
-    have_both = "*" in restarted or restarted.issuperset(ends_of(link))
-    return {"complete", "presumed"} if have_both else {"complete"}
+    was_removed = any(
+        removes_link(f) and {*f.target.split(">")} == {*ends_of(link)} for f in faults
+    )
+    if "*" in restarted or (any if was_removed else all)(end in restarted for end in ends_of(link)):
+        return {"complete", "presumed", "incomplete"} if is_set_back else {"complete", "presumed"}
+    return {"complete"}

@@ -1,13 +1,14 @@
-"""Where a take-over still loses records. It is a known issue."""
+"""The record store has what two lost hosts have taken with them."""
+
+import pytest
 
 from tests.support.cluster import eventually
 from tests.support.commands import await_link, command
-from tests.support.open_bugs import fails_if
 from tests.support.sites import A, B
 from tests.takeover.test_lost_hosts import TRIANGLE, finished_order, state_of
 
 
-@fails_if("are_both", "only the lost hosts' disks have that link's records")
+@pytest.mark.parametrize("are_both", [False, True])
 def test_a_removed_links_orders_outlast_the_take_over_of_its_nodes(make_site, are_both):
     site = make_site(TRIANGLE)
     await_link(site.first, "a", "b")
@@ -17,5 +18,4 @@ def test_a_removed_links_orders_outlast_the_take_over_of_its_nodes(make_site, ar
         await_link(site.first, node, "c")
     site.lose(*((A, B) if are_both else (A,)))
     await_link(site.first, "a", "c")
-    eventually(lambda: are_both or state_of(site, "a", earlier) == "fulfilled")
-    assert state_of(site, "a", earlier) == "fulfilled"
+    eventually(lambda: state_of(site, "a", earlier) == "fulfilled")

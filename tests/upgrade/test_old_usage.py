@@ -1,0 +1,72 @@
+"""The totals of formats 4 and 5 reach the record store, with all that was in doubt."""
+
+import json
+import shutil
+import time
+
+import pytest
+from msgspec import msgpack
+
+from entlink.lab.virtual.bills import bill
+from entlink.storage.memory import MemoryDisk
+from entlink.upgrade import old_usage
+from entlink.upgrade.old_usage import SetAside, Stock, UsageIndex, UsageRows
+from entlink.wire.usage import DAY_S, HOUR_S, Figures
+from tests.fixtures import write_ledger as fixture
+from tests.support.ledgers import flip_bit
+from tests.upgrade.test_old_ledgers import FIXTURES
+
+NOW_S = 1_800_000_000 + 200 * DAY_S
+"""After the fixtures' last order."""
+EVER = -(1 << 62)
+
+
+def upgraded(name, folder, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: NOW_S)
+    expected = json.loads((FIXTURES / name / "expected.json").read_text())
+    cluster = fixture.cluster_on(folder, expected["written_s"], stores=1)
+    cluster.recorders[0].skew_s = NOW_S - cluster.recorders[0].wall_s
+    cluster.recorders[0].revive()
+    cluster.run(1)
+    found = bill(cluster)
+    fixture.shut_down(cluster)
+    return found
+
+
+@pytest.mark.parametrize("name", ["usage-4", "usage-5"])
+def test_the_old_months_are_complete_and_their_files_go(name, tmp_path, monkeypatch):
+    shutil.copytree(FIXTURES / name, tmp_path, dirs_exist_ok=True)
+    found = upgraded(name, tmp_path, monkeypatch)
+    assert sum(row.fulfilled for row in found.rows) == 200
+    assert {row.state for row in found.rows[1:-3]} == {"complete"}
+    assert not [*tmp_path.glob("*/usage-*")]
+
+
+def test_a_day_that_one_end_cannot_read_is_billed_from_the_other_and_named(tmp_path, monkeypatch):
+    shutil.copytree(FIXTURES / "usage-5", tmp_path, dirs_exist_ok=True)
+    flip_bit(tmp_path / "a" / "usage-00000001", 8 * 40)
+    found = upgraded("usage-5", tmp_path, monkeypatch)
+    assert sum(row.fulfilled for row in found.rows) == 200
+    ((start_s, end_s),) = found.links["a:b"].gaps
+    assert end_s - start_s <= DAY_S
+
+
+def notes_of(*entries):
+    records = [msgpack.encode(("a:b", entry)) for entry in entries]
+    return old_usage.split(MemoryDisk(), Stock(), records, 100 * DAY_S)[1]
+
+
+def test_gaps_restarts_and_dropped_days_stay_what_they_were():
+    rows = [((24 * day, "a/app", "app", 9), (1, Figures(1))) for day in (3, 5, 500)]
+    dropped = (0, 2 * DAY_S), (4 * DAY_S, 5 * DAY_S)
+    index = UsageIndex({}, ((EVER, 10), (3 * DAY_S, 3 * DAY_S + 60)), ((7, 8),), dropped)
+    *days, times = notes_of(index, UsageRows(rows))
+    assert [row for day in days for row in day.rows] == rows
+    assert times.covered == (2 * DAY_S, 5 * 24 * HOUR_S)
+    assert (times.lost, times.presumed) == ((index.gaps[1], dropped[1]), ((7, 8),))
+
+
+def test_an_order_that_was_set_aside_counts_for_what_its_row_lacked():
+    key = 1, "a/app", "app", -7
+    (note,) = notes_of(SetAside(key, Figures(1, pairs=9), key, 1, Figures(pairs=4)))
+    assert note.rows == [(key, (0, Figures(1, pairs=5)))]
