@@ -38,7 +38,7 @@ def start(layout, app="alice"):
 
 
 def inherits(present, former):
-    return present.first_generation <= former.generation <= present.generation
+    return present.first_id <= former.id <= present.id
 
 
 def export(layout, folder="host"):
@@ -88,7 +88,7 @@ def test_a_name_that_is_added_again_is_a_stranger_in_every_folder(layout, remova
         assert start(export(layout, f"new host {turn}")) == present
         assert not any(inherits(present, former) for former in formers)
         if removal is not remove_with_its_node:  # whose orders have ended with their links
-            assert formers[-1].generation < present.first_generation
+            assert formers[-1].id < present.first_id
         formers.append(present)
 
 
@@ -114,7 +114,7 @@ def test_a_node_with_old_files_takes_no_later_application_for_a_removed_one(layo
     changes.add_application(layout, "carol")
     carol = start(layout, "carol")
     changes.remove_application(layout, "carol")
-    assert config_in(old).last_generation < carol.generation <= config_in(layout).last_generation
+    assert config_in(old).last_application_id < carol.id <= config_in(layout).last_application_id
 
 
 @pytest.mark.parametrize("phases", range(3))
@@ -203,14 +203,14 @@ def test_an_application_of_an_earlier_release_keeps_its_orders(layout, generatio
         (host.directory / "removals/b").mkdir(parents=True)
         (host.directory / "removals/b" / mark).touch()
     for words in ("app add carol", "app renew alice", *(f"rotate {phase}" for phase in Phase)):
-        assert ((alice := start(host)).first_generation, alice.generation) == owned
-        assert config_in(host).last_generation >= (7 if generations else 0)
+        assert ((alice := start(host)).first_id, alice.id) == owned
+        assert config_in(host).last_application_id >= (7 if generations else 0)
         assert command(layout, *words.split()) == 0
         export(layout)
     assert inherits(start(export(layout, "new host")), alice)
     remove(layout)
     changes.add_application(layout, "alice")
-    assert start(export(layout)).first_generation > 2**31
+    assert start(export(layout)).first_id > 2**31
 
 
 def test_a_new_network_ignores_the_generations_of_a_former_one(layout):

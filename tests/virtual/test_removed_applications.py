@@ -137,8 +137,8 @@ def test_a_new_token_keeps_the_orders_and_the_qubits(node):
     Programmer(cluster, node, "old").run(op("new", "q"), op("x", "q"), op("pass_on", "q"))
     cluster.run(0.5)
     config = cluster.nodes[node].config
-    apps = config.applications | {"old": replace(config.applications["old"], generation=2)}
-    cluster.nodes[node].reload(replace(config, applications=apps, last_generation=2))
+    apps = config.applications | {"old": replace(config.applications["old"], id=2)}
+    cluster.nodes[node].reload(replace(config, applications=apps, last_application_id=2))
     assert Programmer(cluster, node, "old", "next").run(op("measure", "q")) == [1]
     assert run_to_end(cluster, order) == ["fulfilled"]
     cluster.run(1)

@@ -71,13 +71,13 @@ class ApplicationConfig(Struct, frozen=True):
     """SHA-256 of each token that is accepted."""
     weight: float = 1.0
     operator: bool = False
-    generation: int = 0
+    id: int = 0
     """Its ID, which its new orders carry. No other application of that name has it."""
-    first_generation: int = 0
+    first_id: int = 0
     """The lowest that its orders have. It differs only for an application from before 0.6.0."""
 
     def owns(self, id: int) -> bool:
-        return self.first_generation <= id <= self.generation
+        return self.first_id <= id <= self.id
 
     @property
     def usable_weight(self) -> float:
@@ -134,7 +134,7 @@ class NodeConfig(Struct, frozen=True):
     removed_links: tuple[LinkEnd, ...] = ()
     processor: ProcessorEnd | None = None
     incarnation: int = 0
-    last_generation: int = 0
+    last_application_id: int = 0
     """An application that it lacks has been removed, if its ID is no higher than this."""
     start: Start = Start()
     clock: str = ""

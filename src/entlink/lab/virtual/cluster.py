@@ -165,13 +165,13 @@ class Cluster:
             else:
                 links.append(replace(end, removals=was.removals))
         config = replace(config, links=tuple(links), removed_links=tuple(removed))
-        new = last.last_generation + 1
+        new = last.last_application_id + 1
         applications = {
-            name: last.applications.get(name) or replace(app, generation=new, first_generation=new)
+            name: last.applications.get(name) or replace(app, id=new, first_id=new)
             for name, app in config.applications.items()
             if name not in without
         }
-        self.nodes[node].reload(replace(config, applications=applications, last_generation=new))
+        self.nodes[node].reload(replace(config, applications=applications, last_application_id=new))
         self.run(0)
 
     def recalibrate(self, link: Link, parts: Collection[str] | None = None) -> None:

@@ -13,29 +13,29 @@ class Owners:
 
     def __init__(self) -> None:
         self._applications: Mapping[str, ApplicationConfig] = {}
-        self._last_generation = 0
+        self._last_id = 0
 
     def configure(self, config: NodeConfig) -> None:
-        self._applications, self._last_generation = config.applications, config.last_generation
+        self._applications, self._last_id = config.applications, config.last_application_id
 
     def label(self, order: LinkOrder) -> LinkOrder:
         """A namesake's order gets an `app` that no client can have, so none can reach it."""
-        name, generation = _owner_of(order)
+        name, id = _owner_of(order)
         present = self._applications.get(name)
-        is_namesakes = present and generation is not None and not present.owns(generation)
-        order.app = f"{name}.{generation}" if is_namesakes else name
+        is_namesakes = present and id is not None and not present.owns(id)
+        order.app = f"{name}.{id}" if is_namesakes else name
         return order
 
     def is_removed(self, order: LinkOrder) -> bool:
         """An application that is newer than this node's files is not."""
-        name, generation = _owner_of(order)
+        name, id = _owner_of(order)
         if present := self._applications.get(name):
-            return generation is not None and generation < present.first_generation
-        return (generation or 0) <= self._last_generation
+            return id is not None and id < present.first_id
+        return (id or 0) <= self._last_id
 
 
 def _owner_of(order: LinkOrder) -> tuple[str, int | None]:
-    """An order that no receiver has accepted yet is for any generation."""
+    """An order that no receiver has accepted yet is for any application of that name."""
     record = order.record
     if order.side == REQUESTER:
         return app_of(order.flow), record.ticket.generation

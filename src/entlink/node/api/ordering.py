@@ -130,7 +130,7 @@ class Ordering:
     ) -> Ticket:
         app = self._clients.config.applications[connection.app]
         bases = bases if terms.mode == "measure" else ()
-        return Ticket(name, receiver, terms, bases, app.usable_weight, app.generation)
+        return Ticket(name, receiver, terms, bases, app.usable_weight, app.id)
 
 
 def _refuse_id(link: ServedLink, connection: ClientConnection, ticket: Ticket, now: int) -> None:

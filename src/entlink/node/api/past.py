@@ -47,7 +47,7 @@ class Past:
             request.since_s // HOUR_S if request.since_s else queries.FIRST_HOUR,
             queries.END_HOUR if request.until_s is None else request.until_s // HOUR_S,
             links=(link_name(node, request.peer),) if request.peer else (),
-            party=queries.Party(node, app, (own.first_generation, own.generation)),
+            party=queries.Party(node, app, (own.first_id, own.id)),
         )
         if isinstance(request, client.GetOwnUsage):
             return queries.GetUsage(of, request.per, request.after, request.limit)

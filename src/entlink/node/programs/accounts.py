@@ -77,10 +77,10 @@ class Account:
     repeats: Repeats = field(default_factory=Repeats)
     forgotten_refs: ForgottenRefs = field(default_factory=dict)
     """These are of programs that allocate, whose repeat could bring back a qubit that is gone."""
-    generation: int = 0
+    app_id: int = 0
     """That of the application which last ran a program under this name."""
     has_namesake: bool = False
-    """Its qubits and programs are still those of an earlier generation."""
+    """Its qubits and programs are still those of a removed namesake."""
     asked_at: int = 0
     paid_until: int = 0
     """Programs are paid for with time that passes."""

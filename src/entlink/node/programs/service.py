@@ -117,9 +117,9 @@ class Programs:
     def _clear_for(self, app: str, now: int) -> None:
         """Forget the answers of a removed namesake, and free its qubits."""
         account = self._accounts[app]
-        generation = self._clients.config.applications[app].first_generation
-        if account.generation != generation:
-            account.generation, account.has_namesake = generation, True
+        app_id = self._clients.config.applications[app].first_id
+        if account.app_id != app_id:
+            account.app_id, account.has_namesake = app_id, True
             account.repeats, account.forgotten_refs = Repeats(), {}
         if account.has_namesake:
             self._reclaim(app, account.idle_qubits(), now)

@@ -97,9 +97,9 @@ class Receiving:
 
     def _accept(self, order: LinkOrder, receiver: ClientConnection, pace: Pace) -> None:
         assert receiver.acceptance is not None
-        generation = self._clients.config.applications[receiver.app].generation
+        app_id = self._clients.config.applications[receiver.app].id
         accepted = Accepted(
-            order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline, generation
+            order.name, receiver.acceptance.bases, receiver.client, receiver.lifeline, app_id
         )
         self._end.replica.publish(accepted, pace)
 

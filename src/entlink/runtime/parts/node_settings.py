@@ -47,13 +47,11 @@ class NodeSettings(NamedTuple):
         for name, app in config.applications.items():
             first, last = self.ids.by_name[name]
             digests = tuple(each for each in app.token_digests if each not in self.revoked)
-            config.applications[name] = replace(
-                app, token_digests=digests, generation=last, first_generation=first
-            )
+            config.applications[name] = replace(app, token_digests=digests, id=last, first_id=first)
         return replace(
             config,
             start=self.start,
-            last_generation=self.ids.known_through,
+            last_application_id=self.ids.known_through,
             max_clients=max_clients(),
             starts_drained=self.starts_drained,
             starts_moving=self.starts_moving,
