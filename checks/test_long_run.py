@@ -14,7 +14,7 @@ from tests.test_independent_check import NEED_A_QUIET_MACHINE
 
 FEWEST_CORES = 8
 FAULTS_S, FAULT_GAP_S, CALM_S = 120, 2, 100
-FORGED = "2.9", "3.2", "5.2", "5.5", "5.7", "5.19"
+FORGED = "2.9", "3.2", "5.2", "5.5", "5.7", "5.19", "11.3", "11.9", "11.12"
 
 
 @pytest.mark.timeout(900)

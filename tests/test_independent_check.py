@@ -12,6 +12,7 @@ from checks.independent.recorder import run
 from checks.independent.recorder.raw_app import MS, RawOrder
 from checks.independent.recorder.record import Record
 from checks.lost_hosts.judge import Judge
+from tests.support.postgres import LocalPostgres, need_postgres
 
 # These depend on how promptly the machine runs the processes, so checks/test_long_run.py
 # enforces them, on cores of its own.
@@ -26,7 +27,8 @@ NEED_A_QUIET_MACHINE = (
     "5.7",
     "5.19",
     "6.2",
-    "11.3",
+    "11.9",
+    "11.12",
 )
 SO_DO_THESE_WITH_HEIRS = "3.17", "3.25", "3.26", "10.3", "10.5"
 SOME_WORK = "0.1 the run did some work"
@@ -45,15 +47,30 @@ def sound_records(folder, exercised, seconds, calm_s, timed=(), **options):
 
 
 def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
-    exercised = "1.3 ends agree", "2.1 above the minimum", "11.1 usage counts orders once"
+    exercised = "1.3 ends agree", "2.1 above the minimum", "11.4 each order has its row"
     records = sound_records(tmp_path, exercised, 6, 5, fault_gap_s=0.7, link_count=1)
 
     forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check < "2.4"]
     results = doctor.trial(records, forgeries)
     assert "caught" in results.values()
     assert "MISSED" not in results.values(), results
-    misbilled = doctor.trial(records, ["usage billed to another receiver"])
-    assert "MISSED" not in misbilled.values()
+
+
+def test_the_store_has_each_order_and_forged_rows_are_caught(tmp_path):
+    exercised = "11.3 usage knows its state", "11.10 the feed misses nothing"
+    records = sound_records(tmp_path, exercised, 6, 8, fault_gap_s=0.3, link_count=1)
+
+    forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check.startswith("11.")]
+    results = doctor.trial(records, forgeries)
+    assert "caught" in results.values()
+    assert "MISSED" not in results.values(), results
+
+
+def test_so_has_a_database(tmp_path):
+    need_postgres()
+    with LocalPostgres() as database:
+        options = {"fault_gap_s": 0.5, "link_count": 1, "database": database}
+        sound_records(tmp_path, ["11.4 each order has its row"], 6, 5, **options)
 
 
 def test_promises_hold_while_orders_pass_between_clients(tmp_path):

@@ -2,7 +2,10 @@
 
 import argparse
 import sys
+from contextlib import nullcontext
 from pathlib import Path
+
+from tests.support.postgres import LocalPostgres
 
 from .checker import doctor, files
 from .checker.verdict import judge
@@ -18,6 +21,7 @@ def parser() -> argparse.ArgumentParser:
     whole.add_argument("--calm-seconds", type=float, default=0, help="more load, with no faults")
     whole.add_argument("--datagram-faults", action="store_true", help="needs root and nftables")
     whole.add_argument("--split", action="store_true", help="give every node three workers")
+    whole.add_argument("--postgres", action="store_true", help="keep the records in a database")
     whole.add_argument("--hub", action="store_true", help="give one node 26 links")
     whole.add_argument("--tunable", action="store_true", help="also orders with a time to use")
     whole.add_argument("--disk-faults", action="store_true", help="also fill and corrupt disks")
@@ -68,7 +72,9 @@ def main() -> int:
         load = args.out, args.seed, args.seconds
         options = {"hub": args.hub, "disk_faults": args.disk_faults, "tunable": args.tunable}
         options |= {"split": args.split, "calm_s": args.calm_seconds, "watch_host": True}
-        run.whole_network(*load, args.fault_gap, args.datagram_faults, heirs=args.heirs, **options)
+        with LocalPostgres() if args.postgres else nullcontext() as database:
+            options |= {"heirs": args.heirs, "database": database}
+            run.whole_network(*load, args.fault_gap, args.datagram_faults, **options)
         findings = judge(files.read([args.out]))
     elif args.command == "drills":
         drills.run(args.out, args.names, args.seed)

@@ -5,7 +5,7 @@ that exists, it only judges the records again.
 """
 
 import argparse
-import json
+import signal
 import subprocess
 import sys
 import time
@@ -15,7 +15,9 @@ from random import Random
 
 import entlink
 from checks.independent.checker import files
-from checks.independent.recorder.network import command
+from checks.independent.recorder import store_readings
+from checks.independent.recorder.network import Layout, command
+from checks.independent.recorder.processes import send
 from checks.independent.recorder.record import Record
 
 from . import firewall
@@ -56,8 +58,15 @@ def ask_both_ends(site: Site, record: Record) -> None:
         with entlink.Client(site.first / "credentials" / node / "operator.json") as client:
             for name in (name for name in ends if node in ends[name]):
                 record.write("look_up", node=node, order=name, state=client.look_up(name).state)
-        bill = command(site.first, "usage", "--at", node, "--per", "total", "--json")
-        record.write("usage", node=node, rows=json.loads(bill.stdout)["rows"])
+
+
+def read_the_store(site: Site, record: Record) -> None:
+    """With both recorders, and then with each one's twin paused."""
+    record.write("reading", source="the store", **store_readings.read(site.first))
+    for twin in Layout(site.first).recorders:
+        send(pids := site.processes(twin), signal.SIGSTOP)
+        record.write("reading", source=f"without {twin}", **store_readings.read(site.first))
+        send(pids, signal.SIGCONT)
 
 
 def main() -> int:
@@ -78,6 +87,7 @@ def main() -> int:
             site.create(NODES if args.split else "m")
             record_run(site, record, args.seed, kinds * args.rounds)
             ask_both_ends(site, record)
+            read_the_store(site, record)
         for log in (*out.glob("*.log"), *out.glob("*/logs/*")):
             record.observe("H0 nothing crashes or hangs", "Traceback" not in log.read_text(), log)
     print(findings := Judge(files.read([out])).run())

@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
+import msgspec
+
 import entlink
 from checks.independent.recorder.record import Record, now
 from checks.independent.recorder.waits import skip_full_collections, watch_own_loop
@@ -73,7 +75,7 @@ class Application:
         write = partial(self.record.write, node=node, peer=order.peer, order=order.name)
         match event:
             case events.OrderAcknowledged():
-                write("acknowledged", pairs=order.terms.pairs, periods=order.terms.periods)
+                write("acknowledged", terms=msgspec.to_builtins(order.terms))
             case events.OrderRefused():
                 write("refused", reason=event.quote.reason)
             case events.OrderEnded(outcome=outcome):

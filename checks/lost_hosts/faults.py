@@ -9,9 +9,10 @@ from random import Random
 from tempfile import TemporaryDirectory
 
 from checks.independent.recorder.network import command
+from checks.independent.recorder.processes import send
 from checks.independent.recorder.record import Record
 
-from .site import MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers, send
+from .site import MEMBERS, NODES, SPARE, Site, comes_true, link_of, peers
 
 KINDS = "host", "host_and_restart", "host_and_old_disk", "host_in_upgrade", "two_hosts"
 KINDS += "parts", "parts", "workers", "etcd"
@@ -237,7 +238,7 @@ class Faults:
         command(self._site.folder(node), "restart", node)
 
     def _parts(self, *_: str) -> None:
-        """Kills and pauses of nodes, single workers, stations and the processor."""
+        """Kills and pauses of nodes, single workers, stations, recorders and the processor."""
         for _round in range(6):
             part = self._rng.choice([*self._site.hosts(), "m", "processor.0", "processor.0"])
             pids = self._site.processes(part)

@@ -3,13 +3,14 @@
 import itertools
 from collections import Counter, defaultdict
 
+from checks.independent.checker import rows
 from checks.independent.checker.files import Records
 from checks.independent.checker.findings import Findings
-from checks.independent.checker.history import margin_of
+from checks.independent.checker.history import FOREVER, margin_of
 from checks.independent.checker.truth import Truth
 from checks.independent.checker.waits import Waits
 
-from .site import DECAY_MS, MEMBERS, PERFECT, link_of, peers
+from .site import APPS, DECAY_MS, MEMBERS, PERFECT, link_of, peers
 
 MS, ROUNDING = 1_000_000, 1e-9
 
@@ -36,15 +37,14 @@ class Judge:
             self.expect(seen["check"], seen["holds"], seen["detail"])
         self.expect("O1 no pair ID is reused", not self.truth.reused, self.truth.reused)
         for name, story in self.orders.items():
-            first = next(iter(story.values()))[0]
-            ends = name[0], next(n for n in (first["node"], first["peer"]) if n != name[0])
+            ends = self.ends_of(name)
             self.outcome(name, story, ends, self.pairs(name, story, ends))
         self.returns()
         self.bits()
         self.groups()
         self.waits()
         self.drains()
-        self.usage()
+        self.store()
         self.findings.figures = {
             "faults": dict(Counter(fault["what"] for fault in self.all["fault"])),
             "hosts and members": dict(
@@ -59,22 +59,27 @@ class Judge:
         }
         return self.findings
 
+    def ends_of(self, name: str) -> tuple[str, str]:
+        """The requester's node comes first."""
+        first = next(iter(self.orders[name].values()))[0]
+        return name[0], next(node for node in (first["node"], first["peer"]) if node != name[0])
+
     def pairs(self, name: str, story: dict, ends: tuple) -> int:
         """Returns how many pairs both ends keep."""
         told, got, void, sure = {}, {}, {}, {}
         for end in ends:
-            rows = [
+            reports = [
                 (block["position"] + i, pair, block["bells"][i], block)
                 for block in story[end, "pairs"]
                 for i, pair in enumerate(block["ids"])
             ]
-            rises = all(a[0] < b[0] and a[1] < b[1] for a, b in itertools.pairwise(rows))
+            rises = all(a[0] < b[0] and a[1] < b[1] for a, b in itertools.pairwise(reports))
             self.expect("O2 pairs come in order, once", rises, (name, end))
-            told[end] = {position: (pair, bell) for position, pair, bell, _ in rows}
-            got[end] = {position for position, *_, block in rows if not block["lost"]}
+            told[end] = {position: (pair, bell) for position, pair, bell, _ in reports}
+            got[end] = {position for position, *_, block in reports if not block["lost"]}
             void[end] = {p for run in story[end, "void"] for p in run["positions"]}
             sure[end] = {p for r in story[end, "void"] if not r["in_doubt"] for p in r["positions"]}
-            for _, pair, bell, block in rows:
+            for _, pair, bell, block in reports:
                 is_own = self.owners.setdefault(pair, name) == name
                 self.expect("O1 no pair ID is reused", is_own, pair)
                 if not block["lost"]:
@@ -133,7 +138,7 @@ class Judge:
         state = self.states[name] = outcomes[0]["state"] if outcomes else "none"
         agree = looked_up == [state] * 2 and heard in ([state], [] if state == "failed" else None)
         self.expect("O10 all give that outcome", agree, (name, state, heard, looked_up))
-        terms = acknowledged[0]
+        terms = {"periods": None} | acknowledged[0]["terms"]
         if "/key/" in name or terms["periods"]:
             self.expect("O11 long orders carry on", state == "fulfilled", outcomes)
         for end in ends if terms["periods"] else ():
@@ -238,15 +243,39 @@ class Judge:
             ]
             self.expect("H8 a drain lasts until it is undone", not admitted, (drain, admitted[:5]))
 
-    def usage(self) -> None:
-        """Each end's bill has every fulfilled order once."""
-        due = Counter(
-            (link_of(each["node"], each["peer"]), each["node"], each["app"])
-            for each in self.all["acknowledged"]
-            if self.states[each["order"]] == "fulfilled"
+    def store(self) -> None:
+        """The rows of each reading, by name. No application is killed, so all was recorded."""
+        placed = [name for name, story in self.orders.items() if any(story.values())]
+        for reading in self.all["reading"]:
+            claims = {name: self.claim(name, reading["wall_ms"]) for name in placed}
+            rows.check(reading, claims, set(APPS), self.findings)
+            for link in reading["usage"]["links"]:
+                holds = link["state"] in ("complete", "presumed")
+                self.expect("U1 usage has no gap", holds, (reading["source"], link))
+            self.expect("U1 usage has no gap", reading["status"] in (0, 3), reading["status"])
+
+    def claim(self, name: str, wall_ms: float) -> rows.Claim:
+        story, (here, there) = self.orders[name], self.ends_of(name)
+        answer = next(iter(story[here, "acknowledged"]), {})
+        placed = next(iter(story[here, "submit"]), {"t": 0})
+        outcomes = {self.states[name]} if answer else {rows.UNBILLED, "failed_or_refused"}
+        if "failed" in outcomes:
+            outcomes.add("failed_or_refused")
+        got = (
+            {pair for block in story[end, "pairs"] if not block["lost"] for pair in block["ids"]}
+            for end in (here, there)
         )
-        for bill in self.all["usage"]:
-            rows = {(row["link"], row["node"], row["app"]): row for row in bill["rows"]}
-            for key in rows.keys() | {key for key in due if bill["node"] in key[0]}:
-                holds = rows.get(key, {}).get("fulfilled") == due[key]
-                self.expect("U1 usage counts each order once", holds, (due[key], rows.get(key)))
+        return rows.Claim(
+            link=link_of(here, there),
+            receiver=name.split("/")[1],
+            terms=answer.get("terms"),
+            chance=None,
+            is_acknowledged=bool(answer),
+            placed_ms=wall_ms + placed["t"] / MS,
+            answered_ms=wall_ms + answer.get("t", FOREVER) / MS,
+            waited_ms=None,
+            outcomes=outcomes,
+            reasons=set(),
+            shared=len(set.intersection(*got)),
+            unanswered_calls=not (answer or story[here, "refused"]),
+        )

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from checks.independent.recorder.network import ENTLINK, command
 from checks.independent.recorder.network import Layout as Described
+from checks.independent.recorder.processes import family, send
 from entlink.lab.bench.etcd import LocalEtcd
 from entlink.runtime.config.addresses import LOOPBACK, free_ports
 from entlink.runtime.config.layout import Layout
@@ -43,21 +44,6 @@ def comes_true(condition: Callable[[], object], within_s: float = 40) -> bool:
     while not (holds := condition()) and time.monotonic() < give_up:
         time.sleep(0.1)
     return bool(holds)
-
-
-def family(pid: int) -> list[int]:
-    """The process and all its descendants, parents first."""
-    try:
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    except OSError:
-        return []
-    return [pid, *(each for child in children for each in family(int(child)))]
-
-
-def send(pids: list[int], number: int) -> None:
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 class Site:
@@ -173,7 +159,9 @@ class Site:
     def hosts(self) -> dict[str, str]:
         """Each part's host, as the spare has it."""
         network = json.loads((self.out / SPARE / "network.json").read_text())
-        parts = network["nodes"] | network["stations"] | network["processors"]
+        parts = (
+            network["nodes"] | network["stations"] | network["processors"] | network["recorders"]
+        )
         return {name: part["host"] for name, part in parts.items()}
 
     def folder(self, part: str) -> Path:

@@ -1,15 +1,16 @@
 """Forges a real record in one way at a time, to show that the checks can fail."""
 
+import gc
 import pickle
 from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from . import forgeries, forgeries_of_heirs, forgeries_of_usage  # noqa: F401 (they register)
+from . import forgeries, forgeries_of_heirs, forgeries_of_the_store  # noqa: F401 (they register)
 from .files import Records
 from .findings import Findings
 from .forger import FORGERIES, Forger
-from .verdict import judge
+from .verdict import judge, judge_the_store
 
 
 def trial(records: Records, names: Iterable[str] = FORGERIES, jobs: int = 1) -> dict[str, str]:
@@ -21,13 +22,16 @@ def trial(records: Records, names: Iterable[str] = FORGERIES, jobs: int = 1) -> 
 
 def _attempt(original: bytes, honest: Findings, name: str) -> str:
     check, forge = FORGERIES[name]
-    forged = pickle.loads(original)
+    gc.disable()  # It would take most of the time.
     try:
-        forge(Forger(forged))
+        forge(Forger(forged := pickle.loads(original)))
+        found = judge_the_store(forged) if check.startswith("11.") else judge(forged)
     except StopIteration:
         return "no material"
+    finally:
+        gc.enable()
     before, after = (
         sum(len(cases) for key, cases in findings.broken.items() if key.startswith(f"{check} "))
-        for findings in (honest, judge(forged))
+        for findings in (honest, found)
     )
     return "caught" if after > before else "MISSED"

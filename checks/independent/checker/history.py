@@ -197,7 +197,7 @@ class History:
         self.clients: list[Client] = []
         self.faults: list[dict] = []
         self.observations: list[dict] = []  # of the probes and of the conductor
-        self.usage: list[dict] = []  # what `entlink usage` printed for each node at the end
+        self.readings: list[dict] = []  # what the record store answered at the end
         self.faults_known = calm  # whether a time with no fault on record really had none
         self.ends: dict[tuple[str, str, str], End] = defaultdict(End)  # by order, node and app
         self._sessions: dict[str, Client] = {}
@@ -320,8 +320,8 @@ class History:
                 self.faults.append(entry | {"clock": header["clock"], "end": end})
             elif entry["kind"] == "observation":
                 self.observations.append(entry)
-            elif entry["kind"] == "usage":
-                self.usage.append(entry)
+            elif entry["kind"] == "reading":
+                self.readings.append(entry)
             elif entry["kind"] == "waited":
                 for link in entry["links"]:
                     self._waits[link, header["clock"]][entry["part"]].add(entry)

@@ -8,8 +8,8 @@ from . import (
     reports,
     same_pair,
     service,
+    store,
     succession,
-    usage,
     voids,
 )
 from .files import Records
@@ -45,6 +45,11 @@ def _check(history: History, truth: Truth, findings: Findings) -> None:
         checks.check(history, findings)
 
 
+def judge_the_store(records: Records) -> Findings:
+    store.check(History(records.parts), findings := Findings())
+    return findings
+
+
 def judge(records: Records, calm: bool = False) -> Findings:
     """`calm` vouches that there was no fault, for records that have no conductor's part."""
     history, truth, findings = History(records.parts, calm), Truth(records.truth), Findings()
@@ -54,7 +59,7 @@ def judge(records: Records, calm: bool = False) -> Findings:
         if orders := [o for o in history.forgotten if succession.is_reused(o) == is_reused]:
             _check(history.of(orders), truth, limited := Findings())
             findings.adopt(limited, kept)
-    usage.check(history, findings)
+    store.check(history, findings)
     for seen in history.observations:
         findings.expect(seen["check"], seen["holds"], seen["detail"])
     fulfilled = any(o.outcome and o.outcome["state"] == "fulfilled" for o in history.orders)

@@ -29,6 +29,7 @@ DATAGRAM_FAULTS = ["cut datagrams", "lose datagrams", "cut datagrams", "jumble d
 DROPPED = {"cut": 1, "lose": 0.3, "jumble": 0.3}
 LOSES_DISK = ("wipe", "rollback", "corrupt")
 DISK_FAULTS = ["corrupt node", "fill node"]
+_NAMES = itertools.count()
 
 
 class Faults:
@@ -44,7 +45,6 @@ class Faults:
         self._layout, self._processes, self._firewall = layout, processes, firewall
         self._record, self._rng, self._scratch = record, rng, scratch
         self._busy: set[str] = set()
-        self._names = itertools.count()
         self._active: dict[str, set[str]] = {link: set() for link in layout.links}
         self._calm_since = dict.fromkeys(layout.links, 0)
         self._behind: dict[
@@ -53,7 +53,7 @@ class Faults:
 
     async def run(self, until: int, mean_gap_s: float, more_kinds: list[str]) -> None:
         """Every kind of fault comes once before any comes again."""
-        kinds = PROCESS_FAULTS + (DATAGRAM_FAULTS if self._firewall else []) + more_kinds
+        kinds = self._usual_kinds() + more_kinds
         async with asyncio.TaskGroup() as group:
             while True:
                 for kind in self._rng.sample(kinds, len(kinds)):
@@ -64,6 +64,9 @@ class Faults:
                         return
                     await asyncio.sleep(gap_s)
                     group.create_task(self._inject(*kind.split(), min(for_s, left_s)))
+
+    def _usual_kinds(self) -> list[str]:
+        return PROCESS_FAULTS + (DATAGRAM_FAULTS if self._firewall else [])
 
     async def _inject(self, action: str, what: str, for_s: float) -> None:
         targets = [
@@ -91,7 +94,7 @@ class Faults:
     @contextlib.contextmanager
     def _during(self, action: str, target: str, **details: object) -> Iterator[str]:
         """Records a fault, and keeps others from its target meanwhile."""
-        name, was_busy = str(next(self._names)), target in self._busy
+        name, was_busy = str(next(_NAMES)), target in self._busy
         node, _, app = target.partition("/")
         links = self._layout.links_of(node)
         who = {"node": node, "app": app} if app else details
@@ -111,6 +114,9 @@ class Faults:
 
     def _disk(self, node: str) -> Path:
         return self._layout.folder / "data" / node
+
+    def _corrupt(self, disk: Path) -> None:
+        disks.corrupt(disk, self._rng)
 
     def _targets(self, what: str) -> list[str]:
         nodes, stations = list(self._layout.nodes), list(self._layout.stations)
@@ -183,7 +189,7 @@ class Faults:
         if action in ("wipe", "rollback"):
             shutil.rmtree(disk, ignore_errors=True)
         if action == "corrupt":
-            disks.corrupt(disk, self._rng)
+            self._corrupt(disk)
         if old_disk.exists():
             shutil.move(old_disk, disk)
         await asyncio.sleep(for_s)

@@ -1,4 +1,4 @@
-"""A network folder, and its nodes and stations as separate processes."""
+"""A network folder, and its nodes, stations and recorders as separate processes."""
 
 import contextlib
 import json
@@ -35,6 +35,7 @@ def create(
     link_count: int | None = None,
     hub: bool = False,
     tunable: bool = False,
+    database: str = "",
 ) -> None:
     folder.parent.mkdir(parents=True, exist_ok=True)
     header, *rows = LINKS_CSV.splitlines()
@@ -49,6 +50,7 @@ def create(
     links = folder.parent / "links.csv"
     links.write_text("\n".join([header, *rows[:link_count], *spokes]) + "\n")
     command = [ENTLINK, "init", str(links), "-d", str(folder), "--links-per-station", "1"]
+    command += ["--records", database] if database else []
     subprocess.run([*command, *(f"--app={app}" for app in apps)], check=True, capture_output=True)
 
 
@@ -60,6 +62,7 @@ class Layout:
         described = json.loads((folder / "network.json").read_text())
         self.nodes: dict[str, dict] = described["nodes"]
         self.stations: dict[str, dict] = described["stations"]
+        self.recorders: dict[str, dict] = described["recorders"]
         self.links: dict[str, dict] = described["links"]
 
     @property
@@ -113,7 +116,7 @@ class Layout:
     def secrets(self) -> list[bytes]:
         """Every token, and every secret of a channel, as the files write them."""
         tokens = [json.loads(p.read_text())["token"] for p in self.folder.glob("credentials/*/*")]
-        shared = (json.loads(p.read_text())["shared"] for p in self.folder.glob("secrets/*"))
+        shared = (json.loads(p.read_text())["shared"] for p in self.folder.glob("secrets/*.json"))
         keys = [key for channels in shared for keys in channels.values() for key in keys]
         return [secret.encode() for secret in tokens + keys]
 
@@ -127,7 +130,7 @@ def service_processes(
 ) -> dict[str, Process]:
     def process(kind: str, name: str, *options: str) -> Process:
         command = [ENTLINK, kind, name, "-d", str(layout.folder), *options]
-        if impaired:
+        if impaired and kind != "recorder":
             command = [
                 sys.executable,
                 "-m",
@@ -138,9 +141,12 @@ def service_processes(
             ]
         return Process(command, logs / f"{name}.log")
 
-    return {name: process("node", name) for name in layout.nodes} | {
-        name: process("station", name, "--truth", f"--seed={seed}") for name in layout.stations
-    }
+    options = "--truth", f"--seed={seed}"
+    return (
+        {name: process("node", name) for name in layout.nodes}
+        | {name: process("station", name, *options) for name in layout.stations}
+        | {name: process("recorder", name) for name in layout.recorders}
+    )
 
 
 def wait_until_listening(layout: Layout) -> None:

@@ -114,6 +114,21 @@ class Process:
         return ended
 
 
+def family(pid: int) -> list[int]:
+    """The process and all its descendants, parents first."""
+    try:
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except OSError:
+        return []
+    return [pid, *(each for child in children for each in family(int(child)))]
+
+
+def send(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 def open_files(pid: int) -> list[Path]:
     paths = []
     with contextlib.suppress(OSError):

@@ -2,26 +2,30 @@
 
 import asyncio
 import itertools
-import json
 import sys
 import time
+from collections.abc import Coroutine
 from functools import partial
 from pathlib import Path
 from random import Random
 
-from . import disks, host_stalls, load, network, probes, spanning
+from tests.support.postgres import LocalPostgres
+
+from . import disks, host_stalls, load, network, probes, spanning, store_readings
 from .application import PATIENCE_S, SECOND, SETTLE_S
 from .faults import DISK_FAULTS, HUB_FAULTS, WORKER_FAULTS, Faults
 from .firewall import Firewall
 from .network import Layout
 from .processes import Process
 from .record import Record, clock_name, now, read_earlier
+from .store_faults import StoreFaults
 from .tap import Tap
 from .upheavals import UPHEAVALS, Upheavals
 from .waits import ServiceWaits
 
 BACKGROUND_LOSS = 0.01
 LONG_RUN_S = 30
+STORE_FAULTS_RARER = 2.5
 EXIT_TIMEOUT_S = SETTLE_S + PATIENCE_S + 60
 ALL_APPS = [*load.ORDERS_PER_S, load.HEIR, *probes.APPS]
 
@@ -40,11 +44,13 @@ def whole_network(
     heirs: bool = False,
     split: bool = False,
     watch_host: bool = False,
+    database: LocalPostgres | None = None,
 ) -> None:
-    """Faults strike for `seconds`, and the load goes on for `calm_s` more."""
+    """Faults strike for `seconds`. The load and the store's faults go on for `calm_s` more."""
     out = out.resolve()
     firewall = Firewall(BACKGROUND_LOSS) if datagram_faults else None
-    network.create(out / "network", ALL_APPS, link_count, hub, tunable)
+    url = database.new_database() if database else ""
+    network.create(out / "network", ALL_APPS, link_count, hub, tunable, url)
     if split:
         network.command(out / "network", "workers", "3").check_returncode()
     layout = Layout(out / "network")
@@ -52,6 +58,7 @@ def whole_network(
     service, apps = network.service_processes(layout, seed, out / "logs", heirs), {}
     waits = ServiceWaits(service, layout, record)
     watchers = host_stalls.watchers(out / "records", out / "logs") if watch_host else {}
+    feed = store_readings.Feed(layout.folder)
     try:
         for process in (service | watchers).values():
             process.start()
@@ -78,12 +85,22 @@ def whole_network(
             )
             more_kinds = HUB_FAULTS * hub + DISK_FAULTS * disk_faults + UPHEAVALS * heirs
             more_kinds += WORKER_FAULTS * split
-            asyncio.run(faults.run(faults_until, fault_gap_s, more_kinds))
+            of_the_store = StoreFaults(
+                layout, service, None, record, Random(-seed), out / "disks", database=database
+            )
+            asyncio.run(
+                _side_by_side(
+                    faults.run(faults_until, fault_gap_s, more_kinds),
+                    of_the_store.run(until, STORE_FAULTS_RARER * fault_gap_s, []),
+                )
+            )
         _wait_for(apps, until, record)
-        _read_usage(layout, record)
         for name, process in service.items():
             record.observe("0.2 nothing crashes", process.exit_code() is None, name)
+        tenants = [name for name in apps if not name.endswith(load.OPERATOR)]
+        store_readings.read_every_way(layout, service, feed, tenants, record)
     finally:
+        feed.stop()
         waits.stop()
         for name, process in (apps | service | watchers).items():
             record.observe("0.2 nothing crashes", process.stop(), f"{name} ignored SIGTERM")
@@ -92,21 +109,16 @@ def whole_network(
     _check_secrecy(layout, out / "logs", record)
 
 
-def _read_usage(layout: Layout, record: Record) -> None:
-    """As each node has it, so that both ends of every link are judged."""
-    for node in layout.nodes:
-        done = network.command(layout.folder, "usage", f"--at={node}", "--per=total", "--json")
-        report = json.loads(done.stdout) if done.stdout else {"links": [], "rows": []}
-        expected = layout.links_of(node)
-        record.write("usage", at=node, expected=expected, status=done.returncode, **report)
+async def _side_by_side(*steps: Coroutine) -> None:
+    await asyncio.gather(*steps)
 
 
 def _check_secrecy(layout: Layout, logs: Path, record: Record) -> None:
-    check, data = "6.8 secrets stay private", layout.folder / "data"
-    for folder in (logs, data):
+    check, private = "6.8 secrets stay private", [layout.folder / "data", layout.folder / "records"]
+    for folder in (logs, *private):
         leaks = disks.files_holding(folder, layout.secrets())
         record.observe(check, not leaks, f"a secret is in {leaks}")
-    for path in data.rglob("*"):
+    for path in (path for folder in private for path in folder.rglob("*")):
         record.observe(check, not path.stat().st_mode & 0o077, f"others may read {path}")
 
 

@@ -209,6 +209,6 @@ class Upheavals(Faults):
 
     async def _reload_all(self) -> None:
         with self._during("reload", "*"):
-            for part in self._parts:
+            for part in (*self._parts, *self._layout.recorders):
                 self._processes[part].tell(signal.SIGHUP)
             await asyncio.sleep(0.5)
