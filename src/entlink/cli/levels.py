@@ -18,7 +18,7 @@ from entlink.cli.options import layout_of
 from entlink.cli.selecting import add_filters, add_forms, doubts_about, selection_of
 from entlink.monitor import levels
 from entlink.monitor.overview import VERSION
-from entlink.monitor.records import pages, store_of
+from entlink.monitor.records import narrowed, pages, store_of
 from entlink.wire.queries import FIRST_HOUR, GetLevels, LevelsAnswer, Per
 
 
@@ -37,7 +37,7 @@ def run(args: argparse.Namespace) -> int:
     if args.last and args.since != FIRST_HOUR:
         raise CommandError("give either --last or --since")
     args.since = levels.first_hour_of_last(args.last) if args.last else args.since
-    of, by = selection_of(args), args.by or ["app"]
+    of, by = narrowed(selection_of(args)), args.by or ["app"]
     with store_of(layout := layout_of(args), args.timeout, of.links) as store:
         doubts = doubts_about(of, layout, store)
         question = GetLevels(of, args.per, "link" in by, "app" in by)

@@ -22,7 +22,7 @@ from entlink.cli.options import layout_of
 from entlink.cli.selecting import add_filters, add_forms, check_names, doubts_about, selection_of
 from entlink.monitor import order_forms
 from entlink.monitor.forms import moment
-from entlink.monitor.records import pages, store_of
+from entlink.monitor.records import narrowed, pages, store_of
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.recorder.asking import BlockingStoreClient, NoStore
 from entlink.wire import queries
@@ -52,7 +52,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     if args.after is None and not args.follow:
-        return _list(args, selection_of(args))
+        return _list(args, narrowed(selection_of(args)))
     if args.limit or not (args.csv or args.json):
         raise CommandError("--after and --follow need --csv or --json, and take no --limit")
     return _feed(args, selection_of(args))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from entlink.model.names import ends_of, link_name
 from entlink.monitor.columns import columns
 from entlink.monitor.forms import as_text, cell
+from entlink.monitor.records import narrowed
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import Network
 from entlink.runtime.recorder.asking import StoreClient
@@ -44,10 +45,9 @@ async def of_subject(
     layout: Layout, network: Network, timeout_s: float, span: str, name: str
 ) -> dict[str, object]:
     """An application's or a link's level, and its busiest parts."""
-    since, is_link = first_hour_of_last(span), ":" in name
-    of = Selection(
-        since, links=(link_name(*ends_of(name)),) * is_link, apps=(name,) * (not is_link)
-    )
+    since = first_hour_of_last(span)
+    of_link = Selection(since, links=(link_name(*ends_of(name)),))
+    of = of_link if ":" in name else narrowed(Selection(since, apps=(name,)))
     with closing(StoreClient(layout, network, timeout_s)) as store:
         total = next(iter(await _all(store, GetLevels(of))), None)
         parts = await _all(store, GetLevels(of, by_link=True, by_app=True)) if total else []
