@@ -1,7 +1,7 @@
 """An application reads its own rows and usage through its node, and nobody else's."""
 
 import asyncio
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -97,9 +97,18 @@ def test_calls_take_turns_and_without_a_store_they_fail_while_orders_go_on(star)
         for mistake in {"since_s": 1800}, {"limit": 201}, {"after": "no cursor"}:
             with pytest.raises(InvalidRequest):
                 alice.past_orders(**mistake)
-        star.supervisor.kill("recorder.0")
+        star.supervisor.pause("recorder.0")
         assert every_row(alice) == [name]
-        star.supervisor.kill("recorder.1")
+        for recorder in "recorder.0", "recorder.1":
+            star.supervisor.kill(recorder)
         with pytest.raises(StoreUnavailable, match="no record store"):
             alice.usage()
         assert order_and_cancel(star, "a/alice", "b/bob")
+        star.supervisor.start("recorder.1")
+        eventually(lambda: len(rows_if_any(alice)) == 2)
+
+
+def rows_if_any(client):
+    with suppress(StoreUnavailable):
+        return every_row(client)
+    return []

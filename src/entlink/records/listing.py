@@ -20,7 +20,7 @@ from entlink.wire.recording import RefusedOrder
 from entlink.wire.usage import HOURS_A_DAY
 
 _LINK_HOURS_A_PAGE = 600
-_CHANGES_A_PAGE = 200_000
+_CHANGES_A_PAGE = 5000
 _Place = tuple[queries.Hour, str, Annotated[int, Meta(ge=0, le=(1 << 63) - 1)], str]
 """An hour, a link, `opened` and a name. With no link, nothing of the hour has been listed."""
 
@@ -57,7 +57,8 @@ def listed(store: Store, question: queries.ListOrders) -> OrdersAnswer:
 def followed(store: Store, question: queries.FollowOrders) -> OrdersAnswer:
     of, (after,) = question.of, feed.position(store, question.after)
     head, (wanted, values) = store.counts()["changes"], condition(of, question.outcomes)
-    through = min(head, after + _CHANGES_A_PAGE)
+    last = "SELECT change FROM orders WHERE change > ? ORDER BY change LIMIT 1 OFFSET ?"
+    through = store.db.one(last, after, _CHANGES_A_PAGE - 1) or head
     later = f"SELECT * FROM orders WHERE change > ? AND change <= ? ORDER BY change LIMIT {through}"
     window = ORDERS._replace(name=f"({later}) later")  # so that it goes by the index of changes
     sql = f"WHERE {wanted} ORDER BY change LIMIT {question.limit}"

@@ -72,6 +72,6 @@ def _ask_store(
 ) -> Steps[T]:
     def ask() -> Steps[T]:
         ref = client.session.ask(kind, now_ns(), **fields)
-        return answer_to(client, ref, expected, wire.STORE_ANSWERS_WITHIN_S)
+        return answer_to(client, ref, expected, wire.STORES_TRIED * wire.STORE_PATIENCE_S)
 
     return patiently(client, ask)

@@ -4,6 +4,7 @@ The node says who asks. It keeps questions few and answers small, so that no ord
 """
 
 from functools import partial
+from typing import NamedTuple
 
 from msgspec import DecodeError, msgpack
 
@@ -17,7 +18,7 @@ from entlink.wire import queries
 from entlink.wire.usage import HOUR_S
 
 PAUSE_NS = SECOND // 10
-"""An application's next question must wait so long after its last answer."""
+"""After an answer, an application waits so long for each that asks. So all share one rate."""
 MAX_ASKING = 16
 """So many applications may be asking, or in that pause."""
 
@@ -25,21 +26,34 @@ _Request = client.GetPastOrders | client.GetOwnUsage
 _decode = msgpack.Decoder(queries.OrdersAnswer | queries.UsageAnswer | queries.Failure).decode
 
 
+class _Asked(NamedTuple):
+    connection: ClientConnection
+    ref: int
+    body: bytes
+    turn: int
+    tries: int
+
+
 class Past:
     def __init__(self, recording: Recording, clients: Clients) -> None:
         self._recording = recording
         self._clients = clients
         self._free_at: dict[str, int] = {}  # by application
+        self._turn = 0
+        """It grows when a store fails to answer, so that the next one is asked from then on."""
 
     def handle(self, connection: ClientConnection, request: _Request, now: int) -> None:
         self._free_at = {app: at for app, at in self._free_at.items() if at > now}
         if connection.app in self._free_at or len(self._free_at) >= MAX_ASKING:
-            why = "an application may ask the store one question at a time, and ten a second"
+            why = "each application may ask the store one question at a time, and all ten a second"
             connection.send(client.Error("busy", why, request.ref))
             return
         self._free_at[connection.app] = NEVER
         body = msgpack.encode(self._question(connection.app, request))
-        self._recording.ask(body, partial(self._answer, connection, request.ref), now)
+        self._ask(_Asked(connection, request.ref, body, self._turn, client.STORES_TRIED), now)
+
+    def _ask(self, asked: _Asked, now: int) -> None:
+        self._recording.ask(asked.body, partial(self._answer, asked), now, asked.turn)
 
     def _question(self, app: str, request: _Request) -> queries.Question:
         node, own = self._clients.config.name, self._clients.config.applications[app]
@@ -53,9 +67,9 @@ class Past:
             return queries.GetUsage(of, request.per, request.after, request.limit)
         return queries.ListOrders(of, (), request.newest_first, request.after, request.limit)
 
-    def _answer(self, connection: ClientConnection, ref: int, body: bytes | None, now: int) -> None:
+    def _answer(self, asked: _Asked, body: bytes | None, now: int) -> None:
         """A store's failure names its file or database, which is for operators alone."""
-        self._free_at[connection.app] = now + PAUSE_NS
+        connection, ref = asked.connection, asked.ref
         try:
             answer = body and _decode(body)
         except DecodeError:
@@ -67,6 +81,11 @@ class Past:
                 connection.send(client.OwnUsage(ref, usage, links, after))
             case queries.Failure(message, is_bad_question=True):
                 connection.send(client.Error("invalid", message, ref))
+            case _ if asked.tries > 1:
+                self._turn = asked.turn + 1
+                self._ask(asked._replace(turn=self._turn, tries=asked.tries - 1), now)
+                return
             case _:
                 why = "no record store answers now; orders go on, and are recorded later"
                 connection.send(client.Error("no_store", why, ref))
+        self._free_at[connection.app] = now + PAUSE_NS * len(self._free_at)

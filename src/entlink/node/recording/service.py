@@ -23,7 +23,7 @@ from entlink.node.link import ServedLink
 from entlink.node.recording.questions import Answer, Message, Questions
 from entlink.node.recording.shipment import Shipment
 from entlink.wire import recording
-from entlink.wire.client_messages import MAX_REQUEST_BYTES
+from entlink.wire.client_messages import MAX_REQUEST_BYTES, STORE_PATIENCE_S
 from entlink.wire.recording import (
     AskName,
     AskOpen,
@@ -40,7 +40,7 @@ from entlink.wire.recording import (
 
 RECORDERS = ".recorders"
 """Stands for them, among the names of applications."""
-_LOOK_UP_NS, _QUERY_NS = SECOND, 30 * SECOND
+_LOOK_UP_NS, _QUERY_NS = SECOND, STORE_PATIENCE_S * SECOND
 """How long a client's request waits for the stores."""
 _ORDERS_A_QUESTION = 8
 """So many records fit one line, even if each has a full window of unsaved pairs."""
@@ -216,7 +216,8 @@ class Recording:
         def answered(answer: Answer | None, _: bool, now: int) -> None:
             then(answer.body if isinstance(answer, Reply) else None, now)
 
-        stores = sorted({caller.store for caller in self._greeted()})[turn:][:1]
+        stores = sorted({caller.store for caller in self._greeted()})
+        stores = stores and [stores[turn % len(stores)]]
         if not self._ask(Query(self._host.new_run(), body), stores, answered, now + _QUERY_NS):
             then(None, now)
 

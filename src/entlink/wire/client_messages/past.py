@@ -3,8 +3,8 @@
 from entlink.wire.client_messages.events import BaseEvent
 from entlink.wire.queries import Coverage, OrderRow, UsageRow
 
-STORE_ANSWERS_WITHIN_S = 30
-"""After this time a node answers `no_store`."""
+STORE_PATIENCE_S, STORES_TRIED = 10, 2
+"""A node gives each of so many stores so long to answer, before it says `no_store`."""
 
 
 class PastOrders(BaseEvent):
