@@ -154,8 +154,9 @@ def have_it_end(layout: Layout, node: str, wish: StopWish) -> bool:
 
 
 def _is_still(layout: Layout, node: str, pid: int | None) -> list[str]:
-    """In another container, a process cannot be told from its successor."""
-    return [locks.process(pid)] if pid and locks.holder(layout, node) == pid else []
+    """In another container, a process is known only if a hold rules out its successor."""
+    is_known = pid or (pid == 0 and exists(layout.hold(node, "stopped")))
+    return [locks.process(pid)] if is_known and locks.holder(layout, node) == pid else []
 
 
 def end(layout: Layout, node: str, timeout_s: float) -> None:
