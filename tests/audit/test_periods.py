@@ -32,6 +32,15 @@ def standing_through_a_restart(cluster, **more):
     cluster.run_until(lambda: order.is_over)
 
 
+def standing_through_two_restarts(cluster):
+    """It may wait for the record store, but only for a tenth of its time."""
+    order = cluster.app("a").order("b", Terms.standing(4, 0.9, 100, 100))
+    cluster.run(2)
+    for node in "ab":
+        cluster.inject("kill", node, for_s=1)
+    cluster.run_until(lambda: order.is_over)
+
+
 def standing_after_its_receivers_restart(cluster):
     cluster.inject("kill_app", "b", for_s=0.001)
     cluster.run(0.09)
@@ -109,6 +118,7 @@ def play(run):
         (hide_missed_periods, standing_through_a_restart, Kind.PERIOD_OUT_OF_ORDER),
         (never_time_periods, standing_through_a_restart, Kind.UNREPORTED_PERIOD),
         (forget_a_booking_in_a_restart, standing_through_a_restart, Kind.SHARE_OVERSTATED),
+        (forget_a_booking_in_a_restart, standing_through_two_restarts, Kind.SHARE_OVERSTATED),
         (forget_a_booking_in_a_restart, standing_with_some_overstays, Kind.SHARE_OVERSTATED),
         (
             forget_a_booking_in_a_restart,

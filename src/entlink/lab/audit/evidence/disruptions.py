@@ -20,6 +20,8 @@ from entlink.lab.audit.report import RecordError
 
 RECOVERY_NS = 2 * SECOND
 """How long after its end a fault may still keep a link from serving."""
+STORE_WAIT_NS, STORE_WAIT_SHARE = 5 * SECOND, 0.1
+"""The longest that an order waits for the record store, and the share of its remaining time."""
 SETTLE_NS = 3 * SECOND
 """The undisturbed time before the run's end in which news must have reached the other end."""
 UNNOTICED_KILL_NS = SECOND // 10
@@ -222,12 +224,30 @@ class Disruptions:
             (
                 *((a, b + RECOVERY_NS) for a, b in on_link if b - a >= longer_than_ns),
                 *((a, b) for a, b in idle if b - a >= longer_than_ns),
+                *((a, b + RECOVERY_NS) for a, b in self._waits_for_store(story)),
             )
         )
+
+    def _waits_for_store(self, story: Story) -> Iterator[Interval]:
+        """A measured or standing order does, after an outage in which both ends have restarted."""
+        terms, ends = story.terms, story.link.split(":")
+        if not (
+            terms and (terms.mode == "measure" or terms.periods) and self.both_restarted(story)
+        ):
+            return
+        since = self.clocks.earliest(story.submitted)
+        deadline = since + round(terms.deadline_ms * MS)
+        for began, back in self.outages(story.link).within(since, deadline):
+            if self._struck((*ends, "*"), STOPS_NODE, began, back) and all(
+                self._struck((node, "*"), STOPS_NODE, since, back) for node in ends
+            ):
+                wait_ns = min(round(STORE_WAIT_SHARE * (deadline - back)), STORE_WAIT_NS)
+                yield back, back + wait_ns
 
     def unsteady(self, story: Story, since: int = -FOREVER, until: int = FOREVER) -> Spells:
         """When anything may have cost an order its pace. It is exact from `since` to `until`."""
         spells = [*self._on_link(story.link, faults.hinders_orders), *self.lingering(story.link)]
+        spells += self._waits_for_store(story)
         for who, end in zip(applications(story), (story.requester, story.receiver), strict=True):
             spells += (spell for _, spell in self._faults.get("/".join(who), ()))
             reports = (end and end.periods) or ()

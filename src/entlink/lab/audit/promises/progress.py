@@ -15,8 +15,6 @@ from entlink.lab.audit.report import Kind, ViolationLog
 
 BATCH_GAP_NS = 6 * SECOND
 """Measured pairs come in batches, which may be 5 s apart, and then take time to commit."""
-STORE_WAIT_NS = 5 * SECOND
-"""After both ends restart, an order waits for the record store for a tenth of its time, or this."""
 BRIEF_STALL_NS = 100 * MS
 """A shorter outage, or stall of an application, does not interrupt a standstill."""
 MISSED_PAIRS = 30
@@ -135,15 +133,7 @@ class ProgressChecker:
                 if until - start > BATCH_GAP_NS:
                     trouble = disruptions.trouble(story, start, until, BRIEF_STALL_NS)
                     stops = Spells((*absences, *trouble))
-                    for a, b in stops.gaps(start, until):
-                        if b - a > BATCH_GAP_NS + self._waits_for_store_ns(story, a, b):
-                            yield a, b
-
-    def _waits_for_store_ns(self, story: Story, start: int, end: int) -> float:
-        if not (story.terms and self._disruptions.both_restarted(story)):
-            return 0
-        outages = [*self._disruptions.outages(story.link).within(start - STORE_WAIT_NS, end)]
-        return len(outages) * min(story.terms.deadline_ms * MS / 10, STORE_WAIT_NS)
+                    yield from ((a, b) for a, b in stops.gaps(start, until) if b - a > BATCH_GAP_NS)
 
     def _has_stopped(self, story: Story, answer: Told) -> bool:
         """Two lost disks stop an order, even if nobody can tell its outcome."""
