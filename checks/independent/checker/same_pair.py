@@ -6,6 +6,7 @@ from itertools import pairwise
 from .findings import Findings
 from .history import RECOVERY, SECOND, End, History, Order
 from .outcomes import HARMLESS
+from .succession import is_reused
 from .truth import Truth, link_of
 from .voids import positions
 
@@ -181,7 +182,8 @@ def _no_strays(history: History, findings: Findings) -> None:
     orders = history.orders + history.forgotten
     proper = {(o.id, node, o.client.app) for o in orders for node, _, _ in o.ends}
     recorded = {(client.node, client.app) for client in history.clients}
+    reused = {(o.id, o.client.app) for o in history.forgotten if is_reused(o)}  # with any peer
     for key, end in history.ends.items():
         if end["pairs"] or end["incoming"]:
-            unrecorded = tuple(key[0].split("/")[:2]) not in recorded
+            unrecorded = tuple(key[0].split("/")[:2]) not in recorded or key[::2] in reused
             findings.expect("1.9 no stray order", key in proper, key, unrecorded)

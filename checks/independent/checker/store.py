@@ -20,7 +20,9 @@ def check(history: History, findings: Findings) -> None:
         claims = {o.id: _claim(o, history, reading["wall_ms"]) for o in history.orders}
         for order in history.forgotten:
             claims[order.id] = claim = _claim(order, history, reading["wall_ms"])
-            claim.forgotten_calls = len(order.requester["call"]) or 1
+            claim.forgotten_calls = (len(order.requester["call"]) or 1) + len(
+                order.requester["retry"]
+            )
         rows.check(reading, claims, apps, findings)
         _refusals_are_counted(reading, apps, history, findings)
         if reading["nodes_run"]:

@@ -23,7 +23,8 @@ def check(history: History, findings: Findings) -> None:
 
 def is_reused(order: Order) -> bool:
     """Its name was acknowledged twice, as can happen once both disks have forgotten it."""
-    return sum(answer["state"] == "acknowledged" for answer in order.requester["answer"]) > 1
+    answers = sum(answer["state"] == "acknowledged" for answer in order.requester["answer"])
+    return answers + sum(retry["placed"] for retry in order.requester["retry"]) > 1
 
 
 def _outcome_of(order: Order, client: Client) -> dict | None:
