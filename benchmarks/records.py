@@ -25,7 +25,8 @@ from random import Random
 
 from entlink.model.names import ends_of, link_name
 from entlink.records import sums, tables
-from entlink.runtime.parts.part import GC_THRESHOLD
+from entlink.runtime.parts.part import RECORDER_GC_THRESHOLD
+from entlink.runtime.recorder.twins import FOLLOW_EVERY_S
 from entlink.wire import queries
 from entlink.wire.recording import Batch, HoldTotal, Totals, from_node, line_of
 from entlink.wire.records import Notes, Seat
@@ -178,7 +179,7 @@ def month(label, place):
 
 
 def cpu(folder, minutes):
-    """Each twin commits every 2 s, follows the other once a minute, and sums the hour up."""
+    """Each twin commits every 2 s, follows the other, and sums the hour up."""
     metro, twins = Metro(LINKS, METRO_RATE), [Host(folder / f"twin{n}.db") for n in range(2)]
     used_s, written = 0.0, resource.getrusage(resource.RUSAGE_SELF).ru_oublock
     for turn in range(minutes * 60 // TURN_S):
@@ -188,7 +189,8 @@ def cpu(folder, minutes):
             receive(host, lines[::2])
             receive(host, lines[1::2])
             host.keep_house()
-        for host, twin in zip(twins, twins[::-1], strict=True) if turn % 15 == 14 else ():
+        is_due = (turn + 1) * TURN_S % FOLLOW_EVERY_S < TURN_S
+        for host, twin in zip(twins, twins[::-1], strict=True) if is_due else ():
             host.fill_from(twin)
         used_s += time.process_time() - start
     metro.check(twins[1])
@@ -208,12 +210,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("folder", type=Path, help="an existing folder on the disk to measure")
     parser.add_argument("--only", choices=("sqlite", "postgres", "month", "cpu"))
-    parser.add_argument("--orders", type=int, default=1_000_000)
+    parser.add_argument("--orders", type=int, default=800_000)
     parser.add_argument("--recorders", type=int, default=3, help="for PostgreSQL")
     parser.add_argument("--minutes", type=int, default=10, help="of the metro's time, for `cpu`")
     args, met = parser.parse_args(), []
     gc.freeze()
-    gc.set_threshold(GC_THRESHOLD)  # as in every part
+    gc.set_threshold(RECORDER_GC_THRESHOLD)
     with tempfile.TemporaryDirectory(dir=args.folder) as name:
         folder = Path(name)
         if args.only in (None, "sqlite"):

@@ -34,6 +34,8 @@ from entlink.system.paths import exists
 
 GC_THRESHOLD = 5_000
 """Net allocations between young collections: rare, yet each far below a millisecond."""
+RECORDER_GC_THRESHOLD = 200_000
+"""No order waits for a recorder, and a commit's rows should be gone before a collection."""
 GC_EVERY_NS = 60 * SECOND
 MAX_REPORTED_LINKS = 100
 EXIT_GRACE_S = 5
@@ -176,7 +178,8 @@ class _Part:
         self._read_schedule(host)
         gc.freeze()
         heap.give_back()
-        gc.set_threshold(GC_THRESHOLD)
+        is_recorder = self._name.startswith(RECORDER_PREFIX)
+        gc.set_threshold(RECORDER_GC_THRESHOLD if is_recorder else GC_THRESHOLD)
         log.info("started", extra={"pid": os.getpid()})
 
         phase_ns = random.Random().randrange(HOUSEKEEPING_NS, GC_EVERY_NS)
