@@ -23,6 +23,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [One seat at each end](seats.md)
 - [One writer for the disk](one-writer.md)
 - [A group's round is chosen before anybody gets its set](choosing-a-round.md)
+- [One row for each order, in a store with a twin](record-store.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [A version names its secrets](named-secrets.md)
 - [An application is its name and its generation](application-generations.md)

@@ -8,6 +8,7 @@ from random import Random
 import pytest
 
 from entlink.records.database import StoreError
+from entlink.records.rows import FINISHED, row_of
 from entlink.wire import queries
 from entlink.wire.recording import HoldTotal, Totals
 from tests.support.postgres import LocalPostgres, need_postgres
@@ -159,3 +160,16 @@ def test_recorders_that_take_turns_keep_each_others_notes(open_host, new_place):
         second = span(START_MS + 1000 * n, START_MS + 1000 * (n + 1))
         hosts[n % 2].send(notes=[holds], spans=[second])
     assert [(row.qubit_s_held, row.state) for row in hosts[0].usage()] == [(1, "complete")] * 4
+
+
+def test_a_draft_that_another_recorder_overtakes_loses_nothing(open_host, new_place):
+    slow, quick = open_host(place := new_place()), open_host(place)
+    first = order(4, "unconfirmed", both_ends_restarted=True)
+    mine = order(1), order(2), order(3, "unconfirmed"), first, order(5, decided_after_us=40_000)
+    draft = slow.store.draft([row_of("a:b", record, FINISHED) for record in mine])
+    again = order(6, name=first.ticket.name, submitted=first.submitted)
+    quick.send(order(1), order(2, "unconfirmed"), order(3), order(5, decided_after_us=0), again)
+    with slow.store.writing(slow.now_s) as writer:
+        writer.add_rows(draft)
+    assert [row.wait_ms for row in quick.rows()] == [30, 30, 30, None, 40, 30]
+    assert [(row.fulfilled, row.unconfirmed) for row in quick.usage()] == [(5, 0)]

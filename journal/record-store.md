@@ -1,0 +1,87 @@
+# One row for each order, in a store with a twin
+
+## The problem
+
+A link's history existed only at its two ends, and its usage was counters that they merged. A counter cannot say which orders it holds, so after broken catch-ups and returning disks
+orders were billed twice or vanished. Two rounds of patches did not end that. Nobody could list last week's orders either, and a restart erased all refusals.
+
+## Where a third copy could be
+
+| Option | Why not |
+|---|---|
+| At the station | Every order waits for another sync, and the copy leaves with the link. |
+| A high-water mark for each link | Verdicts, voids and seats have no stamp, and a mark cannot give the true outcome. When one was rolled back too, 31 of 1,500 seeds failed. |
+| In etcd | It is optional, has no queries, and stops take-over when it is full. |
+| In object storage | It cannot merge or look up a row, and each host needs a key. |
+
+So the ends send their records to a database, with spans of time for which it then has them all. [`records_model.py`](records_model.py) is a randomised model of one link and such a store.
+It ran 20,000 times for each design before any code was written. Leaving out any one of its nine rules makes a check fail.
+
+| Runs with | Counters | The store |
+|---|---|---|
+| a contradiction outside the window | 66 | 0 |
+| a contradiction inside it | 520 | 386 |
+| an order billed twice | 22 | 0 |
+| a gap that is not named | 835 | 0 |
+| a finished order lost that could have been sent | 98 | 0 |
+
+The *window* is where two old disks can still undo news: it had not reached the store, the store was restored to before it, or the recorder did not answer in time. The model ships as slowly as it fails, so its window is wide.
+A prototype on the virtual cluster found one more rule. Seed 500150 of `archives` admitted one request twice, so a doubted or open row is left out if its request has one that got further.
+That rule must not cover sure rows, or a client that repeats its clock's reading would order for free.
+
+## The twin
+
+| Option | Verdict |
+|---|---|
+| Fetch only the time that the store's own spans lack | It misses late news of an order from a covered hour. |
+| Compare digests by day, hour and link | It needs no cursor, but the running hour always differs, and that is the one that an emptied store lacks. |
+| Always follow the twin's numbered changes | Chosen. The cursor is saved with the rows, so an outage, a restore and an empty disk are one case. Followers of `entlink orders` use the same feed. It costs about a fifth of the CPU. |
+
+Three things were wrong in a first draft.
+
+- A restored store gives out its numbers again, so a follower would skip the new changes. Taking numbers from the wall clock fails after a clock that was ahead. Each writer now begins a *run*, and a cursor names its run.
+- A span can have a lower number than a row that it vouches for, once that row has changed again. A fill that broke off would then say `complete`. Spans therefore come only on a last page.
+- A store that pruned an hour which it lacked in part marked a gap for good, and its healthy twin copied that. A twin now takes such a gap only for time that it does not cover itself.
+
+## Sums
+
+Adding each change to the sums would keep them current, and make the running hour as quick as any other. We compute them from the rows instead, because pruning then needs no special state.
+A pruned hour's sums become a note, and the hour counts the note or its rows, whichever is further on. So a row that comes again after pruning is never billed twice, and a twin's frozen sums can be taken at any time.
+
+The price is that a question computes the running hour anew. With 800,000 orders in it, that took 2.1 to 2.3 s on SQLite and 3.5 to 5.3 s on PostgreSQL. The metro has 1.8 million by the end of an hour.
+Questions do not save what they compute. They would need the writers' lock, and a span could slip in between the saving and the reading.
+
+A link's hour or day is one compressed value. A prototype with a row for each flow took 0.7 s for a month from daily sums, and 16 s from hourly ones.
+
+## Pruning
+
+Counting later days needs no clock, but 35 wrong days from one node would prune every good one, and a day in 1970 would go at once. Age alone trusts the recorder's clock.
+A day now goes only when both agree: enough later days exist, and the store has had it for long enough.
+
+## Damage
+
+We first relied on SQLite's `quick_check`. That sees broken structures, but not a flipped bit in a value, which would change a bill and then be joined into the twin.
+Each row now has a CRC, and so have the tables' definitions, as flipping bits showed that a renamed column passes every check of SQLite's.
+Of 60,000 single flips in a small store, each was then found or changed no answer, and none put a wrong row into the twin.
+Sums are computed in SQL, which reads no checksum. So damage to an hour's rows can show in that store's answers until its next daily check. Rows are checked before their sums are frozen.
+
+## Speed
+
+`python -m benchmarks.records DIR` ran on three cores of a 32-core machine whose load was 15 to 45, so runs differ by up to 40%. PostgreSQL's server shared those cores. Sockets and TLS are left out.
+
+| Step | SQLite, orders/s | PostgreSQL, orders/s | Two twins at 500 orders/s, cores |
+|---|---|---|---|
+| The first version | 5,400 | 9,600 with two recorders | 0.26 |
+| Make rows as batches arrive, skip recent plain repeats, and collect garbage as other parts do | 13,600 | 13,700 with two | 0.185 |
+| Join rows before taking the lock, and remember notes between commits | | 16,200 with two, 18,400 with three | 0.17 |
+| Collect garbage after 200,000 allocations, not 5,000 | 12,100 and 17,100 | 18,100 to 18,400 in four runs with three, and 23,000 in one | 0.16 and 0.185 |
+| The target | 10,000 | 20,000 | 0.1 |
+
+A month's totals for 14,400 flows took 0.6 to 0.8 s on SQLite and 0.8 to 1.4 s on PostgreSQL, against a target of 2 s. The benchmark makes up that month's daily sums.
+
+- Half of the first version's time was the garbage collector's, which scanned the queued records again and again. We had expected SQL to be the cost.
+- PostgreSQL misses its target on those three cores. Three recorders took 100 µs of CPU for an order, beside the server's, and held the writers' lock for about 40 µs. So more cores can give at most about 25,000 orders a second.
+  Skipping the second look-up of rows that another recorder had just stored gained nothing that we could measure (18,500), and was left out.
+- The twins miss their target, which was estimated for one store from the cost of large batches. At 500 orders a second nothing is large: each order has its own page, span and hold total.
+  Side by side, following the twin each minute instead of every 10 s saved 0.02 cores, and the rarer collections 0.01. The two also write 13 MB a second, at a page for each order and each note.
+- A row takes 390 bytes with its index, where the prototype's took 151. The prototype had no feed, no IDs, no checksums and a table of terms.
