@@ -2,20 +2,29 @@
 
 import pytest
 
+from tests.runtime.test_usage import usage
 from tests.support.cluster import eventually
 from tests.support.commands import await_link, command
-from tests.support.sites import A, B
+from tests.support.sites import B, C
 from tests.takeover.test_lost_hosts import TRIANGLE, finished_order, state_of
 
 
 @pytest.mark.parametrize("are_both", [False, True])
-def test_a_removed_links_orders_outlast_the_take_over_of_its_nodes(make_site, are_both):
+def test_a_removed_links_orders_outlast_the_take_over_of_its_nodes(make_site, capsys, are_both):
+    """One of the two stores is lost too, as it is on the host of b."""
     site = make_site(TRIANGLE)
-    await_link(site.first, "a", "b")
-    earlier = finished_order(site, "a", "b")
-    assert command(site.first, "link", "remove", "a:b") == 0
-    for node in "ab":
-        await_link(site.first, node, "c")
-    site.lose(*((A, B) if are_both else (A,)))
-    await_link(site.first, "a", "c")
-    eventually(lambda: state_of(site, "a", earlier) == "fulfilled")
+
+    def has_both_orders():
+        rows = usage(site.first, capsys, "--link", "b:c")["rows"]
+        return [(row["fulfilled"], row["pairs"]) for row in rows] == [(2, 15)]
+
+    await_link(site.first, "b", "c")
+    earlier = finished_order(site, "b", "c")
+    assert command(site.first, "link", "remove", "b:c") == 0
+    eventually(has_both_orders)
+    for node in "bc":
+        await_link(site.first, node, "a")
+    site.lose(*((B, C) if are_both else (B,)))
+    await_link(site.first, "b", "a")
+    eventually(lambda: state_of(site, "b", earlier) == "fulfilled")
+    eventually(has_both_orders)
