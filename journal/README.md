@@ -24,6 +24,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [One writer for the disk](one-writer.md)
 - [A group's round is chosen before anybody gets its set](choosing-a-round.md)
 - [One row for each order, in a store with a twin](record-store.md)
+- [How the nodes feed and consult the record store](shipping-records.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [A version names its secrets](named-secrets.md)
 - [An application is its name and its generation](application-generations.md)

@@ -1,7 +1,7 @@
 # Usage
 
 **Problem.** Nobody could be billed. A node's counters began anew at each restart, and the archive drops an order after an hour. An operator needs totals for 90 days,
-in which each order counts once, and which both ends of a link agree on. [usage.md](../docs/usage.md) describes the result.
+in which each order counts once, and which both ends of a link agree on. The [record store](record-store.md) has since replaced this design.
 
 A counter that grows with each archived order fails in three ways. Late news archives an order a second time. An end can miss orders that expire before it returns. And an old disk can bring
 back an archiving that the link has since repeated.
