@@ -64,6 +64,14 @@ def test_a_failed_order_stays_failed_when_only_a_store_knows(requester, receiver
     assert not any(pair for pair in delivered(cluster, requester, order) if "00000002-" in pair[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_failed_order_stays_failed_when_no_store_answers():
+    cluster = recorded_cluster(seed=1)
+    order = cancelled_and_revived(cluster, "a", "b")
+    cluster.recorders[0].kill()
+    assert heir_of(cluster, order, "a", "b") != ["fulfilled"]
+
+
 def test_every_one_of_many_revived_orders_stays_failed():
     cluster = recorded_cluster(seed=1)
     orders = [acknowledged(cluster, "a", "b", key(3000, 3_000_000)) for _ in range(20)]
