@@ -92,7 +92,8 @@ def add_processors(network: Network) -> None:
 
 
 def new_port(network: Network, host: str) -> int:
-    return _new_endpoint(network, host).port
+    """It follows the network's other ports, even on loopback."""
+    return next(standbys.spare_ports(network, [host]))
 
 
 def add_application(network: Network, app: str, nodes: Iterable[str], weight: float | None) -> None:

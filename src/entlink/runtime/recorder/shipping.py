@@ -5,10 +5,12 @@ import logging
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVar, cast
 
 from msgspec import DecodeError
 
@@ -23,12 +25,10 @@ from entlink.wire import recording
 from entlink.wire.recording import (
     AskName,
     AskOpen,
-    Copies,
     Denied,
     FromRecorder,
     Query,
     Reply,
-    Stored,
 )
 
 COMMIT_EVERY_S = 2
@@ -40,6 +40,11 @@ REDIAL_S = 0.05, 2
 WARN_AFTER_S = 10
 MAX_QUERIES_A_NODE = 16
 MAX_UNSENT_BYTES = 32 << 20
+FULL_INBOX_BYTES = 4 << 20
+_BATCH = recording.line_of(recording.Batch(0, 0, b""))[:9]
+"""The line of every batch begins so, and no other."""
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +58,7 @@ class _Contact:
     why_absent: str | None = "it has yet to be reached"
     failed_at_s: float = 0
     is_wanted: asyncio.Event = field(default_factory=asyncio.Event)
+    is_garbled: bool = False
     queries: int = 0
     hurried: dict[str, int] = field(default_factory=dict)
     """By link, the last `Hurry` that it has answered."""
@@ -72,6 +78,8 @@ class Shipping:
         self._keeper = keeper
         self._answer = answer
         self._contacts: dict[str, _Contact] = {}
+        self._inbox = deque[tuple[str, _Contact, bytes]]()
+        self._inbox_bytes = 0
         self._is_urgent = asyncio.Event()
         self.configure(settings)
         tasks.create_task(self._commit())
@@ -90,7 +98,7 @@ class Shipping:
             if contact.task and contact.address != addresses.get(node):
                 del self._contacts[node]
                 contact.task.cancel()
-                self._tasks.create_task(self._part_with(node))
+                self._tasks.create_task(self._call(partial(Recorder.forget, node=node)))
         for node in addresses.keys() - self._contacts.keys():
             self._contacts[node] = contact = _Contact(addresses[node])
             contact.task = self._tasks.create_task(self._keep_in_touch(node, contact))
@@ -115,7 +123,7 @@ class Shipping:
         refs: dict[tuple[str, str], int] = {}
         fewest, until_s = math.inf, math.inf
         while True:
-            own = await self._keeper.call(named)
+            own = await self._call(named)
             if unasked := [(n, link) for n in own for link in own[n] if (n, link) not in refs]:
                 asked = {link for _, link in unasked}
                 ref, requests = await self._keeper.call(partial(Recorder.hurry, links=asked))
@@ -136,7 +144,7 @@ class Shipping:
             if not late or time.monotonic() > until_s:
                 break
             await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
-        self._send(await self._keeper.call(lambda core: core.commit(now_s())))
+        self._send(await self._call(lambda core: core.commit(now_s())))
         whys = {node: at.why_absent for node, at in contacts.items()}
         lost = {node for node, at in contacts.items() if at.failed_at_s >= began_s}
         return {node: whys[node] or "it does not answer" for node in late | lost}
@@ -155,19 +163,9 @@ class Shipping:
             if away_s > WARN_AFTER_S and told != contact.why_absent:
                 log.warning("cannot fetch the records of %s: %s", node, told := contact.why_absent)
             contact.is_wanted.clear()
-            await self._part_with(node)
+            await self._call(partial(Recorder.forget, node=node))
             pause_s = min(REDIAL_S[0] + away_s / 10, REDIAL_S[1]) * random.uniform(0.5, 1)
             await wait_for(contact.is_wanted, pause_s)
-
-    async def _part_with(self, node: str) -> None:
-        """Its last batches are stored first, as its disk may be gone."""
-
-        def part(core: Recorder) -> list[tuple[str, Stored | Copies]]:
-            replies = core.commit(now_s()) if core.links(node) else []
-            core.forget(node)
-            return replies
-
-        self._send(await self._keeper.call(part))
 
     async def _converse(self, node: str, contact: _Contact, names: BackgroundResolver) -> None:
         name, secrets = self._settings.name, self._settings.secrets_with(node)
@@ -175,32 +173,53 @@ class Shipping:
             line, secret = await lines.dial(names, name, secrets, tls=contact.address[2])
         token = recorders.token(secret, self._settings.network.incarnation(name).number)
         with closing(line):
-            hello = await self._keeper.call(lambda core: core.hello(node, name, token))
+            hello = await self._call(lambda core: core.hello(node, name, token))
             _write(line, hello)
-            contact.line = line
+            contact.line, contact.is_garbled = line, False
             try:
                 while (data := await line.reader.readline()).endswith(b"\n"):
-                    if not data.startswith(recording.FIRST_BYTE):
+                    if contact.is_garbled or not data.startswith(recording.FIRST_BYTE):
                         raise ConnectionError("it is busy, or runs another release")
-                    await self._hear(node, contact, line, recording.from_node(data))
+                    await self._hear(node, contact, line, data)
             finally:
                 contact.line = None
         raise ConnectionError
 
-    async def _hear(
-        self, node: str, contact: _Contact, line: lines.Line, message: recording.FromNode
-    ) -> None:
+    async def _hear(self, node: str, contact: _Contact, line: lines.Line, data: bytes) -> None:
+        """Batches wait to be read together, as each would otherwise wake a thread, and run cold."""
+        message = None if data.startswith(_BATCH) else recording.from_node(data)
         if isinstance(message, Denied):
             raise ConnectionError(message.why)
+        contact.why_absent = None
         if not isinstance(message, Query):
-            if await self._keeper.call(partial(_receive, node, message)):
+            self._inbox.append((node, contact, data))
+            self._inbox_bytes += len(data)
+            if message or self._inbox_bytes > FULL_INBOX_BYTES:
                 self._is_urgent.set()
-            for each in () if isinstance(message, AskOpen | AskName) else message.hurried:
-                contact.hurried[each.link] = each.ref
+            while self._inbox_bytes > FULL_INBOX_BYTES:
+                await asyncio.sleep(LEAST_COMMIT_GAP_S)
         elif contact.queries < MAX_QUERIES_A_NODE:  # The node gives up on any others.
             contact.queries += 1
             self._tasks.create_task(self._reply(node, contact, line, message))
-        contact.why_absent = None
+
+    async def _call(self, work: Callable[[Recorder], T]) -> T:
+        """The core first gets all that has been heard."""
+
+        def after_inbox(core: Recorder) -> T:
+            for _ in range(len(self._inbox)):
+                node, contact, data = self._inbox.popleft()
+                try:
+                    message = recording.from_node(data)
+                except DecodeError:
+                    contact.is_garbled = True
+                if contact.is_garbled:  # A later batch must not confirm this one.
+                    continue
+                core.receive(node, cast(Batch | AskOpen | AskName, message))
+                for each in message.hurried if isinstance(message, recording.Batch) else ():
+                    contact.hurried[each.link] = each.ref
+            return work(core)
+
+        return await self._keeper.call(after_inbox)
 
     async def _reply(self, node: str, contact: _Contact, line: lines.Line, query: Query) -> None:
         try:
@@ -212,7 +231,8 @@ class Shipping:
         while True:
             await wait_for(self._is_urgent, COMMIT_EVERY_S)
             self._is_urgent.clear()
-            replies = await self._keeper.call(lambda core: core.commit(now_s()))
+            self._inbox_bytes = 0
+            replies = await self._call(lambda core: core.commit(now_s()))
             if replies:
                 self._keeper.recover()
             self._send(replies)
@@ -228,11 +248,6 @@ class Shipping:
         for node, message in messages:
             if (contact := self._contacts.get(node)) and contact.line:
                 _write(contact.line, message)
-
-
-def _receive(node: str, message: Batch | AskOpen | AskName, core: Recorder) -> bool:
-    core.receive(node, message)
-    return core.is_urgent
 
 
 def _write(line: lines.Line, message: FromRecorder) -> None:

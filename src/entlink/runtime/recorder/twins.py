@@ -15,7 +15,10 @@ from entlink.runtime.recorder.settings import Settings
 from entlink.runtime.recorder.shipping import wait_for
 from entlink.wire.queries import Changes
 
-FOLLOW_EVERY_S = 10
+FOLLOW_EVERY_S = 60
+"""Nodes send to both stores, so this only mends what one has lost."""
+BUSY_ROUND_S = 1
+"""After a longer round it pauses less, so that a command can still wait for the next."""
 RETRY_S = 0.1, 2
 TIMEOUT_S = 5
 
@@ -73,7 +76,8 @@ class Following:
                 self.trouble = str(error)
             self._tried_s = began_s
             retry_s = min(RETRY_S[0] + (self.lag_s or 0) / 10, RETRY_S[1])
-            await wait_for(self._is_wanted, retry_s if self.trouble else FOLLOW_EVERY_S)
+            pause_s = FOLLOW_EVERY_S / max(1, (time.monotonic() - began_s) / BUSY_ROUND_S)
+            await wait_for(self._is_wanted, retry_s if self.trouble else pause_s)
 
     async def _fetch(self) -> None:
         with closing(await call_twin(self._settings)) as twin:
