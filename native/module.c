@@ -65,7 +65,9 @@ static bool add_number(PyObject *module, const char *name, int64_t value) {
 
 #define ADD_NUMBER(name) add_number(module, #name, name)
 
-static PyMethodDef functions[] = {METHOD("now_ns", now_ns_function, METH_NOARGS), {0}};
+static PyMethodDef functions[] = {
+    METHOD("now_ns", now_ns_function, METH_NOARGS), METHOD("partition", partition, METH_VARARGS), {0},
+};
 
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, .m_name = "entlink._native", .m_size = -1, .m_methods = functions,

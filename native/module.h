@@ -36,6 +36,7 @@ bool read_time(PyObject *number, Ns *time);
 bool succeeded(PyObject *result); /* of a call: it takes that over */
 bool port_send(PyObject *port, PyObject *datagrams, Ns now);
 
+PyObject *partition(PyObject *module, PyObject *arguments);
 Ns port_wake_at(PyObject *port);
 Ns now_ns(void);
 

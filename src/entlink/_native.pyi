@@ -17,6 +17,12 @@ _Owner = TypeVar("_Owner")
 def now_ns() -> int:
     """Reads the same clock as `entlink.system.clock.now_ns`, in a fraction of the time."""
 
+def partition(items: bytes | bytearray, size: int, count: int, /) -> list[bytearray]:
+    """Sorts items of this size by the low bits of their first four bytes, which are little-endian.
+
+    `count` is a power of two. The items of each bucket keep their order.
+    """
+
 class Successes:
     """When one simulated link's attempts succeed, and its stored pairs that nobody has claimed.
 

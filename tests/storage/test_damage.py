@@ -179,3 +179,25 @@ def test_a_ledger_goes_on_working_while_another_thread_syncs_it(directory):
         sync(ledger)
     with opened(directory) as ledger:
         assert ledger.recover() == [b"state", *records]
+
+
+@pytest.mark.parametrize("is_asked_first", [False, True])
+def test_a_running_node_checks_the_files_that_its_start_has_only_listed(
+    directory, monkeypatch, is_asked_first
+):
+    monkeypatch.setattr("entlink.storage.archive.CHECKED_AT_START_BYTES", 0)
+    spoil(directory, entry := ENTRIES[10])
+    with opened(directory) as ledger:
+        assert not ledger.lacking
+        if is_asked_first:
+            assert readable(ledger) == [each for each in ENTRIES if each != entry]
+        for turn in range(3):
+            ledger.keep_house(turn * SECOND)
+        assert ledger.lacking == {entry.link: entry.position - 1}
+
+
+def test_a_start_misses_no_lost_file_among_those_that_it_only_lists(directory, monkeypatch):
+    monkeypatch.setattr("entlink.storage.archive.CHECKED_AT_START_BYTES", 0)
+    min(directory.glob("archive-*")).write_bytes(b"")
+    with opened(directory) as ledger:
+        assert ledger.lacking.keys() == {*LINKS} and len(readable(ledger)) < len(ENTRIES)

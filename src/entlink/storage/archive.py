@@ -1,9 +1,9 @@
 """Finished orders: a stream of entries on the disk, indexes in memory, and what they have lost.
 
-A start checks every entry, and each later read checks it again. Damage costs only the entries that
-it touches, and their links are `lacking` until their peers have sent them again. An entry
-that cannot be read is treated so too, but may yet be whole, and is tried again. So is a file that
-a start can neither read nor list, which may hold entries of any link.
+A start checks the newest entries, the running node the rest, and each read its own. Damage costs
+only the entries that it touches, and their links are `lacking` until their peers have sent them
+again. An entry that cannot be read is treated so too, but may yet be whole, and is tried again. So
+is a file that a start can neither read nor list, which may hold entries of any link.
 """
 
 import logging
@@ -23,7 +23,7 @@ from entlink.storage.interface import ArchivedOrder, DiskError
 from entlink.storage.jobs import Jobs
 from entlink.storage.segments import Segments, scan
 
-_USUAL_ENTRY_BYTES = 200
+CHECKED_AT_START_BYTES = 8 << 20
 _RECHECKED_AT_ONCE = 1024
 MAX_KEPT_BYTES = 256 << 20
 """So much is kept for an absent record store after it has expired, which is a million orders."""
@@ -66,6 +66,7 @@ class Archive:
         self.unread_links: dict[str, int] = {}
         """Up to which position each may have its only copy of an entry in `_unread`."""
         self._unread: list[tuple[int, int]] = []  # the spans of such files
+        self._unchecked: list[tuple[int, int]] = []  # those of files that a start has only listed
         self._disk = disk
         self._secret, self._floor, self._forgotten = extent.secret, extent.floor, extent.forgotten
         self._highest = extent.highest
@@ -78,7 +79,7 @@ class Archive:
         self._pinned = extent.pinned
         self._segments = Segments(disk, extent.end)
         self.rows_from, self.end_of_file = self._segments.rows_from, self._segments.end_of_file
-        self.names = NameIndex((extent.end - extent.floor) // _USUAL_ENTRY_BYTES, extent.secret)
+        self.names = NameIndex(extent.secret)
         self._links: defaultdict[str, LinkIndex] = defaultdict(LinkIndex)
         self._batches: deque[IndexBatch] = deque()
         self._damaged: dict[int, str] = {}  # the link of each place that has failed since the start
@@ -203,6 +204,10 @@ class Archive:
         self._last_found = None
         if self.unread_links:
             self._read_again()
+        elif self._unchecked:  # One file at a time, as it blocks the node.
+            start, end = self._unchecked.pop()
+            if end > self._floor and (saved := self._segments.listing(start, end)):
+                self._note_damaged(self._damaged_in(*saved, start, end))
         for link, left_out in self._left_out.items():
             for place, position in list(islice(left_out.items(), _RECHECKED_AT_ONCE)):
                 if self._is_still_unreadable(link, position, place):
@@ -280,11 +285,22 @@ class Archive:
             self.kept, self.dropped_ns = place, max(self.dropped_ns, self._forgotten_ns)
 
     def _check_and_index(self, known_holes: list[tuple[int, int]], running_ns: int) -> None:
-        spans = self._segments.spans(self._floor)
-        for key, link, position, place in [each for span in spans for each in self._load(*span)]:
-            later = [at for at in self.names.places(key) if at > place]
-            if place >= self._floor and all(self._owner_of(at)[0] != link for at in later):
-                self._note_damage(link, position, place)  # as it has not been filed again
+        names, damaged = bytearray(), list[Listed]()
+        for start, end in self._segments.spans(self._floor):
+            if (saved := self._segments.listing(start, end)) is None:
+                listing = self._list_or_leave_unread(start, end)
+            elif end <= self.end - CHECKED_AT_START_BYTES:
+                listing = saved[0]
+                self._unchecked.append((start, end))
+            else:
+                listing = saved[0]
+                damaged += self._damaged_in(*saved, start, end)
+            names += listing.names
+            self._index_positions(listing)
+        self.names.fill(names)
+        self._note_damaged(damaged)
+        if self._unchecked:
+            self.check_files()
         self._note_holes(known_holes)
         if self._unread:
             self._report("a file of the archive cannot be read")
@@ -303,25 +319,30 @@ class Archive:
             self._report(f"{lost} bytes of the archive are damaged")
             self.lacking.update(dict.fromkeys(self._forgotten, 0))
 
-    def _load(self, start: int, end: int) -> list[Listed]:
-        """Index one file. Returns those of its listed entries that are damaged."""
+    def _read(self, start: int, end: int) -> bytes | None:
         try:
-            data, is_read = self._segments.read(start, end - start), True
+            return self._segments.read(start, end - start)
         except DiskError as error:
             _log.error("%s", error)
-            data, is_read = b"", False
-        if (saved := self._segments.listing(start, end)) is None:
-            if is_read:
-                self._index(self._list_afresh(data, start, end))
-            else:
-                self._unread.append((start, end))
-            return []
-        listing, checksum = saved
-        self._index(listing)
-        if crc32(data) == checksum:
+            return None
+
+    def _list_or_leave_unread(self, start: int, end: int) -> Listing:
+        if (data := self._read(start, end)) is None:
+            self._unread.append((start, end))
+            return Listing()
+        return self._list_afresh(data, start, end)
+
+    def _damaged_in(self, listing: Listing, checksum: int, start: int, end: int) -> list[Listed]:
+        if crc32(data := self._read(start, end) or b"") == checksum:
             return []
         intact = {place for place, _, _ in scan(data, start)}
         return [listed for listed in listing.entries() if listed.place not in intact]
+
+    def _note_damaged(self, entries: list[Listed]) -> None:
+        for key, link, position, place in entries:
+            later = [at for at in self.names.places(key) if at > place]
+            if place >= self._floor and all(self._owner_of(at)[0] != link for at in later):
+                self._note_damage(link, position, place)  # as it has not been filed again
 
     def _read_again(self) -> None:
         """One file at a time, as it blocks the node."""
@@ -359,6 +380,9 @@ class Archive:
 
     def _index(self, listing: Listing) -> None:
         self.names.extend(listing.names)
+        self._index_positions(listing)
+
+    def _index_positions(self, listing: Listing) -> None:
         for link, index in listing.links.items():
             self._links[link].extend(index)
         self._batches += [batch for batch in listing.batches if batch.place >= self._floor]

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 
+from entlink._native import partition
 from entlink.storage.interface import NOTE, ArchivedOrder
 
 Row = tuple[int, ArchivedOrder]
@@ -34,17 +35,20 @@ _BATCH_BYTES = 64 << 10
 class NameIndex:
     """A hash table that grows by splitting one bucket at a time, so that it never stalls."""
 
-    def __init__(self, expected: int, secret: int) -> None:
-        size = 1 << (expected // _NAMES_A_BUCKET).bit_length()
-        self._buckets = [bytearray() for _ in range(size)]
-        """Those in the upper half that are not yet split off are the same as in the lower."""
-        self._mask = size - 1
-        self._distinct = size
-        self._count = 0
+    def __init__(self, secret: int) -> None:
+        self.fill(bytearray())
         self.modulus = secret % (1 << 29) | 1 << 29 | 1  # one digit of a Python integer, for speed
         self._swept = 0
         self.watcher: Callable[[int], None] | None = None
         """It is given each key that is looked up."""
+
+    def fill(self, names: bytearray) -> None:
+        """Start afresh with those of many listings, which is far quicker than to `extend`."""
+        self._count = len(names) // _NAMED.size
+        self._distinct = 1 << (self._count // _NAMES_A_BUCKET).bit_length()
+        self._mask = self._distinct - 1
+        self._buckets = partition(names, _NAMED.size, self._distinct)
+        """Those in the upper half that are not yet split off are the same as in the lower."""
 
     def key(self, name: str, modulus: int = 0) -> int:
         """The same at every start. Without the secret, no client can choose names that collide."""
