@@ -355,3 +355,21 @@ def test_the_lenders_host_knows_of_a_loan_until_its_end(node, peer):
     copied(cluster, node)
     cluster.run(2)
     assert loans == {"a:b": False}
+
+
+@pytest.mark.parametrize("turn_us", [300, 900])
+def test_a_copy_leaves_most_of_a_slow_cpu_to_the_nodes_orders(turn_us, monkeypatch):
+    monkeypatch.setattr(deferral, "BOUNDS", deferral.CopyBounds(2, 1, SECOND // 1000))
+    cluster = Cluster([link(success_prob=2e-3)])
+    for batch in range(10):
+        finish_orders(cluster, "a", "b", ids=[f"{batch}-{n}" for n in range(15)])
+    cluster.confine(8, turn_ns=turn_us * 1000)
+    cluster.inject("wipe", "b", for_s=0.01)
+    cluster.run(0.02)
+    cluster.run_until(lambda: cluster.nodes["b"].cores and end_of(cluster, "b").replica.caught_up)
+    cluster.app("a").order("b", replace(ONE_PAIR, deadline_ms=1000))
+    cluster.run(0.1)
+    began, spent_ns = cluster.loop.now, cluster.nodes["b"].cpu_ns
+    assert not end_of(cluster, "b").book.is_whole
+    copied(cluster, "b")
+    assert (cluster.nodes["b"].cpu_ns - spent_ns) / (cluster.loop.now - began) < 0.35

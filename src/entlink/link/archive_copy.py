@@ -19,18 +19,19 @@ from entlink.link.history.log import SharedLog
 from entlink.link.history.replica import SERVING, Replica
 from entlink.link.history.succession import Succession
 from entlink.link.ration import Ration
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.wire.channel import Channel
 from entlink.wire.peer_messages import Recalled, RecallName, RecallPart
 
 _MAX_ASKED = 128
 _MAX_ABSENT = 4096
 """A name that is dropped from those known to be absent is only asked for again."""
-_BUSY_FACTOR, _STRAINED_FACTOR = 2, 32
-"""The pause between parts is so much longer on a node that has orders, or is short of CPU.
-
-Uncopied orders are on one disk only, so even a busy node gives them about half of its time.
-"""
+_BUSY_FACTORS, _STRAINED_FACTOR = (2, 16), 32
+"""The pause between parts is so much longer on a node that has orders, or is short of CPU."""
+_BUSY_FOR_NS = 5 * SECOND
+"""A node that has had an order expects another for so long."""
+_BUSY_SHARE = 0.3
+"""Within those bounds, a node that has orders keeps to so much of a core. More would delay them."""
 
 
 @dataclass(slots=True)
@@ -42,6 +43,9 @@ class Copying:
     links: dict[str, None] = field(default_factory=dict)
     """The links that may lack orders: they are catching up, or copying their archives."""
     next_turn_at: int = 0
+    busy_until: int = 0
+    spent_ns: int = 0
+    """The node's CPU time when it booked the last turn."""
     note_loan: Callable[[str, bool], None] = lambda *_: None
     """It tells the node's host whether a link's peer has yet to copy some of this disk."""
     has_loan: Callable[[str], bool] = lambda _: False
@@ -126,10 +130,16 @@ class ArchiveCopy:
     def _book_turn(self, now: int) -> int:
         """Returns how long it is until this node has the time to send or take one more part."""
         copying, pause_ns = self._copying, deferral.BOUNDS.pause_ns
+        earlier_ns, copying.spent_ns = copying.spent_ns, self._ration.cpu_ns()
+        if copying.open_orders:
+            copying.busy_until = now + _BUSY_FOR_NS
         if self._ration.strain.gap_ns:
             pause_ns *= _STRAINED_FACTOR
-        elif copying.open_orders:
-            pause_ns *= _BUSY_FACTOR
+        elif now < copying.busy_until:
+            least_ns, most_ns = (pause_ns * factor for factor in _BUSY_FACTORS)
+            pause_ns = min(
+                max(int((copying.spent_ns - earlier_ns) / _BUSY_SHARE), least_ns), most_ns
+            )
         copying.next_turn_at = max(copying.next_turn_at, now) + pause_ns
         return copying.next_turn_at - now
 

@@ -63,6 +63,10 @@ class Ration:
         self._peer = peer
         self._flows: dict[str, _Flow] = {}  # of this node's applications
 
+    def cpu_ns(self) -> int:
+        """The CPU time that this node has used."""
+        return self._load.cpu_ns()
+
     @property
     def strain(self) -> Strain:
         """The greater of the two ends' strains, field by field."""
