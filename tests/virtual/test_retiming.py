@@ -1,5 +1,7 @@
 """A lead measures its delays again when they may have changed."""
 
+from collections import Counter
+
 import pytest
 
 from benchmarks.policy.lines import play
@@ -10,8 +12,10 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.timing import Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS
+from entlink.node.connection import ClientConnection
 from entlink.node.lags import Lags
 from tests.support.groups import group_terms, run_groups, star, successes
+from tests.support.raw_client import RawClient
 from tests.support.virtual import delivered, link, run_to_end
 from tests.virtual.test_true_chances import fulfilled
 
@@ -142,3 +146,24 @@ def test_another_application_s_refusals_keep_nobody_from_being_timed_again(node,
         order = cluster.app(node).order(peer, terms)
         cluster.run(0.1)
         assert order.declined.cause == "delay" and timed.count("app") == 2
+
+
+@pytest.mark.parametrize("apps", [1, 100])
+def test_a_crowd_of_slow_clients_is_pinged_a_few_at_a_time(apps, monkeypatch):
+    names = [f"idle{number}" for number in range(apps)]
+    cluster = Cluster([link()], names, timing=Timing(stream=Span(5 * MS, 5 * MS)))
+    crowd = [RawClient(cluster, "a", names[n % apps], f"c{n}") for n in range(600)]
+    for client in crowd:
+        client.answer_pings()
+    cluster.run(10)
+    pinged, ping = [], ClientConnection.ping
+    note = lambda self, now: (pinged.append((now, self)), ping(self, now))  # noqa: E731
+    monkeypatch.setattr(ClientConnection, "ping", note)
+    node = cluster.nodes["a"].node
+    for _ in range(3):
+        node.load._calm(cluster.loop.now)
+        crowd[0].send("pong")  # which gives the node a turn
+        cluster.run(0.2)
+    cluster.run(10)
+    assert len({each.client for _, each in pinged}) >= len(crowd)
+    assert max(Counter(at // (10 * MS) for at, _ in pinged).values()) <= 90

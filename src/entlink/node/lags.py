@@ -5,6 +5,8 @@ Hand-overs show it. Before the first, and when its orders are refused for being 
 
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field
+from heapq import heappop, heappush, nlargest
+from operator import attrgetter
 from typing import Protocol
 
 from entlink.link.capacity import Excess
@@ -20,6 +22,8 @@ _UNREAD_NS = 100 * MS
 """A connection that keeps a ping for longer is not far but idle, and does not count."""
 _FIRST_PAUSE_NS, _LONGEST_DISTRUST_NS = 100 * MS, 1700 * MS
 _LAST_OPENING_PAUSE_NS = 2 * SECOND
+_PING_GAP_NS, _PINGS_AT_ONCE = MS, 8
+"""Pings that can wait leave this far apart, after a first few, so that a crowd stalls nobody."""
 _LEAST_NS = 100 * US
 _MISSED_BY = 3
 """A missed hand-over shows only that it would have taken longer than it had."""
@@ -100,6 +104,8 @@ class Lags:
         self._load = load
         self._apps: dict[str, _LagSamples] = {}
         self._pinging: dict[ClientConnection, _Pinging] = {}
+        self._due: list[tuple[int, int, ClientConnection]] = []  # a heap
+        self._booked_to = self._bookings = 0
         load.on_calm.append(self._retime_the_slow)
 
     def opened(self, connection: ClientConnection, now: int) -> None:
@@ -134,14 +140,21 @@ class Lags:
         if (state := self._apps.get(app)) and state.overstay.add(max(late_ns, _LEAST_NS), now):
             self._publish(app, state)
 
-    def retime(self, app: str, now: int) -> None:
+    def retime(self, app: str, now: int, at_once: int = _PINGS_AT_ONCE) -> None:
+        """So many of its connections, those last heard from, are pinged `at_once`."""
         if (state := self._apps.get(app)) and now >= state.retime_at:
             state.retime_at = now + max(state.distrust_ns(now), _FIRST_PAUSE_NS)
             # Before the first hand-over, only further pings can undo a slow one.
             pause_ns = _LAST_OPENING_PAUSE_NS if state.last_ns else _FIRST_PAUSE_NS
-            for connection in self._connections.get(app, {}).values():
-                self._pinging[connection] = _Pinging(now, pause_ns=pause_ns, best_ns=NEVER)
-                connection.ping(now)
+            connections = self._connections.get(app, {}).values()
+            first = nlargest(at_once, connections, key=attrgetter("heard_at"))
+            for connection in connections:
+                pinging = self._pinging.setdefault(connection, _Pinging())
+                pinging.pause_ns, pinging.best_ns = pause_ns, NEVER
+                if connection in first:
+                    self._ping(connection, pinging, now)
+                elif pinging.next_at == NEVER:
+                    self._book(connection, pinging, now, now)
 
     def ponged(self, connection: ClientConnection, reading: int, now: int) -> None:
         """The best so far counts, so a crowd that dials at once is soon forgotten."""
@@ -159,9 +172,8 @@ class Lags:
         if round_trip_ns <= _QUICK_NS or pinging.pause_ns >= _LAST_OPENING_PAUSE_NS:
             del self._pinging[connection]
         else:
-            pinging.next_at = now + pinging.pause_ns
+            self._book(connection, pinging, now + pinging.pause_ns, now)
             pinging.pause_ns = max(2 * pinging.pause_ns, _FIRST_PAUSE_NS)
-            self.wake_at = min(self.wake_at, pinging.next_at)
 
     def ordered(self, connection: ClientConnection, reading: int, now: int) -> None:
         """An order that answers the welcome can overtake the first pong, and says as much."""
@@ -173,17 +185,32 @@ class Lags:
 
     def advance(self, now: int) -> None:
         """Call at `wake_at`."""
-        for connection, pinging in self._pinging.items():
-            if now >= pinging.next_at:
-                pinging.sent_at, pinging.next_at = now, NEVER
-                connection.ping(now)
-        self.wake_at = min([pinging.next_at for pinging in self._pinging.values()], default=NEVER)
+        due, left = self._due, _PINGS_AT_ONCE
+        while due and due[0][0] <= now and left:
+            at, _, connection = heappop(due)
+            if (pinging := self._pinging.get(connection)) and pinging.next_at == at:
+                self._ping(connection, pinging, now)
+                left -= 1
+        self.wake_at = max(due[0][0], now + _PING_GAP_NS * (not left)) if due else NEVER
+
+    def _ping(self, connection: ClientConnection, pinging: _Pinging, now: int) -> None:
+        pinging.sent_at, pinging.next_at = now, NEVER
+        connection.ping(now)
+
+    def _book(self, connection: ClientConnection, pinging: _Pinging, at: int, now: int) -> None:
+        """Places of connections that have closed are given again, so the wait has a bound."""
+        last_at = min(self._booked_to, now + len(self._pinging) * _PING_GAP_NS)
+        self._booked_to = max(last_at, now - _PINGS_AT_ONCE * _PING_GAP_NS) + _PING_GAP_NS
+        self._bookings += 1
+        pinging.sent_at, pinging.next_at = None, max(at, self._booked_to)
+        heappush(self._due, (pinging.next_at, self._bookings, connection))
+        self.wake_at = min(self.wake_at, pinging.next_at)
 
     def _retime_the_slow(self, now: int) -> None:
         """An application may have seemed slow only because its machine was short of CPU."""
         for app, lag in self.by_app.items():
             if lag.taking.slow_ns > _SWOLLEN_NS:
-                self.retime(app, now)
+                self.retime(app, now, at_once=0)
 
     def _weigh(self, client: ClientConnection, pinging: _Pinging, took_ns: int, now: int) -> int:
         """A client with the node's clock is not far, so in a crowd its ping times the crowd."""

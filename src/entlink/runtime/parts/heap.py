@@ -4,6 +4,7 @@ import ctypes
 import gc
 import os
 import sys
+import time
 from functools import cache
 from typing import Any
 
@@ -77,10 +78,12 @@ def forget_plans() -> None:
         function.cache_clear()
 
 
-def give_back() -> None:
-    """Otherwise a process keeps the most that it ever used, which creeps up for hours."""
+def give_back() -> int:
+    """Otherwise a process keeps the most that it ever used. Returns the CPU time that it took."""
+    began_ns = time.thread_time_ns()
     forget_plans()
     _clear_method_cache()  # It keeps thousands of names that C code makes for one look-up.
     gc.collect()  # Only a full collection empties CPython's free lists.
     if trim := getattr(libc, "malloc_trim", None):  # glibc's
         trim(0)
+    return time.thread_time_ns() - began_ns

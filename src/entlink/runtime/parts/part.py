@@ -37,6 +37,8 @@ GC_THRESHOLD = 5_000
 RECORDER_GC_THRESHOLD = 200_000
 """No order waits for a recorder, and a commit's rows should be gone before a collection."""
 GC_EVERY_NS = 60 * SECOND
+GC_SHARE = 1e-4
+"""A collection stalls a node with thousands of clients for 50 ms, so it then comes less often."""
 MAX_REPORTED_LINKS = 100
 EXIT_GRACE_S = 5
 """A process that a driver keeps from ending is killed after this long."""
@@ -192,8 +194,8 @@ class _Part:
             while not signals:
                 wake_at = turn()
                 if wake_at > collect_at and linux.now_ns() + HOUSEKEEPING_NS > collect_at:
-                    heap.give_back()
-                    collect_at = max(collect_at, linux.now_ns()) + GC_EVERY_NS
+                    pause_ns = max(GC_EVERY_NS, int(heap.give_back() / GC_SHARE))
+                    collect_at = max(collect_at, linux.now_ns()) + pause_ns
                 wait(wake_at)
         host.stop()
         self._limit_exit()
