@@ -301,6 +301,7 @@ def test_a_recorder_that_moves_gets_its_bills_from_its_twin(billed, tmp_path):
         assert_serves(layout)
         assert_stored(layout, 2, states=("incomplete",))
         assert (tmp_path / "other" / "records" / FIRST / "records.db").exists()
+        assert command(layout, "backup", FIRST, tmp_path / "stale.db") == 2
 
 
 def test_a_recorder_runs_by_itself(billed):

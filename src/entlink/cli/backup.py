@@ -23,15 +23,15 @@ from entlink.runtime.config import files
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network import RECORDER_PREFIX
 from entlink.runtime.config.network_file import load_network
-from entlink.runtime.parts import desk, disk_swap
+from entlink.runtime.parts import desk, disk_swap, locks
 from entlink.runtime.parts.desk import Question
 from entlink.runtime.recorder import backups as store_backups
 from entlink.runtime.recorder.asking import NoStore, asking_store
+from entlink.runtime.recorder.lines import GetHealth, Health
 from entlink.runtime.recorder.stores import Place, place_of
 from entlink.runtime.supervision import backups, disks
 from entlink.runtime.supervision.disks import Snapshot
-from entlink.system.paths import exists, matching
-from entlink.wire.queries import GetState, StoreState
+from entlink.system.paths import matching
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -49,11 +49,14 @@ def run(args: argparse.Namespace) -> int:
 
 
 def own_store(layout: Layout, name: str) -> Place:
-    """A file that a recorder has left on a former host is out of date."""
+    """A recorder that works first fetches what the nodes have. One that has moved is not here."""
     if name not in (network := load_network(layout)).recorders:
         raise CommandError(f"the network has no recorder {name!r}")
     place, host = place_of(layout, network, name), network.recorders[name].host
-    if place.file and not (layout.is_for(host) and exists(layout.lock(name))):
+    network.recorders, answers = {name: network.recorders[name]}, False
+    with suppress(NoStore), asking_store(layout, network, steering.LEAST_WAIT_S) as store:
+        answers = bool(store.ask(GetHealth(), Health))
+    if place.file and (not layout.is_for(host) or (answers and not locks.is_running(layout, name))):
         raise CommandError(f"{name} does not run from {layout.directory}: do this on {host}")
     return place
 
@@ -64,10 +67,6 @@ def _back_up_store(args: argparse.Namespace, path: Path) -> None:
         raise CommandError(f"{args.file} is among the stores that it would copy")
     if not store_backups.is_replaceable(path, place.network):
         raise CommandError(f"{args.file} exists, and is no backup of this network's records")
-    network = load_network(layout)
-    network.recorders = {args.node: network.recorders[args.node]}
-    with suppress(NoStore), asking_store(layout, network, steering.LEAST_WAIT_S) as store:
-        store.ask(GetState(), StoreState)  # It first fetches what the nodes have.
     if place.file and not place.inode:
         raise CommandError(f"the record store {place.file} does not exist")
     with scratch_in(path.parent, f"{place.network}/{args.node}") as scratch:

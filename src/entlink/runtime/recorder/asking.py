@@ -16,7 +16,7 @@ from entlink.runtime.config.vault import readable_keyrings
 from entlink.runtime.errors import NetworkError
 from entlink.runtime.recorder import lines
 from entlink.runtime.recorder.lines import Health, Refresh, Refreshed
-from entlink.wire.queries import Failure, Question
+from entlink.wire.queries import Failure
 
 LEAST_SILENCE_S = 4 * lines.BEAT_S
 
@@ -58,7 +58,10 @@ class RecorderLine:
                 continue
             self = cls(name, line, timeout_s)
             self.health = await self.ask(lines.Greeting(caller, recorders.token(secret)), Health)
-            return self
+            if self.health.incarnations.get(name, 0) >= network.incarnation(name).number:
+                return self
+            self.close()
+            failures.append(f"{name} at {host}:{entry.port}: it has been replaced")
         raise NoStore(failures[0])
 
     async def ask(self, request: lines.Request, kind: type[T]) -> T:
@@ -119,7 +122,7 @@ class StoreClient:
         self._layout, self._network, self._timeout_s = layout, network, timeout_s
         self._refresh = Refresh(None if links is None else [*links], timeout_s) if fresh else None
 
-    async def ask(self, question: Question, kind: type[T]) -> T:
+    async def ask(self, question: lines.Request, kind: type[T]) -> T:
         """Raises `NoStore` if no recorder answers, or a `NetworkError` for a bad question."""
         if not self._network.recorders:
             raise NoStore("the network has no record store until `entlink recorder add`")
@@ -173,7 +176,7 @@ class BlockingStoreClient:
         self.client = client
         self._run = run
 
-    def ask(self, question: Question, kind: type[T]) -> T:
+    def ask(self, question: lines.Request, kind: type[T]) -> T:
         answer: T = self._run(self.client.ask(question, kind))
         return answer
 
