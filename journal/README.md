@@ -91,6 +91,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [What the fixes to 0.4.0 cost together](cost-of-the-fixes-to-0.4.0.md)
 - [Bounding what waits for a worker](streams-between-workers.md)
 - [Watching 400 nodes without slowing them](monitoring.md)
+- [Reading the record store: lists, feeds, service levels and applications' questions](reading-the-store.md)
 - [Hardware drivers as plug-ins](hardware-drivers.md)
 - [Placing nodes on hosts](placement.md)
 - [Moving a node without serving a link twice](moves.md)

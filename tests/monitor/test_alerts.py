@@ -33,7 +33,7 @@ GONE = NoAnswer("gone")
 
 def snapshot(b=None, takeover=None, restarts=0, stores=None, **at_a):
     """`at_a` are the fields of a's report on the link."""
-    a = report("a", replace(link_report("b"), **at_a))
+    a = report("a", replace(link_report("b"), **at_a), uptime_s=600)
     readings = {"a": a, "b": b or report("b", link_report("a"))}
     overview = assess(PAIR, readings, takeover=takeover, stores=stores)
     return NetworkSnapshot(0, 1, overview, {}, (), readings, (), {"a": restarts})
@@ -174,6 +174,7 @@ def test_refusals_fire_only_if_a_link_should_deliver_and_does_not(tmp_path, fact
         ({"stores": stores(set_aside="damaged.db")}, "damaged"),
         ({"stores": stores({"through_s": {"a:b": 1}})}, "behind"),
         ({"stores": stores({"through_s": {"a:b": 1}}, absent={"b": "gone"}), "b": GONE}, "up"),
+        ({"stores": stores(absent={"b": "it has only just started"})}, "up"),
         ({"stores": stores(twin_lag_s=900, twin_trouble="it does not answer")}, "no_twin"),
         ({"stores": stores({"pruned_early": 1})}, "up"),
         ({"stores": stores({"pruned_early": 1 << 24, "max_bytes": 1000})}, "up"),

@@ -1,11 +1,13 @@
 """`entlink status`, `refusals` and `explain`, against real processes."""
 
 import json
+import socket
 
 import pytest
 
 from entlink import Refused
 from entlink.cli import main
+from entlink.runtime.config.network_file import load_network
 from entlink.runtime.faults import Fault
 from entlink.runtime.linux import now_ns
 from tests.support.monitor import eventually
@@ -146,3 +148,20 @@ def test_the_receivers_node_tells_the_story_when_the_requesters_is_paused(cluste
     cluster.supervisor.resume("a")
     assert status == 0 and text.startswith(f"{order.name}: fulfilled")
     assert "a (requester) could not be asked" in text
+
+
+def test_a_node_that_cannot_start_is_shown_with_the_cause_and_no_restart(cluster, dashboard, run):
+    def why(overview):
+        return overview["nodes"][2]["why"] or ""
+
+    node = load_network(cluster.layout).nodes["c"]
+    assert run("stop", "c")[0] == 0
+    with socket.create_server((node.host, node.port)):
+        assert run("start", "c", "--timeout", "0.1")[0] == 2
+        cause = f"it cannot start: cannot listen on {node.host} port {node.port}"
+        eventually(lambda: cause in why(run("status", "--json", "--timeout", "0.2")[1]))
+        eventually(lambda: cause in why(dashboard.json("api/network")["overview"]))
+    eventually(lambda: dashboard.json("api/network")["overview"]["health"] == "ok")
+    assert not dashboard.json("api/network")["unrest"]["restarted"]
+    assert {death.part for death in cluster.supervisor.deaths()} == {"c"}
+    cluster.supervisor.deaths = list  # The fixture would take the failed starts for crashes.

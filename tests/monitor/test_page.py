@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -343,7 +344,9 @@ def test_hosts_moves_and_workers_are_listed_and_a_host_singles_out_its_links(das
     overview["moves"] = [{"part": "b", "host": "<i>b", "moves": 1, "taken_from": "h9"}]
     overview["nodes"][1]["workers"] = 4
     sign_in(page, dashboard)
-    expect(page.locator("#hosts p")).to_have_text(["Workers4 at b", "Movedb to <i>b"])
+    expect(page.locator("#hosts p")).to_have_text(
+        ["Workers4 at b", "Movedb to <i>b", re.compile("^Recordersrecorder.0 on 127.0.0.1 up")]
+    )
     page.get_by_role("button", name="<i>d").click()
     expect(page.locator("#ranking td a")).to_have_text(["c:d"])
     page.locator("#hosts a").first.click()
@@ -450,7 +453,7 @@ def test_nodes_that_have_yet_to_time_out_are_not_said_to_serve(cluster, dashboar
         eventually(lambda: len(patient.json("api/network")["overdue"]) == 3)
         answer = patient.json("api/network")
     page.route("**/api/network", lambda route: route.fulfill(json=answer))
-    expect(page.locator("#health.overloaded")).to_have_text("Waiting for 3 nodes to answer")
+    expect(page.locator("#health.overloaded")).to_contain_text("Waiting for 3 nodes to answer")
 
 
 def test_back_leaves_a_link_that_was_opened_by_its_reversed_name(dashboard, page):

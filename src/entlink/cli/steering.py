@@ -193,10 +193,8 @@ def await_start(layout: Layout, args: argparse.Namespace) -> None:
             return []
         if is_lasting(layout.hold(args.node, "stopped")):
             raise CommandError(f"another command has meanwhile stopped {args.node}")
-        for name in filter(locks.is_supervisor, locks.running(layout)):
-            if (answer := report(layout, name, 0)) and args.node in answer.failing:
-                return [answer.failing[args.node]]
-        return ["see its log, and whether `entlink up` or systemd runs it"]
+        why = desk.failed_starts(layout, LEAST_WAIT_S).get(args.node)
+        return [why or "see its log, and whether `entlink up` or systemd runs it"]
 
     wait_for(obstacle, args.timeout, f"{args.node} has not started:")
 

@@ -19,7 +19,7 @@ def planned_absences(
             words[link.peer].append(link)
     absences = {}
     for name, node in network.nodes.items():
-        if isinstance(silence := readings.get(name), Report):
+        if isinstance(silence := readings.get(name), Report) or (silence and silence.cannot_start):
             continue
         if _is_kept_stopped(name, silence, takeover, words[name]):
             absences[name] = STOPPED.why

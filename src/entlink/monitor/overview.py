@@ -21,7 +21,9 @@ from entlink.monitor.probe import (
     NoAnswer,
     Reading,
     credential_trouble,
+    is_any_missing,
     watched_nodes,
+    with_failed_starts,
 )
 from entlink.monitor.processors import ProcessorState, processor_states
 from entlink.monitor.recorders import RecorderReading, RecorderView, read_recorders, recorder_views
@@ -32,6 +34,7 @@ from entlink.runtime.config.network import Network
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.config.placement import exposed_links
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.parts.desk import failed_starts
 from entlink.system.paths import exists
 from entlink.wire.client_messages import LinkReport, LinkState, Report
 
@@ -56,6 +59,8 @@ PLANNED = ("draining", "drained", "stopped")
 UNANSWERED = ("stopped", "silent", "other_release", "down")
 
 _LATELY_S = 3600
+_REDIALLED_S = 30
+"""By this age, a node has been reached by each recorder, and the monitor has heard that."""
 _PARTS = {"station": "the station", "device": "its device", "peer": "the other end"}
 _DISAGREEMENTS = {
     "wire_version": "{node} and {part} speak different wire versions: run one release everywhere",
@@ -147,6 +152,8 @@ def survey(
     for node, reading in readings.items():
         if isinstance(reading, NoAnswer) and (why := _why_replaced_here(layout, network, node)):
             readings[node] = NoAnswer(why)
+    if is_any_missing(readings):
+        readings = with_failed_starts(readings, failed_starts(layout, timeout_s))
     stores = {} if nodes else asyncio.run(read_recorders(layout, network, timeout_s))
     overview = assess(network, readings, takeover=takeover, stores=stores)
     processors = asyncio.run(processor_states(layout, network, readings, timeout_s))
@@ -196,7 +203,7 @@ def assess(
     exposed, silent = exposed_links(network), (n.name for n in nodes if n.state in UNANSWERED)
     health: Health = "down" if not unwatched and _are_dead(nodes) else _health(nodes, views)
     serving = {name for name, link in links.items() if link.state in SERVING}
-    serving |= {node.name for node in nodes if node.state in SERVING}
+    serving |= {n.name for n in nodes if n.state in SERVING and (n.uptime_s or 0) > _REDIALLED_S}
     return Overview(
         *(health, nodes, views, unwatched, exposed, sorted(replaced_heard)),
         takeover=takeover,

@@ -1,11 +1,12 @@
 """Asks nodes questions as their operator. A silent node is an answer too, not an error."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import aclosing, suppress
 from typing import TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from entlink.client.aio import AsyncClient
 from entlink.client.calls import waiting
@@ -31,6 +32,7 @@ class NoAnswer(Struct, frozen=True):
     """Whether the node runs, but with a release that cannot answer this one."""
     is_expected: bool = False
     """Whether it runs from this folder, which shows that no operator keeps it stopped."""
+    cannot_start: bool = False
 
 
 Reading = Report | NoAnswer
@@ -124,6 +126,22 @@ class NodeProbe:
         with suppress(OSError, CredentialError):
             return self._last_host.read_bytes() == Credential.load(self._credential).host.encode()
         return False
+
+
+def is_any_missing(readings: Mapping[str, Reading]) -> bool:
+    return any(isinstance(each, NoAnswer) and not each.is_planned for each in readings.values())
+
+
+def with_failed_starts(
+    readings: Mapping[str, Reading], failures: Mapping[str, str]
+) -> dict[str, Reading]:
+    """A supervisor's word of why a node cannot start says more than the node's silence."""
+    told = dict(readings)
+    for node in failures.keys() & told.keys():
+        if isinstance(silence := told[node], NoAnswer) and not silence.is_planned:
+            why = f"it cannot start: {failures[node].removeprefix(f'{node}: ')}"
+            told[node] = replace(silence, why=why, cannot_start=True)
+    return told
 
 
 def credential_trouble(layout: Layout, network: Network, node: str) -> str | None:

@@ -24,12 +24,15 @@ from entlink.monitor.probe import (
     Reading,
     credential_trouble,
     has_moved_away,
+    is_any_missing,
     watched_nodes,
+    with_failed_starts,
 )
 from entlink.monitor.recorders import RecorderReading, read_recorders
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.config.network_file import load_network
 from entlink.runtime.errors import NetworkError
+from entlink.runtime.parts.desk import failed_starts
 from entlink.wire.client_messages import Report
 from entlink.wire.queries import ServiceLevel
 
@@ -124,6 +127,7 @@ class Watcher:
         self._events = Events()
         self._takeover: TakeoverView | None = None
         self._stores: dict[str, RecorderReading] = {}
+        self._failed_starts: dict[str, str] = {}
         self._levels: tuple[ServiceLevel, ...] = ()
         self._asking_levels = asyncio.Semaphore(_LEVELS_AT_ONCE)
         self._hubs: dict[str, set[str]] = {}
@@ -141,7 +145,7 @@ class Watcher:
     async def run(self) -> None:
         """Until cancelled."""
         async with asyncio.TaskGroup() as group:
-            for poll in self._poll_etcd, self._poll_recorders, self._poll_levels:
+            for poll in self._poll_etcd, self._poll_starts, self._poll_recorders, self._poll_levels:
                 group.create_task(poll())
             while True:
                 self._match_pollers(group)
@@ -192,6 +196,16 @@ class Watcher:
                     asking = asyncio.to_thread(survey_hosts, self._layout, self._timeout_s)
                     self._takeover = await asking
             await asyncio.sleep(min(self.interval_s, _ETCD_EVERY_S))
+
+    async def _poll_starts(self) -> None:
+        """A cause is kept while its node is silent, as a supervisor forgets it during each try."""
+        while True:
+            silent = {node for node, said in self._readings.items() if isinstance(said, NoAnswer)}
+            known = dict(self._failed_starts)
+            if is_any_missing(self._readings):
+                known |= await asyncio.to_thread(failed_starts, self._layout, self._timeout_s)
+            self._failed_starts = {node: known[node] for node in silent & known.keys()}
+            await asyncio.sleep(self.interval_s)
 
     async def _poll_recorders(self) -> None:
         while True:
@@ -288,10 +302,11 @@ class Watcher:
             for link, own in end.by_link.items()
             if "acknowledged" in own or "pairs" in own
         }
-        overview = assess(self._network, self._readings, working, self._takeover, self._stores)
+        readings = with_failed_starts(self._readings, self._failed_starts)
+        overview = assess(self._network, readings, working, self._takeover, self._stores)
         unsettled = {link.name for link in overview.links if not self._is_sure(link.name, steady_s)}
         self._events.follow(overview, now_s, unsettled)
-        past = tuple(self._history), dict(self._readings), tuple(self._events.latest)
+        past = tuple(self._history), readings, tuple(self._events.latest)
         counts = dict(self._events.unplanned_restarts), self._events.unrest()
         answering = (node for node, said in self._readings.items() if isinstance(said, Report))
         overdue = tuple(node for node in answering if pollings[node].is_overdue(steady_s))

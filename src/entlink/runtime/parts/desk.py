@@ -23,6 +23,7 @@ from entlink.model.config import History
 from entlink.runtime.config.addresses import Endpoint
 from entlink.runtime.config.layout import Layout
 from entlink.runtime.io.loop import Loop
+from entlink.runtime.parts import locks
 
 MAX_MESSAGE_BYTES = 256 << 10
 MAX_WAIT_S = 86_400
@@ -182,6 +183,15 @@ def ask(layout: Layout, name: str, question: Question, timeout_s: float) -> Desk
         return caller.answer(timeout_s)
     finally:
         caller.close()
+
+
+def failed_starts(layout: Layout, timeout_s: float) -> dict[str, str]:
+    """Why this machine's supervisors cannot start each of some parts."""
+    failures: dict[str, str] = {}
+    with suppress(OSError):  # Another user's folder has no sockets for this one.
+        for name in filter(locks.is_supervisor, locks.running(layout)):
+            failures |= (ask(layout, name, Question("report"), timeout_s) or DeskAnswer()).failing
+    return failures
 
 
 def _new_socket() -> socket.socket:
