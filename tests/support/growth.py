@@ -12,7 +12,7 @@ from entlink.lab.virtual.cluster import Cluster
 from entlink.lab.virtual.player import Habits
 from entlink.link.history import untold
 from entlink.link.lead import track_record
-from entlink.model import failed_orders
+from entlink.link.usage import totals
 from entlink.model.orders import Reason, Terms
 from entlink.model.recent import Recent
 from entlink.model.time import SECOND
@@ -42,6 +42,7 @@ LOWERED_LIMITS = {
     "entlink.link.history.untold.MAX_FOR_ONE_CLIENT": 4,
     "entlink.link.history.untold.MAX_UNTOLD": 4,
     "entlink.link.lead.track_record._REMEMBERED": 4,
+    "entlink.link.usage.totals.MAX_TOTALS": 8,
     "entlink.node.service.tally._MAX_KINDS": 8,
     "entlink.policy.shapes._REMEMBERED": 4,
     "entlink.simulator.device.MAX_OPERATIONS": 16,
@@ -62,14 +63,14 @@ def caps():
     owed = len(APPS) * (untold.MAX_UNTOLD + 1)  # clients: each is owed an order at least
     return {
         "Device._operations": device.MAX_OPERATIONS,
-        "FailedOrders._kept": failed_orders.MAX_FAILED_ORDERS,
         "HeardFailures._heard": failures.MAX_FAILURES,
         "Lags._apps": len(APPS),
-        "Meter.recent": 3 * 2 * len(APPS) * (len(APPS) + 1),  # rows, ends, requesters, receivers
         "OrderBook.finished": book.MAX_FINISHED,
         "OrderBook.known": orders,
         "OrderBook.past": book.MAX_PAST,
         "OrderBook.voidable": book.MAX_VOIDABLE,
+        "RunningTotals._holds": totals.MAX_TOTALS,
+        "RunningTotals._refusals": totals.MAX_TOTALS,
         "Sampling._pairs": 2 * sampling.MAX_TEST_PAIRS,
         "Shapes._known": shapes._REMEMBERED,
         "Tally.setbacks": tally._MAX_KINDS + len(Reason),  # the rest count as any application's
@@ -84,7 +85,7 @@ class Churn:
 
     def __init__(self, seed):
         links = [link("a", "b"), link("b", "c")]
-        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S)
+        self.cluster = Cluster(links, APPS, seed=seed, retention_s=RETENTION_S, stores=1)
         self.orders = 0
         for cache in _function_caches():
             cache.cache_clear()

@@ -208,6 +208,17 @@ def test_a_slow_store_stops_no_order_and_is_sent_only_so_much(monkeypatch):
     assert len(agreed(cluster).orders) == 40
 
 
+def test_totals_that_start_again_at_their_limit_lose_nothing(monkeypatch):
+    monkeypatch.setattr("entlink.link.usage.totals.MAX_TOTALS", 0)
+    cluster = recorded_cluster()
+    for _ in range(3):
+        cluster.app("a").order("b", HOPELESS)
+        fulfil(cluster)
+        cluster.run(7)
+    assert [row.qubits_untimed for row in bill(cluster).rows] == [0]
+    assert [group.count for group in cluster.recorders[0].ask(GetRefusals()).groups] == [3]
+
+
 @pytest.mark.parametrize("is_store_up", [False, True])
 def test_refusals_are_counted_through_restarts(is_store_up):
     cluster = recorded_cluster()
