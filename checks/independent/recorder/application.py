@@ -14,6 +14,7 @@ from .waits import skip_full_collections, watch_own_loop
 SECOND = 1_000_000_000
 SETTLE_S = 5  # after the load: stored orders end, and reports cross the link
 PATIENCE_S = 20  # for the last outcomes and look-ups
+LOOK_UPS_AT_ONCE = 16  # A node asks the store about each name that it does not know.
 
 
 class Application(ABC):
@@ -80,8 +81,10 @@ class Application(ABC):
         give_up = now() + PATIENCE_S * SECOND
         while self.open_orders() and now() < give_up:
             await asyncio.sleep(0.1)
-        for name in dict.fromkeys(self.known):
-            if not await self._final_look_up(name, give_up):
+        names = list(dict.fromkeys(self.known))
+        for first in range(0, len(names), LOOK_UPS_AT_ONCE):
+            some = names[first : first + LOOK_UPS_AT_ONCE]
+            if not all(await asyncio.gather(*(self._final_look_up(n, give_up) for n in some))):
                 self.record.observe("0.2 nothing crashes", False, f"{self.node} does not answer")
                 break
         self.record.write("finished")
