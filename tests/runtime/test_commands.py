@@ -263,7 +263,9 @@ def test_a_stopped_node_stays_stopped_however_it_is_run(layout, spawn):
     assert locks.running(layout) == {}
     assert main(["start", "b"]) == 0
     assert locks.running(layout) == {"b": alone.pid}
-    assert main(["remove", "b"]) == main(["reload"]) == alone.wait() == 0
+    spawn("recorder", "recorder.0")  # A running node is removed only once a store has its records.
+    eventually(lambda: main(["remove", "b"]) == 0)
+    assert main(["reload"]) == 0 and alone.wait() == 0
 
 
 def test_links_and_applications_are_listed(layout, capsys):

@@ -12,6 +12,11 @@ from tests.support.monitor import running_dashboard
 from tests.support.sites import SPARE, A, B, Site
 
 SPARE_IS_READY = [f'host_{lack}{{host="{SPARE}"}} 0' for lack in ("unfit", "needs_secrets")]
+STORES_ARE_WELL = [
+    f'recorder_trouble{{recorder="recorder.{number}",trouble="{trouble}"}} 0'
+    for number in (0, 1)
+    for trouble in ("down", "behind")
+]
 
 
 @pytest.fixture
@@ -65,7 +70,8 @@ def test_a_lost_host_is_shown_and_the_network_exports_every_metric_of_the_rules(
 ):
     await_link(site.first, "a", "b")
     site.lose(host := site.latest.nodes["a"].host)
-    text = scrape_with(dashboard, f'host_state{{host="{host}",state="lost"}}', "healthy 1")
+    lost = f'host_state{{host="{host}",state="lost"}}'
+    text = scrape_with(dashboard, lost, "healthy 1", *STORES_ARE_WELL)
     eventually(lambda: events(dashboard) >= {(host, "lost"), ("a", "taken_over")})
     assert f"a to {SPARE} (taken over from {host})" in site.said(capsys, "status")
     used = set(re.findall(r"\bentlink_\w+", RULES.read_text()))
@@ -99,5 +105,6 @@ def test_a_link_whose_ends_are_lost_together_fires_as_waiting(site, dashboard, t
     assert command(site.first, "move", *site.latest.parts_on(A), "--to", SPARE, "--force") == 0
     samples = 'link_awaits_operator{link="a:b"} 1', 'link_up{link="b:c"} 1', 'node_up{node="a"} 1'
     lost = f'host_state{{host="{A}",state="lost"}}'
-    text = scrape_with(dashboard, *samples, lost, *SPARE_IS_READY)
-    assert_fired(tmp_path, [text] * 60, ["HostLost", "LinkWaits"])
+    text = scrape_with(dashboard, *samples, lost, *SPARE_IS_READY, *STORES_ARE_WELL)
+    expected = ["HostLost", "LinkWaits", "RecorderWithoutTwin"]  # Both stores are on the spare.
+    assert_fired(tmp_path, [text] * 60, expected)

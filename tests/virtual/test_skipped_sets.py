@@ -10,6 +10,7 @@ from entlink.model.orders import Terms
 from entlink.runtime import leaving
 from entlink.wire import client_messages as wire
 from tests.support.virtual import audited, delivered, link, run_to_end
+from tests.virtual.test_archive_copy import end_of
 
 
 def in_use(cluster, node):
@@ -58,3 +59,21 @@ def test_it_does_not_wait_for_the_sets_of_a_dead_neighbour(node, peer):
         cluster.run(0.1)
         left = in_use(cluster, node)
     assert not left
+
+
+@pytest.mark.parametrize("node", "ab")
+def test_a_set_that_is_on_its_way_when_the_drain_begins_is_awaited_and_arrives_whole(node):
+    """The drain begins at each point of a period in turn, and the node stops once it may."""
+    for step in range(40):
+        cluster = Cluster([link()], seed=step)
+        cluster.inject("delay", "a:b", for_s=10, value=4)
+        order = cluster.app("a").order("b", Terms.standing(2, 0.5, 100, 20, hold_ms=30))
+        cluster.run(0.5 + step * 0.0025)
+        cluster.operator(node).ask(wire.Drain, skip_sets=True)
+        while in_use(cluster, node):
+            cluster.run(0.0005)
+        for _ in range(40):
+            assert not any(end_of(cluster, each).qubits.by_pair for each in "ab"), step
+            cluster.run(0.005)
+        record = end_of(cluster, "a").book.open[order.name].record
+        assert not any(cursor.lost for cursor in record.cursors), step

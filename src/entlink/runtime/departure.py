@@ -147,12 +147,11 @@ class Departure:
         has_orders = any(link.open_orders for link in report.links)
         if is_paused and has_orders and time.monotonic() < node.asked_at_s + leaving.PAUSE_TAKES_S:
             return [_SETTLING]
-        if not (found := self._in_use(leaving.without_ended_outcomes(report))):
-            if self._goal != Depth.PAUSED or _ended_outcomes(report) <= node.given_up:
+        found = self._in_use(report)
+        if not self._in_use(leaving.without_ended_outcomes(report)):
+            if not found or _ended_outcomes(report) <= node.given_up:
                 return []
-            found = [*self._in_use(report), _ADD_FORCE]
-        else:
-            found = self._in_use(report)
+            found.append(_ADD_FORCE)
         return [f"{self._complaint.format(node=report.node)} {found[0]}", *found[1:]]
 
     def _in_use(self, report: Report) -> list[str]:

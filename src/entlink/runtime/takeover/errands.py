@@ -20,10 +20,6 @@ class Errand:
     def is_busy(self) -> bool:
         return self._thread is not None and self._thread.is_alive()
 
-    def hurry(self) -> None:
-        """Skip the present pause."""
-        self._due_s = 0
-
     def start_if_due(self, job: Callable[[], object]) -> None:
         if time.monotonic() < self._due_s or self.is_busy:
             return
