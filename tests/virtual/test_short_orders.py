@@ -14,6 +14,7 @@ from entlink.lab.virtual.player import Habits
 from entlink.lab.virtual.timing import USUAL, Span, Timing
 from entlink.model.orders import Terms
 from entlink.model.time import MS, US
+from tests.support.open_bugs import fails_if
 from tests.support.virtual import link
 
 FAST = replace(link(qubits=40, success_prob=2e-3, decay_ms=517), km=1)
@@ -95,3 +96,11 @@ def test_an_application_that_is_often_a_little_late_costs_another_no_orders():
         cluster.app(node, "late").habits = Habits(dawdle=0.3, dawdle_ns=6 * MS)
     offer(cluster, kinds, 5)
     assert served(offer(cluster, kinds, 10)["prompt"]) > 0.95
+
+
+@fails_if("is_too_tight", "it gets in only when the link's figures err on the hopeful side")
+def test_the_chance_is_true_for_the_few_orders_of_a_lone_flow_that_get_in(is_too_tight):
+    kinds, orders = {"app": pairs(2, 9 if is_too_tight else 13)}, []
+    for seed in range(12 if is_too_tight else 2):
+        orders += offer(Cluster([FAST], seed=seed, timing=UNEVEN), kinds, 300, 0.5)["app"]
+    assert chance_of_so_many_failures(orders) > 1e-3
