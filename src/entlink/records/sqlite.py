@@ -46,7 +46,9 @@ class Sqlite(Database):
         with self.named_errors():
             if path != IN_MEMORY and not os.path.exists(path):
                 os.close(os.open(path, os.O_CREAT, 0o600))
-            self._db = sqlite3.connect(path, 30, isolation_level=None, check_same_thread=False)
+            self._db = sqlite3.connect(
+                path, timeout=30, isolation_level=None, check_same_thread=False
+            )
             try:
                 for setting in _SETTINGS:
                     self.run(f"PRAGMA {setting}")
