@@ -30,7 +30,6 @@ The first version handed each batch to the writer as it came. We guessed that ro
 | Lines wait, and are decoded together before each commit; the twin followed every 60 s | 0.19 | 3.7% |
 
 Of one recorder's samples in the first version, 36% were on the sockets' thread and 19% followed the twin. The second row has no round with the twin in it.
-FIGURE
 
 ## What a command sees
 
