@@ -34,9 +34,32 @@ link/lead/short_orders.py times the two steps as wholes, and plans with their me
 - An order that is given up counts as its time so far plus one spread. Leaving those out would hide the tail.
 - The first version rounded means and spreads up, and never let the guess at a closing exceed the sum of its delays. Orders of 17 ms were then told 4.2% and failed at 2.8%, while 12 of 96 orders of 12 ms failed against 4.7.
 
+## Results
+
+Both builds ran at once on the same eight cores of a busy machine, each with six links for 40 s. A cell has the share fulfilled, and the failures against those stated.
+
+| Deadline | Before | After |
+|---|---|---|
+| 9 ms | 0.3%; 8 against 0.2 | 0.1%; 0 against 0.1 |
+| 12 ms | 36%; 173 against 50 | 7%; 25 against 11 |
+| 17 ms | 97%; 75 against 48 | 94%; 66 against 117 |
+| 25 ms | 99.9%; 1 against 2 | 99.9%; 0 against 3 |
+| The audit | failed | passed |
+
+There an order of 12 ms fails one time in eight, so it is rightly refused at a confidence of 0.95. Where the steps are even, the link admits more than before:
+in virtual time, a lone flow's orders of 13 ms went from 13% to 88% admitted, and none failed.
+
+Five new seeds of all 24 links, for 40 s each, passed the audit. Other work made those cores far less punctual, so they served 0%, 0.5%, 56% and 94%.
+Of 66,533 admitted orders, 1,915 failed where 2,458 were stated. But 54 of the 352 orders of 12 ms failed against 17, half of them in the first two seconds.
+
+Goodput in virtual time stayed within 0.002 on `overload`, `rough`, `uneven` and `crowded`, and rose by 0.004 on `fleeting`.
+
 ## What is left
 
 - A link that refuses all of its short orders learns nothing. Its figures fade over 10 s, and it then admits a few on its first guess, which may be too hopeful.
+  Twelve new links with uneven delays admitted 102 of 1,740 orders of 9 ms, and 28 failed against 4. Before, 189 of 618 failed against 20. These did not cure it:
+  a fading that slows with each failure, ignoring 1 ms of change in the delays, and other weights for the guess. A least guessed spread of 1 ms refused 92% of the 8 ms orders of a quick link, of which none fails.
+  The cure is to time both steps without an order, by a probe.
 - Other applications bound only the guess at a closing. A late one can still cost a newcomer's tightest orders about as much as the opening is late.
 - Legs of groups, and measured orders, keep their own formulas.
 - A tight order on a fast link waits about 1 ms for the memory to be emptied. With ready pairs it takes 0.1 ms.
