@@ -14,7 +14,7 @@ from .faults import LOSES_DISK, Faults
 from .processes import family, send
 from .record import now
 
-PAGE = 4096
+PAGE, FLIPS = 4096, 3
 OUTAGE_S = 8  # longer than a node waits between two batches
 TWIN_CATCHES_UP_S = 25
 OF_RECORDERS = ["kill recorder", "pause recorder", "kill recorders", "pause recorders"]
@@ -50,17 +50,24 @@ class StoreFaults(Faults):
         await super()._upset(action, target, for_s)
 
     def _corrupt(self, disk: Path) -> None:
-        """Overwrites the head of the file or one of its pages, or cuts the file short."""
+        """Overwrites the file's head or one of its pages, flips bits, or cuts the file short."""
         if not (files := [path for path in disk.glob("records.db*") if path.stat().st_size]):
             return
         path = self._rng.choice(sorted(files))
         page = self._rng.choice([0, self._rng.randrange(path.stat().st_size // PAGE or 1)])
         with path.open("r+b") as file:
             file.seek(page * PAGE)
-            if self._rng.random() < 0.25:
-                file.truncate()
-            else:
-                file.write(self._rng.randbytes(PAGE))
+            match self._rng.choice(["cut", "overwrite", "flip"]):
+                case "cut":
+                    file.truncate()
+                case "overwrite":
+                    file.write(self._rng.randbytes(PAGE))
+                case "flip":
+                    data = bytearray(file.read())
+                    for _ in range(FLIPS):
+                        data[self._rng.randrange(len(data))] ^= 1 << self._rng.randrange(8)
+                    file.seek(page * PAGE)
+                    file.write(data)
 
     async def _inject(self, action: str, what: str, for_s: float) -> None:
         if what == "recorder":

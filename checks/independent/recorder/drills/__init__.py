@@ -17,6 +17,7 @@ from . import (
     client_rules,
     groups,
     lies,
+    lost_stores,
     refusals,
     repeats,
     rollbacks,
@@ -36,6 +37,7 @@ def run(out: Path, prefixes: list[str], seed: int) -> None:
     Those that put a link under load come last, and get two CPUs each.
     """
     light = waits.DRILLS | bad_disks.DRILLS | changes.DRILLS | client_rules.DRILLS | lies.DRILLS
+    light |= lost_stores.DRILLS
     rounds = [list(drills.items()) for drills in (light, rollbacks.DRILLS | repeats.DRILLS)]
     loaded = attrition.DRILLS | sharing.DRILLS | refusals.DRILLS | standing.DRILLS | groups.DRILLS
     loaded_jobs = list(loaded.items())

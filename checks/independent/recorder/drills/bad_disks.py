@@ -148,7 +148,7 @@ def _read_to_its_end(holder: Holder, *others: Line) -> dict:
 
 def long_outage(stage: Stage, node: str) -> None:
     """An ended order's unacknowledged pairs wait for a node, even past the retention time."""
-    _set_retention(stage, 2)
+    stage.set_retention(2)
     holder = Holder(stage, REVIVABLE)
     for line in (holder.line, holder.receiver):
         line.wait("measured_pairs")
@@ -165,17 +165,9 @@ def long_outage(stage: Stage, node: str) -> None:
     stage.record.observe("8.4 retention", event.get("position") == 0, f"{node}: {event['type']}")
 
 
-def _set_retention(stage: Stage, seconds: float) -> None:
-    with stage.layout.editing() as described:
-        described["retention_s"] = seconds
-    for node in stage.layout.nodes:
-        stage.parts[node].stop()
-    stage.start(*stage.layout.nodes)
-
-
 def retention(stage: Stage) -> None:
     """However many orders follow it, one can be looked up for the retention time."""
-    _set_retention(stage, RETENTION_S)
+    stage.set_retention(RETENTION_S)
     operators, ended = [stage.connect(node, "operator") for node in (stage.a, stage.b)], []
     with stage.clients() as (client, receiver):
         for _ in range(200):

@@ -88,6 +88,13 @@ class Stage(Probes):
             process.signal(signal.SIGHUP)
         time.sleep(1)
 
+    def set_retention(self, seconds: float) -> None:
+        with self.layout.editing() as described:
+            described["retention_s"] = seconds
+        for node in self.layout.nodes:
+            self.parts[node].stop()
+        self.start(*self.layout.nodes)
+
     def recalibrate(self, **changes) -> None:
         """The link a:b."""
         with self.layout.editing() as described:
