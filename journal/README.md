@@ -9,6 +9,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Grant or direct](grant-or-direct.md)
 - [Holes in the hand-over on the herald](grant-holes.md)
 - [A set timer in the devices](set-timer.md)
+- [Ticket books: the rules](tickets.md), and [their model](tickets_model.py)
 - [Who decides an order's outcome](outcomes.md)
 - [Two old disks, and a failure that only some had heard](old-disks.md)
 - [Deadlines that no clock remembers, and holders that only seem lost](lost-time.md)
