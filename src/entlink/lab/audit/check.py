@@ -35,6 +35,7 @@ from entlink.lab.audit.promises.periods import PeriodChecker
 from entlink.lab.audit.promises.progress import ProgressChecker
 from entlink.lab.audit.promises.readings import check_readings
 from entlink.lab.audit.promises.starts import check_start
+from entlink.lab.audit.promises.tickets import check_ticket
 from entlink.lab.audit.records import HISTORY, TRUTH, Batch, Fault, HistoryRecord, TruthRecord
 from entlink.lab.audit.report import AuditReport, ViolationLog
 from entlink.lab.audit.script import compare_with_order_book, last_order_ns, links_of, schedule_of
@@ -82,6 +83,7 @@ def audit(
     placed: defaultdict[str, list[Story]] = defaultdict(list)
     admitted: defaultdict[str, list[Story]] = defaultdict(list)
     for story in seen.stories.values():
+        check_ticket(story, links, disruptions, findings)
         if story.terms is None:
             check_unsubmitted(story, disruptions, findings)
             continue

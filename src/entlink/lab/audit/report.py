@@ -53,6 +53,9 @@ class Kind(StrEnum):
     RECEIVER_NOT_TOLD = "receiver_not_told"
     ORDER_FORGOTTEN = "order_forgotten"
     UNKNOWN_ORDER = "unknown_order"
+    SECOND_ORDER = "second_order"
+    NEEDLESS_DOUBT = "needless_doubt"
+    NOT_RESTORED = "not_restored"
 
     OUT_OF_ORDER = "out_of_order"
     PERIOD_OUT_OF_ORDER = "period_out_of_order"

@@ -47,6 +47,7 @@ class ApplicationProcess(Process):
         """Sees each of the client's events, after the player has."""
         self._node = node
         self._accepts = True
+        self._client_id = ""
         self._record = record
         self._stream: VirtualStream | None = None
         self.notebook = Notebook()
@@ -104,11 +105,13 @@ class ApplicationProcess(Process):
         self.post(lambda: self.player.close(detach=detach))
         self.loop.call_in(EXIT_WITHIN_NS, self.kill)
 
-    def second_client(self, record: Callable[[HistoryRecord], object]) -> "ApplicationProcess":
+    def second_client(
+        self, record: Callable[[HistoryRecord], object], client_id: str = ""
+    ) -> "ApplicationProcess":
         """Another process of this application, which accepts no orders."""
         rng = Random(self.rng.getrandbits(64))
         other = ApplicationProcess(self.credential, self._node, record, self.loop, self.timing, rng)
-        other.name, other._accepts = f"{self.name}'", False
+        other.name, other._accepts, other._client_id = f"{self.name}'", False, client_id
         other.start()
         return other
 
@@ -146,7 +149,8 @@ class ApplicationProcess(Process):
 
     def _boot(self) -> None:
         steady, clock = self.timing.steady_clients, self.timing.shared_clock or self.name
-        self.session = Session(self.credential, self.rng.randbytes(8).hex(), clock, steady=steady)
+        client_id = self._client_id or self.rng.randbytes(8).hex()
+        self.session = Session(self.credential, client_id, clock, steady=steady)
         if self.timing.lifelines:
             self._node.living_clients.add(self.session.show_life(self.session.client_id))
         record = self._record if steady else self._record_forecast

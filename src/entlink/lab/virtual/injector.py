@@ -373,6 +373,8 @@ class VirtualInjector:
         if fault.action not in PROCESSOR_ACTIONS:
             action = _RECORDED_AS.get(fault.action, fault.action)
             self._record(records.Fault(now, now + length_ns, action, target, float(fault.value)))
+        if fault.action == "restart":  # Unlike other kills, it may leave no ticket in doubt.
+            self._record(records.Fault(now, now + length_ns, "planned", target))
         if self._loop.trace:
             value = f" ({fault.value:g})" if fault.value else ""
             self._loop.trace(

@@ -66,7 +66,7 @@ class Placed(NamedTuple):
     peer: str
     receiver: str
     terms: Terms
-    id: str
+    id: str | None
     bases: Sequence[Basis]
     submitted: int
 
@@ -146,10 +146,11 @@ class QuirkyPlayer(Player):
         receiver: str | None = None,
         id: str | None = None,
         bases: Sequence[Basis] = wire.DEFAULT_BASES,
+        is_made_up: bool = False,
     ) -> ClientOrder:
-        """By default the receiver is the application of the same name."""
+        """By default the receiver is the application of the same name, and the ID is its own."""
         self._notebook.orders_placed += 1
-        id = id or f"o{self._notebook.orders_placed}"
+        id = None if is_made_up else id or f"o{self._notebook.orders_placed}"
         return self._place(Placed(peer, receiver or self._app, terms, id, bases, self._clock()))
 
     def note_leg(self, leg: ClientOrder) -> None:
@@ -277,7 +278,7 @@ class QuirkyPlayer(Player):
             peer, receiver, terms, self._clock(), id=id, bases=bases, submitted=submitted
         )
         self._open[order.name] = order
-        self._notebook.open[order.name] = placed
+        self._notebook.open[order.name] = placed._replace(id=order.name.rpartition("/")[2])
         self._record_submission(order, receiver, terms, submitted)
         return order
 

@@ -339,18 +339,36 @@ class Disruptions:
     def _disks_lost(self, story: Story, stamp: int, by: int = FOREVER) -> bool:
         """Whether, since that stamp, one end lost its disk before the other had caught up."""
         since = self.clocks.earliest(stamp)
-        blocked = self._on_link(story.link, faults.holds_up_news)
         a, b = (self._spells_of(node, LOSES_DISK) for node in story.link.split(":"))
         losses = list(product(a, b))
         for fault, gone in self._faults_on(story.link):
             if faults.removes_peer(fault):  # The end that it leaves has the only disk.
                 losses += product(self._spells_of(fault.target.split(">")[0], LOSES_DISK), [gone])
-        for first, second in map(sorted, losses):
-            calm = blocked.gaps(first[1], second[0])
-            is_then = second[1] >= since and second[0] <= by
-            if is_then and all(end - start < RECOVERY_NS for start, end in calm):
-                return True
-        return False
+        return any(end >= since and start <= by for start, end in self._seconds(story.link, losses))
+
+    def last_double_crash(self, link: str, by: int) -> int:
+        """When both ends were last back from one that began by that stamp, or else -FOREVER."""
+
+        def crashes(node: str) -> set[Interval]:
+            return {*self._spells_of(node, STOPS_NODE)} - {*self._spells_of(node, ("planned",))}
+
+        a, b = map(crashes, link.split(":"))
+        began = (pair for pair in product(a, b) if max(pair)[0] <= self.clocks.latest(by))
+        backs = (max(end for _, end in pair) for pair in began if any(self._seconds(link, [pair])))
+        return max(backs, default=-FOREVER)
+
+    def _seconds(self, link: str, pairs: Iterable[tuple[Interval, Interval]]) -> Iterator[Interval]:
+        """The later of two faults, if the link cannot have caught up in between."""
+        blocked = self._on_link(link, faults.holds_up_news)
+        for first, second in map(sorted, pairs):
+            if all(end - start < RECOVERY_NS for start, end in blocked.gaps(first[1], second[0])):
+                yield second
+
+    def settled_by(self, story: Story, link: str, since: int) -> int:
+        """The end of the first time since then in which any news of the order must have arrived."""
+        idle = (spell for spells in self.idleness(story) for spell in spells.within(since, FOREVER))
+        calm = Spells((*self._on_link(link, faults.holds_up_news), *idle)).gaps(since, FOREVER)
+        return min((a + SETTLE_NS for a, b in calm if b - a >= SETTLE_NS), default=FOREVER)
 
     def came_from_old_disk(self, story: Story) -> bool:
         """Whether, before its acknowledgement, the order may have been lost and brought back.

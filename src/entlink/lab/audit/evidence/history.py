@@ -177,6 +177,8 @@ class History:
         story, _ = self._end(record)
         if story.acknowledged_at is None:
             story.acknowledged_at, story.chance = self._origin + record.t, record.chance
+        else:
+            story.acknowledged_again_at = self._origin + record.t
 
     def _incoming(self, record: records.Incoming) -> None:
         self._end(record)[1].incoming = self._terms.setdefault(record.terms, record.terms)

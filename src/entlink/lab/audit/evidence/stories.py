@@ -135,6 +135,7 @@ class Story(Struct, gc=False):
     deadline: int = 0
 
     acknowledged_at: int | None = None
+    acknowledged_again_at: int | None = None
     refusal: Told | None = None
     chance: float | None = None
     counter_offers: tuple[Offer, ...] = ()

@@ -72,6 +72,8 @@ class Case(Struct, frozen=True):
     copying: CopyBounds | None = None
     """In place of the real bounds: which archives an empty end copies late, and how slowly."""
     groups: tuple[CaseGroup, ...] = ()
+    short_orders: tuple[CaseOrder, ...] = ()
+    """The library makes up their IDs."""
 
     def describe(self) -> Iterator[str]:
         yield f"seed {self.seed}: retention {self.retention_s:g} s, sync {self.timing.sync}"
@@ -85,7 +87,7 @@ class Case(Struct, frozen=True):
             yield str(self.processor)
         yield from map(str, self.links)
         yield from (f"{who}: {habits}" for who, habits in self.habits.items() if habits != Habits())
-        for r in self.requests:
+        for r in (*self.requests, *self.short_orders):
             extras = "".join(f" {meddling}" for meddling in r.meddling)
             yield f"{r.at_s:.4f} s: {r.node}/{r.app}/{r.id} from {r.peer}: {r.terms!r}{extras}"
         yield from map(repr, self.groups)

@@ -10,6 +10,7 @@ from entlink.lab.audit import records
 from entlink.lab.audit.evidence.disruptions import RECOVERY_NS
 from entlink.lab.audit.evidence.faults import retesting_ns
 from entlink.lab.audit.promises.outcomes import PEER_RETURN_NS
+from entlink.lab.audit.promises.tickets import TICKET_ID
 from entlink.lab.audit.report import AuditReport
 from entlink.lab.bench.host_faults import HOST_ACTIONS
 from entlink.lab.virtual.cluster import Cluster
@@ -279,6 +280,8 @@ def _look_everything_up(cluster: Cluster, case: Case) -> Iterator[Failure]:
     for hub in cluster.applications.values():
         legs = (leg for group in hub.groups for leg in group.gathering.legs)
         orders += [(leg.name, hub.credential.app, leg.peer) for leg in legs]
+    placed = (r for r in cluster.history if isinstance(r, records.Submitted))
+    orders += {(r.order, r.app, r.peer): None for r in placed if TICKET_ID.fullmatch(r.order)}
     for name, app, peer in orders:
         links[name] = link_name(origin_of(name), peer)
         for node in (origin_of(name), peer):

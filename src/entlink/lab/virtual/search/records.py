@@ -16,6 +16,7 @@ from entlink.lab.virtual.recorder import RecorderProcess
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
 from entlink.lab.virtual.search.strikes import both_disks_lost, log_uniform
+from entlink.lab.virtual.search.tickets import wrong_bills
 from entlink.model.names import ends_of
 from entlink.model.time import SECOND
 from entlink.wire.queries import Certainty, Coverage
@@ -74,6 +75,7 @@ class RecordChecks:
         found = bill(self._cluster, store)
         lossy = [link for link in self._cluster.links if self._may_lack_orders(link, fault)]
         failures = (
+            *wrong_bills(self._cluster.history, found, has_true_times=not _has_jumps(self._case)),
             *self._check_states(found, lossy, store),
             *self._check_rows(found, lossy, used_again),
             *self._check_figures(found, lossy),

@@ -67,6 +67,10 @@ def _simplifications(case: Case) -> Iterator[Case]:
     for size in (size for size in (16, 8, 4, 2, 1) if size <= len(requests)):
         for i in range(0, len(requests), size):
             yield replace(case, requests=requests[:i] + requests[i + size :])
+    short = case.short_orders
+    for size in (size for size in (16, 4, 1) if size <= len(short)):
+        for i in range(0, len(short), size):
+            yield replace(case, short_orders=short[:i] + short[i + size :])
     for i in range(len(case.groups)):
         yield replace(case, groups=case.groups[:i] + case.groups[i + 1 :])
     for i in range(len(strikes)):

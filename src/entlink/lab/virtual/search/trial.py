@@ -25,6 +25,7 @@ from entlink.lab.virtual.search.checks import PROBE, Failure
 from entlink.lab.virtual.search.group_checks import groups_are_true
 from entlink.lab.virtual.search.records import RecordChecks, first_skew_ns, store_fault
 from entlink.lab.virtual.search.repeats import SecondClients
+from entlink.lab.virtual.search.tickets import TicketChecks
 from entlink.model.names import order_name
 
 MAX_CPU_S = 10
@@ -56,15 +57,18 @@ def run_case(case: Case, trace: Trace | None = None) -> TrialResult:
             watchdog.loop = cluster.loop
             repeats, stores = SecondClients(cluster), RecordChecks(case, cluster)
             stores.strike()
+            tickets = TicketChecks(case, cluster)
             _play(cluster, case, repeats)
             failures += checks.recovers_from_noise(cluster, case)
             if case.drains_first:
                 failures += checks.drains(cluster, case)
             failures += checks.serves_again(cluster)
             failures += checks.drains(cluster, case)
+            tickets.look_up_at_last()
             cluster.finish(checks.SETTLE_S)
             ended = len(cluster.history)
             failures += stores.failures(repeats.placed)
+            failures += tickets.repeat()
             del cluster.history[ended:]
             report = cluster.audit()
             failures += (Failure(v.kind.value, str(v)) for v in report.violations)
@@ -121,9 +125,8 @@ def _play(cluster: Cluster, case: Case, repeats: SecondClients) -> None:
     for group in case.groups:
         hub = cluster.app(group.node, group.app)
         cluster.at(group.at_s, hub.post, _place_group, cluster, hub, group)
-    cluster.run(
-        max([each.at_s for each in case.requests] + [g.at_s for g in case.groups], default=0)
-    )
+    requests = *case.requests, *case.short_orders
+    cluster.run(max([each.at_s for each in requests] + [g.at_s for g in case.groups], default=0))
     cluster.run_until(lambda: not cluster.faults.pending, within_s=checks.DAY_S)
     cluster.loop.run_until(cluster.faults.healed_at)
 
