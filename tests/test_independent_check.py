@@ -66,6 +66,17 @@ def test_the_store_has_each_order_and_forged_rows_are_caught(tmp_path):
     assert "MISSED" not in results.values(), results
 
 
+def test_tickets_keep_their_promises_and_forgeries_are_caught(tmp_path):
+    exercised = "3.34 a holder's verdict stands", "3.35 unused tickets stay so"
+    records = sound_records(tmp_path, exercised, 6, 5, fault_gap_s=0.5, link_count=1)
+
+    planted = "3.32", "3.33", "3.34", "3.35"
+    forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check in planted]
+    results = doctor.trial(records, forgeries)
+    assert "caught" in results.values()
+    assert "MISSED" not in results.values(), results
+
+
 def test_so_has_a_database(tmp_path):
     need_postgres()
     with LocalPostgres() as database:

@@ -6,7 +6,12 @@ from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from . import forgeries, forgeries_of_heirs, forgeries_of_the_store  # noqa: F401 (they register)
+from . import (  # noqa: F401 (they register)
+    forgeries,
+    forgeries_of_heirs,
+    forgeries_of_the_store,
+    forgeries_of_tickets,
+)
 from .files import Records
 from .findings import Findings
 from .forger import FORGERIES, Forger

@@ -77,11 +77,11 @@ def _lies_in_a_gap(claim: Claim, link: dict) -> bool:
     kinds = ("gaps", "presumed") if claim.forgotten_calls else ("gaps",)
     periods = (period for kind in kinds for period in link.get(kind, ()))
     return any(
-        _ms(p["from"]) <= claim.answered_ms and claim.placed_ms <= _ms(p["to"]) for p in periods
+        ms_of(p["from"]) <= claim.answered_ms and claim.placed_ms <= ms_of(p["to"]) for p in periods
     )
 
 
-def _ms(moment: str) -> float:
+def ms_of(moment: str) -> float:
     return datetime.fromisoformat(moment).timestamp() * 1000
 
 

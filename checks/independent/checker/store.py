@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from . import odds, rows, service
+from . import odds, rows, service, tickets
 from .findings import Findings
 from .history import FOREVER, MS, RESTARTS, SECOND, History, Order
 from .rows import OUTCOMES, UNBILLED, Claim
@@ -24,6 +24,7 @@ def check(history: History, findings: Findings) -> None:
                 order.requester["retry"]
             )
         rows.check(reading, claims, apps, findings)
+        tickets.check_bills(reading, history, findings)
         _refusals_are_counted(reading, apps, history, findings)
         if reading["nodes_run"]:
             _states_are_true(reading, history, findings)
@@ -90,29 +91,14 @@ def _states_are_true(reading: dict, history: History, findings: Findings) -> Non
     check, usage, where = "11.3 usage knows its state", reading["usage"], reading["source"]
     links = {link["link"]: link for link in usage["links"]}
     for link in history.calibrations:
-        allowed = {"complete", "presumed"} if _restarted_together(link, history) else {"complete"}
+        is_cold = tickets.restarted_together(link, history, history.faults)
+        allowed = {"complete", "presumed"} if is_cold else {"complete"}
         state = links.get(link, {}).get("state")
         findings.expect(check, state in allowed, (where, link, links.get(link)))
     statuses = {EXIT_STATUS.get(link["state"], 1) for link in links.values()}
     status = min(statuses - {0}, default=0)
     holds = reading["status"] == status and usage["complete"] == (status == 0)
     findings.expect(check, holds, (where, "exit status", reading["status"]))
-
-
-def _restarted_together(link: str, history: History) -> bool:
-    """Or one before an acknowledgement had shown that the other had caught up."""
-    served = [
-        (order.submit["t"], order.placing["t"])
-        for order in history.orders + history.forgotten
-        if order.link == link and order.answer == "acknowledged"
-    ]
-    restarts = [fault for fault in history.faults if fault["action"] in RESTARTS]
-    lead, follower = ([f for f in restarts if f["target"] == end] for end in link.split(":"))
-    pairs = (sorted((a, b), key=lambda fault: fault["t"]) for a in lead for b in follower)
-    return any(
-        not any(first["end"] < placed and answered < second["t"] for placed, answered in served)
-        for first, second in pairs
-    )
 
 
 def _refusals_are_counted(

@@ -10,6 +10,7 @@ from . import (
     service,
     store,
     succession,
+    tickets,
     voids,
 )
 from .files import Records
@@ -41,7 +42,7 @@ WITH_A_REUSED_NAME = ("1.2",)
 def _check(history: History, truth: Truth, findings: Findings) -> None:
     for checks in (same_pair, fidelity):
         checks.check(history, truth, findings)
-    for checks in (voids, doubts, outcomes, reports, succession, lines):
+    for checks in (voids, doubts, outcomes, reports, succession, lines, tickets):
         checks.check(history, findings)
 
 

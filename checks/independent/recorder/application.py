@@ -67,6 +67,9 @@ class Application(ABC):
     @abstractmethod
     def cancel_streams(self) -> None: ...
 
+    def new_id(self, count: int, peer: str, terms: dict) -> str:
+        return f"{self.life}-{count}"
+
     async def live(self) -> None:
         self.spawn(watch_own_loop(self.record))
         await self.start()
@@ -132,7 +135,7 @@ class Application(ABC):
                 terms = load.terms(self.app, peers[peer], self.rng)
                 if self.layout.is_tunable and self.app not in (*load.CONTESTANTS, load.HEIR):
                     terms = load.with_time_to_use(terms, self.rng)
-                self.spawn(self.place(f"{self.life}-{count}", peer, terms))
+                self.spawn(self.place(self.new_id(count, peer, terms), peer, terms))
             if self.known and self.rng.random() < 0.3:
                 self.spawn(self.note_status(self.rng.choice(self.known)))
 

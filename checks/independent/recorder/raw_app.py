@@ -7,6 +7,7 @@ import json
 import math
 import secrets
 import ssl
+from collections import defaultdict
 from dataclasses import dataclass, field
 
 from . import load
@@ -17,6 +18,7 @@ MS = 1_000_000
 QUESTION_TIMEOUT_S = 5
 LINE_LIMIT = 1 << 24
 REVIVAL = 30 * SECOND  # for so long, the second manual had a receiver repeat a failure
+LEFT_OUT = 0.3
 CANCELLED_AT_ONCE = 0.03
 MANUALS = (1, 2, 3, 4, 4, 4)  # the releases whose rules a life may keep; 4 is today's
 SLICE = 100  # of a line's measured pairs, written down before timers get a turn
@@ -76,7 +78,21 @@ class RawApplication(Application):
         self._writer: asyncio.StreamWriter | None = None
         self._manual = self.rng.choice(MANUALS) if self.whims else MANUALS[-1]
         self._settles = False
+        self._client_id, self._lanes = secrets.token_hex(8), itertools.count(1)
+        self._new_lanes()
         self.spawn(self._stay_connected())
+
+    def _new_lanes(self) -> None:
+        self._lane, self._numbers = next(self._lanes), defaultdict(lambda: itertools.count(1))
+
+    def new_id(self, count: int, peer: str, terms: dict) -> str:
+        """A short stored order gets a ticket's. Some of those are left out, and asked about."""
+        if terms["mode"] != "keep" or terms["deadline_ms"] > 1000:
+            return super().new_id(count, peer, terms)
+        ids = (f"{self._client_id}~{peer}~{self._lane}.{n}" for n in self._numbers[peer])
+        if self.rng.random() < LEFT_OUT:
+            self.known.append(f"{self.node}/{self.app}/{next(ids)}")
+        return next(ids)
 
     def open_orders(self) -> int:
         return sum(not order.ended for order in self._orders.values())
@@ -116,7 +132,7 @@ class RawApplication(Application):
         self._decide(order, "deadline" if self._writer else "node_unreachable")
 
     async def _stay_connected(self) -> None:
-        client, bases = secrets.token_hex(8), _wire_bases(load.bases(self.rng))
+        client, bases = self._client_id, _wire_bases(load.bases(self.rng))
         while True:
             # A rotation rewrites the file.
             me = json.loads(self.layout.credential(self.node, self.app).read_text())
@@ -134,6 +150,7 @@ class RawApplication(Application):
             if self._writer:
                 self._writer.close()
             self._writer = None
+            self._new_lanes()
             await asyncio.sleep(0.1)
 
     def _carry_on(self) -> None:

@@ -135,7 +135,7 @@ class Upheavals(Faults):
                 self._processes[part].start()
 
     async def _stop(self, node: str, for_s: float) -> None:
-        with self._during("kill", node):
+        with self._during("kill", node, planned=True):
             await self._end(self._processes[node], signal.SIGTERM)
             await asyncio.sleep(for_s)
             self._processes[node].start()
