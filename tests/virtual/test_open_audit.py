@@ -1,0 +1,18 @@
+"""The audit blames the service for what a fault has done. It is a known issue."""
+
+from entlink.lab.virtual.cluster import Cluster
+from entlink.model.orders import Terms
+from tests.support.open_bugs import fails_if
+from tests.support.virtual import audited, link
+
+
+@fails_if("lets_a_few_through", "the audit allows 2 s to hear of a restart, unless all is lost")
+def test_a_half_may_be_dropped_once_its_peers_restart_is_heard_of(lets_a_few_through):
+    for seed in range(4):
+        cluster = Cluster([link(success_prob=2e-6, fidelity=1.0, decay_ms=1e12)], seed=seed)
+        cluster.app("b").order("a", Terms("keep", 12, 0.6, 30_000, hold_ms=5000, confidence=0.5))
+        cluster.run(0.1)
+        cluster.inject("loss", "a>*", 3, 0.999999 if lets_a_few_through else 1)
+        cluster.inject("kill", "a", 0.05)
+        cluster.run(40)
+        audited(cluster)
