@@ -142,6 +142,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [Two leads about measured orders that are no bugs](leads-about-ranks.md)
 - [Attempts to give modest applications more](attempts-at-shares.md)
 - [Checks that broke on crowded machines, and three false alarms](checks-on-crowded-machines.md)
+- [Making the checks strict again, and checking the record store](strict-checks.md)
 
 ## Designs that have been replaced
 

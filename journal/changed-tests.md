@@ -384,3 +384,17 @@ Nobody else has read these changes.
 | `test_another_client_gets_no_void_bit_by_a_bare_id` is no longer expected to fail. | The bug is fixed, and the test's body is the same. |
 
 A later reader found `test_a_move_that_is_overtaken_leaves_the_successor_undrained` weaker than it was. It no longer overtakes a node that is already drained or paused.
+
+## Checks that changed for 0.6.0
+
+[One entry](strict-checks.md) has the reasons. These changes are looser in some way.
+
+| Change | What it could hide |
+|---|---|
+| In 0.5.0, CI's short runs also left out check 11.3, which this page did not say. | Nothing now, as they enforce it again. They leave 11.9 and 11.12 to the long run. |
+| The test of growth holds six more tables to their caps, and not to a slack of 40 objects. | One entry of such a table could grow, or could outstay its age. |
+| Checks 2.9, 3.2, 5.2, 5.5, 5.6, 5.7 and 5.19 allow for measured stalls. | On cores that the run itself fills, they decide little. CI gives it 16. |
+| Check 6.2 also asks again if an answer took over 5 ms. | A slow node gets three tries. |
+| The audit allows for the wait for the record store after both ends have restarted. | An order could wait so long although the store had answered. |
+| A retry that makes a second order after two old disks counts as a reuse of its name. | Such an order is held only to check 1.2, as an heir's repeat already was. |
+| Four weakened tests keep their lower limits: test_large_orders.py, test_goodput.py, test_full_machine.py and test_room_for_others.py. | The product still misses the old limits. Each of those is a strict expected failure with a known issue. |
