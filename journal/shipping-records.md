@@ -19,12 +19,34 @@ A restored disk writes other entries at the same places, so a cursor also names 
 
 A follower cannot know what its lead has just admitted, and a lead cannot know that it has not been replaced. So a span ends at a mark that has gone to the follower and back.
 An end that has kept running also marks alone while its peer is silent. Without that, one dead node would leave its links `unverified`.
-A replaced node that an outdated recorder still reaches cannot tell itself from such an end.
+A replaced node cannot tell itself from such an end, and at first its recorder believed it, so a cut-off host called its links `complete`.
+
+| Who could rule out a successor | Verdict |
+|---|---|
+| The end, or its station | Each sees the same bytes whether its peer has died or has a new partner. |
+| The twin store | It can be cut off together with the end, and it often dies with the peer. |
+| Whoever numbers the incarnations | Chosen. After a lone span has come, the recorder compares its network with etcd's, or without etcd with the first folder's, which `entlink usage` brings. |
+
+An unproven span is dropped, as the next one repeats it. The price is that a link with a dead end is `unverified` while etcd is down too.
+
+A loss first showed only as a hole between spans. Two clocks that went back over a loss, and were then corrected, covered that hole, and the link was `complete` without the orders.
+So a span also names the last restart of both ends, and the instant before that stays in doubt whatever covers it. Shifting spans at each jump would miss a jump while the node is down.
+No rule can find the right hours once two of three clocks agree on the wrong ones.
+
+## Old counters
+
+Backups of 0.5.0 can bring back an open order that later disks have counted and forgotten, and the store billed it again. So the conversion notes the version of each open order's row.
+If the store has a later version, and no disk had the order open at that one, the row holds it. Putting that version into the record's own count would have outranked a true count that the peer had archived.
+
+A day that one end cannot read was first sent as a loss. It is now only left out of what that end covers, so the peer's copy closes the gap.
 
 ## Taking the store's word
 
 The store's copy has decisions that the present epoch has not stamped, and only a catch-up can take those in. So an end saves the copy and begins a new session, which needs no new rule for merging.
 An order waits for every store, as the first to answer may be the one that was restored.
+
+Look-ups, `resume` and `cancel` ask the stores in one place. A new order with a chosen ID does not, because it would then wait for the store throughout a node's first retention time: two empty disks look like a new link.
+Fetching all names ahead only shortens that window. So a repeat after the loss of both disks makes a new order.
 
 This replaced the station's memory of failures. In the prototype, 84 of 200 seeds of `histories` failed with neither, and none with the store. The price is that only the clients are witnesses while the recorders are down.
 

@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 import time
 
 import pytest
@@ -153,6 +154,32 @@ def test_one_end_that_has_kept_running_vouches_for_the_bills(make_cluster, capsy
     cluster.supervisor.kill(node)
     time.sleep(1)  # Spans are dated to the second.
     assert usage(layout, capsys)["complete"]
+
+
+def test_without_etcd_only_the_first_folder_knows_that_a_lone_end_is_not_replaced(tmp_path, capsys):
+    hosts = "127.0.0.1", "127.0.0.2"
+    apps = dict.fromkeys("ab", APPS)
+    first = create_network(tmp_path / "first", {("a", "b"): FAST}, apps, hosts=hosts)
+    here, there = (export_host(first, host, tmp_path / host) for host in hosts)
+    with Supervisor(here, hosts[0]):
+        with Supervisor(there, hosts[1]):
+            await_link(first, "a", "b")
+            assert_billed(first, capsys, "a:b", 1)
+        eventually(lambda: usage(here, capsys)["links"][0]["state"] == "unverified")
+        assert usage(first, capsys)["complete"]
+        move(first, "a", host=hosts[1])
+        export_host(first, hosts[1], tmp_path / hosts[1])  # Its old host does not hear of this.
+        eventually(lambda: usage(first, capsys)["links"][0]["state"] == "unverified")
+
+
+def test_a_clock_that_is_far_from_the_command_s_is_named(make_cluster, capsys, monkeypatch):
+    layout, real = make_cluster({("a", "b"): FAST}).layout, time.time
+    await_link(layout, "a", "b")
+    for ahead_s, named in (200, []), (400, ["a", "b", "recorder.0"]):
+        monkeypatch.setattr(time, "time", lambda ahead_s=ahead_s: real() + ahead_s)
+        capsys.readouterr()
+        assert command(layout, "usage") == 0
+        assert re.findall(r"(\S+)'s clock is -\d+ s from", capsys.readouterr().err) == named
 
 
 def test_the_bills_of_a_link_whose_ends_are_down_are_there_but_unverified(make_cluster, capsys):

@@ -1,5 +1,7 @@
 """The record store has what two lost hosts have taken with them."""
 
+import time
+
 import pytest
 
 from tests.runtime.test_usage import usage
@@ -28,3 +30,19 @@ def test_a_removed_links_orders_outlast_the_take_over_of_its_nodes(make_site, ca
     await_link(site.first, "b", "a")
     eventually(lambda: state_of(site, "b", earlier) == "fulfilled")
     eventually(has_both_orders)
+
+
+@pytest.mark.parametrize("has_etcd", [False, True])
+def test_an_end_vouches_alone_only_while_etcd_shows_that_it_is_not_replaced(
+    make_site, capsys, has_etcd
+):
+    """A host that has lost etcd and its neighbour may be the one that is cut off."""
+    site = make_site()
+    finished_order(site, "a", "b")
+    eventually(lambda: usage(site.first, capsys, "--link", "a:b")["complete"])
+    if not has_etcd:
+        site.etcd.kill()
+    site.kill(B)
+    time.sleep(4)  # The store may take the last span of both ends so late.
+    expected, words = "complete" if has_etcd else "unverified", ("--link", "a:b", "--timeout", 5)
+    eventually(lambda: usage(site.first, capsys, *words)["links"][0]["state"] == expected)

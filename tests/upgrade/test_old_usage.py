@@ -11,9 +11,11 @@ from entlink.lab.virtual.bills import bill
 from entlink.storage.memory import MemoryDisk
 from entlink.upgrade import old_usage
 from entlink.upgrade.old_usage import SetAside, Stock, UsageIndex, UsageRows
+from entlink.wire.records import Forgotten, OrderOpened
 from entlink.wire.usage import DAY_S, HOUR_S, Figures
 from tests.fixtures import write_ledger as fixture
 from tests.support.ledgers import flip_bit
+from tests.support.recording import Host, order
 from tests.upgrade.test_old_ledgers import FIXTURES
 
 NOW_S = 1_800_000_000 + 200 * DAY_S
@@ -42,13 +44,31 @@ def test_the_old_months_are_complete_and_their_files_go(name, tmp_path, monkeypa
     assert not [*tmp_path.glob("*/usage-*")]
 
 
-def test_a_day_that_one_end_cannot_read_is_billed_from_the_other_and_named(tmp_path, monkeypatch):
+@pytest.mark.parametrize("ends", ["a", "b", "ab"])
+@pytest.mark.parametrize("byte", [40, 1000])
+def test_a_damaged_day_is_a_gap_only_if_neither_end_can_read_it(ends, byte, tmp_path, monkeypatch):
     shutil.copytree(FIXTURES / "usage-5", tmp_path, dirs_exist_ok=True)
-    flip_bit(tmp_path / "a" / "usage-00000001", 8 * 40)
+    for end in ends:
+        flip_bit(tmp_path / end / "usage-00000001", 8 * byte)
     found = upgraded("usage-5", tmp_path, monkeypatch)
-    assert sum(row.fulfilled for row in found.rows) == 200
-    ((start_s, end_s),) = found.links["a:b"].gaps
-    assert end_s - start_s <= DAY_S
+    days = {time_s // DAY_S for a, b in found.links["a:b"].gaps for time_s in (a, b - 1)}
+    assert len(days) == (ends == "ab")
+    assert (sum(row.fulfilled for row in found.rows) == 200) == (ends != "ab")
+
+
+@pytest.mark.parametrize("is_later_first", [False, True])
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_an_order_that_is_open_in_old_backups_is_billed_once(is_later_first, has_finished):
+    """The later disks have counted another order, and perhaps this one, which has then expired."""
+    old = order(1, admitted_ms=0, part=9)
+    key, index = (old.hour, "a/alice", "bob", 9), UsageIndex({}, ((EVER, 10),))
+    backups = notes_of(index, UsageRows([(key, (1, Figures(1)))]), OrderOpened(old))
+    later = [OrderOpened(old), UsageRows([(key, (5, Figures(2 + has_finished)))])]
+    later = notes_of(index, *later, *[Forgotten(old.ticket.name)] * has_finished)
+    host = Host()
+    for notes in (later, backups) if is_later_first else (backups, later):
+        host.send(*[old] * (notes is backups), notes=notes)
+    assert sum(row.fulfilled for row in host.usage()) == 3
 
 
 def notes_of(*entries):

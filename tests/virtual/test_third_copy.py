@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from entlink.client.book import OrderBook
 from entlink.client.stream import Cursor
 from entlink.lab.audit import records
+from entlink.lab.virtual.bills import bill
 from entlink.lab.virtual.search.sweep import case_of
 from entlink.lab.virtual.search.trial import run_case
 from entlink.lab.virtual.timing import Timing
@@ -215,3 +216,53 @@ def test_only_an_order_s_own_applications_learn_of_it_from_the_store_and_only_un
     assert states(cluster, cluster.operator("c"), [order]) == {"unknown"}
     cluster.run(50)
     assert states(cluster, cluster.app("a"), [order]) == {"unknown"}
+
+
+def finished_and_lost(cluster, requester, receiver, is_cancelled):
+    order = acknowledged(cluster, requester, receiver, key(3000 if is_cancelled else 20))
+    if is_cancelled:
+        cluster.app(requester).cancel(order)
+    run_to_end(cluster, order)
+    cluster.run(10)
+    restart_applications(cluster)
+    restart(cluster, dict.fromkeys("ab"))
+    cluster.run(3)
+    return order
+
+
+@ENDS
+@any_workers
+@pytest.mark.parametrize("outcome", ["fulfilled", "failed: cancelled"])
+def test_an_heir_learns_an_outcome_that_only_a_store_has(requester, receiver, workers, outcome):
+    cluster = recorded_cluster(seed=1, timing=Timing(workers=workers))
+    order = finished_and_lost(cluster, requester, receiver, outcome != "fulfilled")
+    assert heir_of(cluster, order, requester, receiver) == [outcome]
+
+
+@any_workers
+@pytest.mark.parametrize("node", "ab")
+@pytest.mark.parametrize("names_peer", [False, True])
+def test_a_cancel_finds_an_order_that_only_a_store_has(node, workers, names_peer):
+    cluster = recorded_cluster(
+        [link(), link("a", "c")], applications=("app", "other"), timing=Timing(workers=workers)
+    )
+    order = finished_and_lost(cluster, "a", "b", False)
+    peer = {"peer": "ab".replace(node, "")} if names_peer else {}
+    for who in cluster.app(node), cluster.operator(node):
+        found = who.ask(wire.Cancel, order=order.name, **peer)
+        assert found == wire.Ok(found.ref)
+        found = who.ask(wire.Cancel, order=order.name + "x", **peer)
+        assert found != wire.Ok(found.ref)
+    assert cluster.app(node, "other").ask(wire.Cancel, order=order.name, **peer).code == "invalid"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no order may wait for the store")
+def test_a_repeated_id_finds_an_order_that_only_a_store_has():
+    cluster = recorded_cluster(seed=1)
+    for _ in range(2):
+        run_to_end(cluster, cluster.app("a").order("b", key(20), id="mine"))
+        cluster.run(10)
+        restart_applications(cluster)
+        restart(cluster, dict.fromkeys("ab"))
+        cluster.run(3)
+    assert len(bill(cluster).orders) == 1

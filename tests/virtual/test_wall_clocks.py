@@ -105,3 +105,32 @@ def test_orders_that_wait_for_the_followers_time_are_answered_through_a_fault(fa
     assert counted == 2 + sum(not order.declined for order in orders)
     assert hours(cluster) == {0, 24}
     audited(cluster)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("is_store_told", [False, True])
+def test_two_clocks_that_go_back_for_a_while_hide_no_loss(is_restored, is_store_told):
+    cluster = recorded_cluster()
+    step_clocks(cluster, 2 * DAY_NS)
+    cluster.run(70)
+    old = {each: checkpointed(cluster, each) for each in "ab"}
+    bill(cluster)
+    cluster.recorders[0].kill()
+    for each in cluster.nodes.values():
+        each.skews_ns.append(-DAY_NS)
+        each.is_restored = is_restored
+    fulfil(cluster)
+    restart(cluster, **old)
+    if is_store_told:
+        cluster.recorders[0].revive()
+    cluster.run(70)
+    for each in cluster.nodes.values():
+        each.skews_ns.append(DAY_NS)
+    if not is_store_told:
+        cluster.recorders[0].revive()
+    cluster.run(1)
+    found = bill(cluster)
+    assert (found.orders, found.links["a:b"].state) == (
+        [],
+        "incomplete" if is_restored else "presumed",
+    )

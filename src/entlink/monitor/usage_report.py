@@ -19,6 +19,7 @@ from entlink.wire.usage import DAY_S, HOUR_S
 VERSION = 1
 MAX_TABLE_ROWS = 100_000
 _MAX_NAMED = 8
+_WRONG_CLOCK_S = 300
 _LOST = "orders of that time may have been lost before the store had them, or are no longer kept"
 _FIELDS = UsageRow.__struct_fields__
 _FIRST_FIGURE = _FIELDS.index("fulfilled")
@@ -104,8 +105,11 @@ class UsageReport:
         rest = {"complete": self.state == "complete", "links": [*map(self._described, self._links)]}
         out.write(f"],{msgspec.json.encode(rest).decode()[1:]}\n")
 
-    def notes(self) -> Iterator[str]:
-        """What a reader must know before trusting the figures."""
+    def notes(self, ahead_s: Mapping[str, int]) -> Iterator[str]:
+        """What a reader must know before trusting the figures. `ahead_s` has the parts' clocks."""
+        parts = {self._recorder, *(end for each in self._links for end in ends_of(each.link))}
+        for part in sorted(part for part in parts if abs(ahead_s.get(part, 0)) > _WRONG_CLOCK_S):
+            yield f"{part}'s clock is {ahead_s[part]:+,} s from this one."
         if self._trouble:
             yield f"{self._recorder} takes no new records, as {self._trouble}."
         young: dict[str, int] = {}

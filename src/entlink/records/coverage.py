@@ -53,12 +53,20 @@ class Known(Struct, array_like=True):
         self.first_ms = min(self.first_ms, span.began_ms or NEVER)
         if span.lost_ms:
             self.losses = widened(self.losses, ((span.lost_ms - 1, span.lost_ms),))
+        if 0 < (cold_ms := span.cold_ms) < NEVER:  # A wrong clock's spans may cover its hole.
+            if cold_ms == span.lost_ms:
+                self.incomplete = widened(self.incomplete, ((cold_ms - 1, cold_ms),))
+            else:
+                self.presumed = widened(self.presumed, ((cold_ms - 1, cold_ms),))
         latest = Latest(until_ms, span.is_removed, tuple(span.open), now_s)
         is_overtaken = latest < last and abs(now_s - last.heard_s) < _OVERTAKEN_WITHIN_S
         self.latest = last if is_overtaken else latest
 
     def add_old(self, old: OldUsage) -> None:
-        self.covered = _longest(self.covered, _in_ms((old.covered,) if old.covered else ()))
+        whole, unread = _in_ms((old.covered,) if old.covered else ()), _in_ms(old.unread)
+        self.covered = _longest(self.covered, _without(whole, unread))
+        self.first_ms = min([self.first_ms, *(since_ms for since_ms, _ in whole)])
+        self.losses = widened(self.losses, unread)
         self.incomplete = widened(self.incomplete, _in_ms(old.lost))
         self.presumed = widened(self.presumed, _in_ms(old.presumed))
 

@@ -33,7 +33,7 @@ from entlink.wire.recording import (
     Stored,
 )
 from entlink.wire.records import Record
-from entlink.wire.usage import HOURS_A_DAY
+from entlink.wire.usage import HOURS_A_DAY, NOTHING
 
 Batch = recording.Batch[Record, recording.Note]
 FULL_BACKLOG = 20_000
@@ -53,6 +53,7 @@ class Recorder:
         self._rows: list[Row] = []
         self._notes: list[tuple[NoteKey, Entries]] = []
         self._spans: list[Span | OldUsage] = []
+        self._lone: dict[str, dict[str, Span]] = {}  # by node and link
         self._repeats = Repeats()
         self._unconfirmed: dict[str, list[Batch]] = defaultdict(list)  # without their records
         self._questions: dict[str, list[AskOpen | AskName]] = defaultdict(list)
@@ -71,7 +72,7 @@ class Recorder:
 
     def forget(self, node: str) -> None:
         """The node's connection has ended. Its batches must not be confirmed on the next."""
-        for by_node in self._unconfirmed, self._questions, self._links:
+        for by_node in self._unconfirmed, self._questions, self._links, self._lone:
             by_node.pop(node, None)
 
     def links(self, node: str) -> list[str]:
@@ -107,6 +108,14 @@ class Recorder:
             with self.store.db.transaction(writes=False):
                 replies += [(node, self._copies(node, each, now_s)) for each in asked]
         return replies
+
+    def take_lone_spans(self) -> list[Span]:
+        """Give them to `believe` only on later proof that no node has been replaced unbeknown."""
+        spans, self._lone = [span for each in self._lone.values() for span in each.values()], {}
+        return spans
+
+    def believe(self, spans: list[Span]) -> None:
+        self._spans += spans
 
     def hurry(self, links: Collection[str] | None = None) -> tuple[int, list[tuple[str, Hurry]]]:
         """Ask the ends of these links, or of all, for everything so far. The number is a ref."""
@@ -155,7 +164,11 @@ class Recorder:
             self._notes += (each for each in said if self._is_own(node, each[0][2]))
             if isinstance(note, OldUsage) and self._is_own(node, note.link):
                 self._spans.append(note)
-        self._spans += (span for span in batch.spans if self._is_own(node, span.link))
+        for span in (span for span in batch.spans if self._is_own(node, span.link)):
+            if span.is_alone and not span.is_removed:
+                self._lone.setdefault(node, {})[span.link] = span
+            else:
+                self._spans.append(span)
 
     @contextmanager
     def _writing(self, now_s: int) -> Iterator[Writer]:
@@ -175,7 +188,7 @@ class Recorder:
                         known[each.link].add_span(each, now_s)
                 yield writer
         except BaseException:
-            self._repeats = Repeats()
+            self._repeats, self._lone = Repeats(), {}
             self._unconfirmed.clear()
             raise
 
@@ -214,6 +227,8 @@ def _may_have_run(row: Row, since_ms: int) -> bool:
 def _sheet(old: OldUsage) -> Iterator[tuple[NoteKey, Entries]]:
     for (hour, *key), (version, amount) in old.rows:
         yield (SHEET, hour, old.link, ""), {tuple(key): [version, list(amount)]}
+    for (hour, *key), version, opened in old.open:
+        yield (SHEET, hour, old.link, ""), {(*key, opened): [version, list(NOTHING)]}
 
 
 def _totals(node: str, totals: recording.Totals) -> Iterator[tuple[NoteKey, Entries]]:

@@ -30,7 +30,7 @@ _SUMMED = "pairs pairs_in_doubt pairs_lost booked_us qubits periods_due periods_
 _GROUPS = f"""
     SELECT node, app, app_id, receiver, receiver_id, outcome, reason, counted, {{}},
         count(*), max(wait_us), {", ".join(f"CAST(sum({c}) AS int8)" for c in _SUMMED.split())}
-    FROM orders WHERE hour = ? AND link = ? AND superseded = 0 AND outcome <> 'refused'
+    FROM orders WHERE hour = ? AND link = ? AND superseded = 0 AND outcome <> 'refused' {{}}
     GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9
 """
 
@@ -87,8 +87,14 @@ def together(parts: Iterable[Sums]) -> Sums:
 def of_rows(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[list[int], Sums]:
     """How far on the rows are, and their sums. Only the part `levels` needs the waits."""
     sums, progress = Sums([], []), [0, 0, 0]
-    sql = _GROUPS.format(_BUCKET if part == "levels" else "CAST('' AS text)")
-    for group in db.run(sql, hour, link) if hour != NO_HOUR else ():
+    only, values = "", list[object]()
+    if finished := _finished_in_sheet(db, hour, link):
+        only = (
+            f"AND NOT (admitted_ms = 0 AND counted IN (?, ?) AND opened IN {marks(len(finished))})"
+        )
+        values = [b"", tables.encode(NOTHING), *finished]
+    sql = _GROUPS.format(_BUCKET if part == "levels" else "CAST('' AS text)", only)
+    for group in db.run(sql, hour, link, *values) if hour != NO_HOUR else ():
         account, (outcome, reason, counted, bucket, count, longest_us) = group[:5], group[5:11]
         pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[11:]
         orders = (count * (outcome == each) for each in OUTCOMES[:5])
@@ -103,6 +109,19 @@ def of_rows(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
         sums.levels.append((account, counts))
         progress = list(map(add, progress, (count, count * (outcome != "running"), pairs)))
     return progress, sums
+
+
+def _finished_in_sheet(db: Database, hour: int, link: str) -> list[int]:
+    """The `opened` of each order that old disks have open, and later ones had counted."""
+    notes = db.find(tables.NOTES, [(SHEET, hour, link)])
+    sheet = {key: value for note in notes for key, value in tables.entries_of(note[4]).items()}
+
+    def is_counted(flow: str, receiver: str, part: int, opened: int) -> bool:
+        version, _ = sheet.get((flow, receiver, part), (0, ()))
+        _, set_aside = sheet.get((flow, receiver, -opened), (0, ()))
+        return version > sheet[flow, receiver, part, opened][0] or any(set_aside)
+
+    return [key[3] for key in sheet if len(key) > 3 and is_counted(*key)]
 
 
 def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[int, Sums]:

@@ -10,14 +10,16 @@ import struct
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import get_args
 
 from msgspec import Raw, Struct, msgpack
 
 from entlink.link.usage.amounts import minus
+from entlink.model.names import flow_of
 from entlink.storage.disk import SHELF_PREFIX, Disk, read_patiently
 from entlink.storage.ledger import Head
 from entlink.wire.recording import OldUsage
-from entlink.wire.records import Covered, OrderArchived
+from entlink.wire.records import Covered, Forgotten, OrderArchived, OrderOpened, Record
 from entlink.wire.usage import DAY_S, HOUR_S, HOURS_A_DAY, Amount, Gap, Row, RowKey, RowValue
 
 KEPT_DAYS = 128
@@ -82,7 +84,8 @@ class SetAside(Struct, frozen=True, array_like=True, tag=73):
 
 Entry = Sheet | UsageRows | UsageIndex | SetAside
 _TAGS = range(70, 74)
-_ARCHIVED = OrderArchived.__struct_config__.tag
+_OfOrder = OrderOpened | OrderArchived | Forgotten
+_ORDER_TAGS = [kind.__struct_config__.tag for kind in get_args(_OfOrder)]
 
 
 class _Counters:
@@ -95,8 +98,11 @@ class _Counters:
         self.gaps: set[Gap] = set()
         self.restarts: set[Gap] = set()
         self.dropped: set[Gap] = set()
+        self.open: dict[str, Record] = {}
 
-    def apply(self, entry: Entry | OrderArchived) -> None:
+    def apply(self, entry: Entry | _OfOrder) -> None:
+        if isinstance(entry, _OfOrder):
+            self.open.pop(entry.name, None)
         match entry:
             case UsageIndex():
                 self.labels |= entry.labels
@@ -110,10 +116,12 @@ class _Counters:
                 self._merge(msgpack.decode(zlib.decompress(entry.rows), type=list[Row]))
             case SetAside(key):  # The row that the peer may have given it has a higher version.
                 self._merge([(key, (0, minus(entry.amount, entry.held)))])
-            case OrderArchived(_, record) if record.counted and record.hour is not None:
-                flow, counted = record.ticket.name.rpartition("/")[0], record.counted
-                key = record.hour, flow, record.ticket.receiver, counted.part
-                self._merge([(key, (counted.version, counted.total))])
+            case OrderOpened(record) if record.hour is not None:
+                self.open[entry.name] = record
+            case OrderArchived(_, record) if (
+                counted := record.counted
+            ) and record.hour is not None:
+                self._merge([(_key(record, counted.part), (counted.version, counted.total))])
 
     def _merge(self, rows: list[Row]) -> None:
         self.rows |= {key: max(value, self.rows.get(key, value)) for key, value in rows}
@@ -127,7 +135,13 @@ class _Counters:
             if not any(since_s // DAY_S <= day < start_s // DAY_S for day in days):
                 since_s = max(since_s, end_s)
         times_s = (key[0] * HOUR_S for key in self.rows)
-        return since_s, max([since_s, *(time_s for time_s in times_s if time_s <= now_s)])
+        ends_s = (min(end_s, now_s) for start_s, end_s in self.unread if start_s <= now_s)
+        return since_s, max([since_s, *ends_s, *(time_s for time_s in times_s if time_s <= now_s)])
+
+    @property
+    def unread(self) -> tuple[Gap, ...]:
+        labels = (each for each in sorted(self.labels.items()) if each[1] not in self.read)
+        return tuple((day * DAY_S, (label.last_hour + 1) * HOUR_S) for day, label in labels)
 
     def notes(self, link: str, now_s: int) -> Iterator[OldUsage]:
         by_day = defaultdict[int, list[Row]](list)
@@ -135,14 +149,22 @@ class _Counters:
             if key[1]:  # The others only dated their sheets.
                 by_day[key[0] // HOURS_A_DAY].append((key, value))
         yield from (OldUsage(link, rows) for rows in by_day.values())
+        keys = {record.opened: _key(record, record.part) for record in self.open.values()}
+        if seen := tuple(
+            (key, self.rows.get(key, (0,))[0], opened) for opened, key in keys.items()
+        ):
+            yield OldUsage(link, [], open=seen)
         if covered := self.covered(now_s):
-            unread = [day for day, label in self.labels.items() if label not in self.read]
-            if unread:
+            if unread := self.unread:
                 _log.error("%d days of %s's usage cannot be read", len(unread), link)
             lost = [(covered[0] if a == _EVER else a, b) for a, b in sorted(self.gaps)[1:]]
-            lost += [(day * DAY_S, (day + 1) * DAY_S) for day in unread]
             lost += [gap for gap in self.dropped if covered[0] < gap[1] and gap[0] < now_s]
-            yield OldUsage(link, [], covered, tuple(sorted(lost)), tuple(sorted(self.restarts)))
+            doubts = tuple(sorted(lost)), tuple(sorted(self.restarts)), unread
+            yield OldUsage(link, [], covered, *doubts)
+
+
+def _key(record: Record, part: int) -> RowKey:
+    return record.hour or 0, flow_of(record.ticket.name), record.ticket.receiver, part
 
 
 def split(
@@ -152,8 +174,8 @@ def split(
     links, kept = defaultdict[str, _Counters](_Counters), []
     for record in records:
         link, (tag, *_) = msgpack.decode(record, type=tuple[str, list[Raw]])
-        if (kind := msgpack.decode(tag)) in (*_TAGS, _ARCHIVED):
-            links[link].apply(msgpack.decode(record, type=tuple[str, Entry | OrderArchived])[1])
+        if (kind := msgpack.decode(tag)) in (*_TAGS, *_ORDER_TAGS):
+            links[link].apply(msgpack.decode(record, type=tuple[str, Entry | _OfOrder])[1])
         if kind not in _TAGS:
             kept.append(record)
     for (link, day), sheet in (*_shelf(disk, stock.serial), *stock.unwritten):

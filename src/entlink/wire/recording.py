@@ -23,7 +23,7 @@ from msgspec import Struct, msgpack
 
 from entlink.model.orders import Cause, Quote, Reason, Terms
 from entlink.wire.records import Record
-from entlink.wire.usage import Gap, Row
+from entlink.wire.usage import Gap, Row, RowKey
 
 FIRST_BYTE = b'"'
 """Every line begins so, and no line of a client does."""
@@ -111,6 +111,13 @@ class OldUsage(Struct, frozen=True, array_like=True, tag=True):
     """These times are `incomplete`, whatever covers them."""
     presumed: tuple[Gap, ...] = ()
     """These are at best `presumed`."""
+    unread: tuple[Gap, ...] = ()
+    """This end cannot read these, so only its peer can cover them."""
+    open: tuple[tuple[RowKey, int, int], ...] = ()
+    """Each open order's row, that row's version, and the order's `opened`.
+
+    If no disk has the order open at the row's last version, then the row holds all of it.
+    """
 
 
 Note = Totals | OldUsage
@@ -143,6 +150,10 @@ class Span(Struct, frozen=True, array_like=True):
     """The link admits no more orders, unless it is added again."""
     began_ms: int = 0
     """When the link first served, as far as its disks know, or 0."""
+    cold_ms: int = 0
+    """When both ends last restarted together, or 0. No span vouches for the instant before."""
+    is_alone: bool = False
+    """The peer has not confirmed it, so it holds only if this end has not been replaced."""
 
 
 # From the recorder
@@ -211,8 +222,8 @@ class Hurried(Struct, frozen=True, array_like=True):
 
     link: str
     ref: int
-    has_span: bool
-    """If not, the end does not serve, or has not heard from its peer within a second."""
+    wall_s: int
+    """What the node's wall clock shows."""
 
 
 class Batch(_Message, Generic[_R, _N]):

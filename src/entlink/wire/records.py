@@ -430,6 +430,8 @@ class Covered(Struct, frozen=True, array_like=True, tag=112):
     """This disk lacks some orders from before this time, which the peer's had."""
     lost_ms: int = 0
     """Both disks lack some from before this time."""
+    cold_ms: int = 0
+    """Both ends restarted just before this time, so both disks may have been old."""
 
     def marked(self, ms: int) -> "Covered":
         return Covered(*(ms if time == NEVER else time for time in astuple(self)))

@@ -125,6 +125,7 @@ class RecorderProcess(Process):
         if self.core.is_urgent or self.now() >= self._commit_at:
             self._commit_at = NEVER
             yield self.timing.sync.draw(self.rng) + sum(self.slow_commits_ns)
+            self.core.believe(self.core.take_lone_spans())  # It follows every move at once.
             for node, reply in self.core.commit(self.wall_s):
                 self._tell(node, reply)
         for stream, (name, process) in list(self._streams.items()):

@@ -180,6 +180,8 @@ class CatchUp:
             return
         if not (theirs.is_current and theirs.marks.epoch):
             self._cover(since_ms=NEVER)
+        if not book.removed.is_in_force:
+            self._cover(cold_ms=other.cold_ms if theirs.is_current else NEVER)
         if mine.is_restored and theirs.is_restored:
             self._cover(lost_ms=NEVER)
         elif mine.is_restored or theirs.marks.forgotten_through > book.last_stamp:
@@ -307,7 +309,7 @@ class CatchUp:
         """This end has missed the order's archiving, so its client may still lack the outcome."""
         order = self._book.open.get(forgotten.name)
         if order and order.record.ended and order.record.verdict:
-            for entry in forgetting(order.record, is_counted=not order.record.admitted_ms):
+            for entry in forgetting(order.record):
                 self._save(entry)
         elif order:
             self._note_missed()

@@ -115,10 +115,6 @@ Entry = (
 """The log stores each entry with the name of its link."""
 
 
-def forgetting(record: Record, *, is_counted: bool = False) -> list[Entry]:
-    """What drops a finished order that is not archived here. A client may yet need its outcome.
-
-    So may a record store, unless the order `is_counted` in the totals of an earlier release.
-    """
-    spooled = [] if is_counted else [Spooled(msgpack.encode(record))]
-    return [Untold(record), *spooled, Forgotten(record.ticket.name)]
+def forgetting(record: Record) -> list[Entry]:
+    """What drops a finished order that is not archived here. A client or a store may need it."""
+    return [Untold(record), Spooled(msgpack.encode(record)), Forgotten(record.ticket.name)]

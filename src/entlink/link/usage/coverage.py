@@ -6,7 +6,7 @@ Each copies its open orders at that moment. The copies count once both disks hav
 since a store that knew more than they do would take a power cut for two old disks.
 
 No order is acknowledged without either end. So an end that has had them all marks the time alone
-while its peer is away.
+while its peer is away. It may have been cut off and replaced, which only the recorder can rule out.
 """
 
 from collections import deque
@@ -61,6 +61,7 @@ class Mark:
     """The lead made it after this time, on this node's clock."""
     is_urgent: bool
     is_echoed: bool
+    is_alone: bool = False
 
 
 @dataclass(slots=True)
@@ -121,7 +122,8 @@ class Coverage:
             return None
         still_open = [order.record.opened for order in self.records if self.is_open(order)]
         times = since_ms, self.mark.ms, lost_ms
-        return Span(book.link, *times, still_open, self.is_removed, covered.began_ms)
+        past = covered.began_ms, covered.cold_ms
+        return Span(book.link, *times, still_open, self.is_removed, *past, self.mark.is_alone)
 
     def is_open(self, order: LinkOrder) -> bool:
         return self._book.open.get(order.name) is order
@@ -225,7 +227,7 @@ class Coverage:
         else:
             passage_ms = _PASSAGE_MS + ANSWER_PATIENCE_NS // MS
             ms = offset_ms + max(now - ANSWER_PATIENCE_NS, self._marked_at) // MS
-        self._note(mark := Mark(ms, now, is_urgent, is_echoed=True), passage_ms, now)
+        self._note(mark := Mark(ms, now, is_urgent, is_echoed=True, is_alone=True), passage_ms, now)
         self.unsafe.clear()
         if self._audience.is_present:
             records = {}

@@ -11,9 +11,12 @@ from entlink.model.names import origin_of
 from entlink.model.orders import Reason
 from entlink.node.api.look_up import if_meant
 from entlink.node.api.parking import held_order
+from entlink.node.api.recorded import Recalled, ask_stores
+from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
+from entlink.node.service.statements import is_placing
 from entlink.wire.client_messages import Ack, Cancel, Error, Ok, Recorded, Resume, Status, Verdict
 
 _UNASKED = "this node has no such order, but cannot ask"
@@ -21,6 +24,7 @@ _UNASKED = "this node has no such order, but cannot ask"
 
 def answer(
     links: NodeLinks,
+    clients: Clients,
     connection: ClientConnection,
     request: Resume | Verdict,
     arrived: int,
@@ -30,7 +34,7 @@ def answer(
     if link and isinstance(request, Resume) and link.last_words.recall(connection, request):
         return
     may_be_own = origin_of(name) == request.peer or connection.may_place(name)
-    if may_be_own and not made_no_order(link, connection, request):
+    if may_exist := may_be_own and not made_no_order(link, connection, request):
         if link is None:
             connection.await_link(request.peer)
             if isinstance(request, Resume):
@@ -46,11 +50,37 @@ def answer(
         return
     is_old = link and 0 < request.opened <= link.end.book.marks.forgotten_through
     reason = Reason.FORGOTTEN if is_old else None
-    connection.send(Status(name, "unknown", None, reason, claim=request.claim))
+    unknown = Status(name, "unknown", None, reason, claim=request.claim)
+
+    def stores_said(found: Recalled | None, _: bool, now: int) -> None:
+        """A client that hears `unknown` gives an outcome that is true whatever the stores have."""
+        assert link is not None
+        if link.end.book.has(name) and not connection.closed:  # It has come meanwhile.
+            links.parking.handle(connection, request, now, arrived)
+        elif found and found.peer == request.peer and _is_resumed(found.order, connection, request):
+            connection.send(link.last_words.outcome(connection, found.order, request.claim))
+        else:
+            connection.send(unknown)
+
+    if link and may_exist and not link.end.book.has(name):
+        ask_stores(links, clients, connection, request, stores_said, now)
+    else:
+        connection.send(unknown)
+
+
+def _is_resumed(order: LinkOrder, connection: ClientConnection, request: Resume) -> bool:
+    submitted = request.submitted
+    is_placed = submitted is None or is_placing(order.record, connection.client, submitted)
+    return is_placed and is_about(order, request) and order.app == connection.app
 
 
 def answer_cancel(
-    links: NodeLinks, connection: ClientConnection, request: Cancel, arrived: int, now: int
+    links: NodeLinks,
+    clients: Clients,
+    connection: ClientConnection,
+    request: Cancel,
+    arrived: int,
+    now: int,
 ) -> None:
     """Ask the peer that the request or a refusal names, or else every peer.
 
@@ -79,7 +109,26 @@ def answer_cancel(
     else:
         ends = (link.end for link in possible if not link.end.book.has_gaps)
         asked = sorted(end.config.peer for end in ends if end.peer_word.is_since(arrived))
-        connection.send(Ok(ref, unknown=True, asked=tuple(asked)))
+        deny_cancel(links, clients, connection, request, Ok(ref, (), True, tuple(asked)), now)
+
+
+def deny_cancel(
+    links: NodeLinks,
+    clients: Clients,
+    connection: ClientConnection,
+    request: Cancel,
+    denial: Ok | Error,
+    now: int,
+) -> None:
+    """Say that there is no such order, unless the record stores know it to be over."""
+
+    def stores_said(found: Recalled | None, is_unsure: bool, _: int) -> None:
+        if found and request.peer in (None, found.peer) and is_about(found.order, request):
+            connection.send(Ok(request.ref))
+        else:
+            connection.send(unasked(["a record store"], request.ref) if is_unsure else denial)
+
+    ask_stores(links, clients, connection, request, stores_said, now)
 
 
 def is_about(order: LinkOrder, request: Ack | Resume | Verdict | Cancel) -> bool:

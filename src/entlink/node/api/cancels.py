@@ -4,7 +4,7 @@ from entlink.link import knowledge
 from entlink.link.order import LinkOrder
 from entlink.model.names import origin_of
 from entlink.model.orders import Reason
-from entlink.node.api.absences import answer_cancel, is_about, refused_on, unasked
+from entlink.node.api.absences import answer_cancel, deny_cancel, is_about, refused_on, unasked
 from entlink.node.api.look_up import if_meant, link_for
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
@@ -53,9 +53,10 @@ def handle(
         else:
             _cancel(link, order, connection, ref, now)
     elif is_own or is_visible or (is_operator and link) or may_be_uncopied:
-        answer_cancel(links, connection, request, arrived or now, now)
+        answer_cancel(links, clients, connection, request, arrived or now, now)
     else:
-        connection.send(Error("invalid", "there is no such order here", ref))
+        denial = Error("invalid", "there is no such order here", ref)
+        deny_cancel(links, clients, connection, request, denial, now)
 
 
 def _cancel(

@@ -1,22 +1,16 @@
 """What became of an order. Only its application at this end, or an operator, is told."""
 
-from functools import reduce
-
 from entlink.link import knowledge, stages
-from entlink.link.history import rules
-from entlink.link.history.owners import Owners
 from entlink.link.order import LinkOrder
-from entlink.model.names import ends_of, origin_of
+from entlink.model.names import origin_of
 from entlink.model.orders import Quote
 from entlink.model.refusals import refusal
-from entlink.model.time import SECOND
+from entlink.node.api.recorded import Recalled, ask_stores, has_unasked_terms
 from entlink.node.clients import Clients
 from entlink.node.connection import ClientConnection
 from entlink.node.link import ServedLink
 from entlink.node.links import NodeLinks
 from entlink.wire.client_messages import Ack, Cancel, Error, GetOrders, LookUp, Orders, Status
-from entlink.wire.recording import Copy
-from entlink.wire.records import RECEIVER
 
 
 def link_of(
@@ -62,17 +56,16 @@ def answer_look_up(
 
     def then(now: int) -> None:
         found = look_up(links, clients, connection, request, now)
-        if _is_unknown(found) and _may_have_lost_orders(links, clients, now):
-            asks_all = _has_lost(links, clients, request, now)
-            links.recording.find(request.order, stores_said, now, asks_all=asks_all)
+        if _is_unknown(found):
+            ask_stores(links, clients, connection, request, stores_said, now)
         else:
             connection.send(found)
 
-    def stores_said(copies: list[Copy] | None, now: int) -> None:
+    def stores_said(recorded: Recalled | None, is_unsure: bool, now: int) -> None:
         found = look_up(links, clients, connection, request, now)
-        if _is_unknown(found) and copies:
-            found = _recorded(clients, connection, request, copies) or found
-        elif _is_unknown(found) and copies is None and _has_lost(links, clients, request, now):
+        if _is_unknown(found) and recorded:
+            found = _recorded(recorded, request.ref)
+        elif _is_unknown(found) and is_unsure:
             found = Status(request.order, "catching_up", request.ref)
         connection.send(found)
 
@@ -92,7 +85,7 @@ def look_up(
         order = link.end.book.find(name)
         if order and (operator or order.app == connection.app):
             found = _found(link, order, connection, ref, now)
-            if not operator and _has_unasked_terms(order):
+            if not operator and has_unasked_terms(order):
                 found.terms = None
             return found
         if order is None and link.end.book.is_damaged(name):
@@ -119,41 +112,10 @@ def _is_unknown(found: Status | Error) -> bool:
     return isinstance(found, Status) and found.state == "unknown" and not found.refusal
 
 
-def _may_have_lost_orders(links: NodeLinks, clients: Clients, now: int) -> bool:
-    """Whether the record stores may have an order that has not expired, and that no disk has."""
-    doubted_at = max([links.inquiries.started_at, *(link.end.replica.cold_at for link in links)])
-    return links.recording.has_stores and now < doubted_at + clients.config.retention_s * SECOND
-
-
-def _has_lost(links: NodeLinks, clients: Clients, request: LookUp, now: int) -> bool:
-    """Whether this node knows that it lacks finished orders of a link that the name could be on."""
-    since, node = now - clients.config.retention_s * SECOND, clients.config.name
-    return any(
-        end.replica.lost_at > since or (end.config.is_peer_gone and not end.book.epoch)
-        for end in (link.end for link in links)
-        if origin_of(request.order) in (node, end.config.peer)
-    )
-
-
-def _recorded(
-    clients: Clients, connection: ClientConnection, request: LookUp, copies: list[Copy]
-) -> Status | None:
-    """The outcome that the stores have of the name's last order. They keep none of its pairs."""
-    node, owners = clients.config.name, Owners()
-    owners.configure(clients.config)
-    named = [copy for copy in copies if request.peer in ends_of(copy.link)] or copies
-    last = max(named, key=lambda copy: (copy.record.admitted_ms, copy.record.opened))
-    same = [c for c in named if (c.link, c.record.opened) == (last.link, last.record.opened)]
-    record = reduce(rules.merge, (copy.record for copy in same))
-    state, reason = stages.report(record, record.verdict, is_open=all(c.is_open for c in same))
-    order = owners.label(LinkOrder.at(node, record))
-    is_visible = clients.is_operator(connection) or (
-        order.app == connection.app and not _has_unasked_terms(order)
-    )
-    if not is_visible or state == "running" or (record.verdict and record.verdict.refused):
-        return None
-    (peer,), ticket = {*ends_of(last.link)} - {node}, record.ticket
-    found = Status(order.name, state, request.ref, reason, False, peer, ticket.receiver)
+def _recorded(recorded: Recalled, ref: int) -> Status:
+    peer, order, state, reason = recorded
+    record, ticket = order.record, order.record.ticket
+    found = Status(order.name, state, ref, reason, False, peer, ticket.receiver)
     found.terms, found.chance, found.opened = ticket.terms, record.chance, record.opened
     found.committed, found.doubted = record.committed, record.both_ends_restarted
     found.acknowledged = record.cursors[0].through, record.cursors[1].through
@@ -170,7 +132,7 @@ def open_orders(
         return Error("busy", f"the link to {request.peer} is catching up", request.ref)
     listed = []
     for order in link.end.book.open.values():
-        if order.app == connection.app and not _has_unasked_terms(order):
+        if order.app == connection.app and not has_unasked_terms(order):
             found = link.holders.status(order, now)
             has_unread = not order.stored and order.cursor.through < found.committed
             if found.state == "running" or has_unread:
@@ -186,13 +148,6 @@ def qualified(link: ServedLink, order: LinkOrder, found: Status, now: int) -> St
     ):
         found.state = "catching_up"
     return found
-
-
-def _has_unasked_terms(order: LinkOrder) -> bool:
-    """Anyone can name a receiver, whose client may not know the terms that need its consent."""
-    terms = order.record.ticket.terms
-    is_timed = terms.fresh or terms.start_ms is not None or terms.round is not None
-    return is_timed and order.side == RECEIVER and order.record.receiver_bases is None
 
 
 def _awaits_order(link: ServedLink, name: str) -> bool:

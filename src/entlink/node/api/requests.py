@@ -330,7 +330,7 @@ class Requests:
                 self._parking.park(name, end, connection, request, arrived)
                 return None
         if isinstance(request, client.Resume | client.Verdict):
-            absences.answer(self._links, connection, request, arrived, now)
+            absences.answer(self._links, self._clients, connection, request, arrived, now)
         elif isinstance(request, client.Ack):
             self._drop_ack(connection, request)
         return None

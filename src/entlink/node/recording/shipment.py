@@ -10,7 +10,7 @@ from entlink.link.end import End
 from entlink.link.order import LinkOrder
 from entlink.link.usage.coverage import Mark
 from entlink.model.limits import ANSWER_PATIENCE_NS
-from entlink.model.time import NEVER
+from entlink.model.time import NEVER, SECOND
 from entlink.storage.interface import Spool
 from entlink.wire.recording import Batch, Hurried
 
@@ -105,14 +105,12 @@ class Shipment:
         if mark and sent.missed_ns != self._spool.missed_ns:
             sent.missed_ns = self._spool.missed_ns
             sent.whole_ms = coverage.latest_ms(now - self._spool.whole_for_ns)
-        span = coverage.span(sent.whole_ms)
         if mark is not sent.mark:
             sent.mark = mark
             sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}
-            batch.spans += [span] if span else []
+            batch.spans += filter(None, [coverage.span(sent.whole_ms)])
         if hurry := self._hurries.get(end.link):
             ref, asked_at, until = hurry
-            is_marked = mark is not None and mark.is_since >= asked_at
-            if is_marked or now >= until:
-                batch.hurried.append(Hurried(end.link, ref, is_marked and span is not None))
+            if (mark and mark.is_since >= asked_at) or now >= until:
+                batch.hurried.append(Hurried(end.link, ref, end.host.wall_ns() // SECOND))
                 del self._hurries[end.link]

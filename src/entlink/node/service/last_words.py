@@ -63,14 +63,14 @@ class OwedReports:
             return False
         start = max(request.through, request.send_from, order.cursor.through)
         is_named = names_all_from(record, start)
-        connection.send(self._outcome(connection, order, request.claim, has_gap=not is_named))
+        connection.send(self.outcome(connection, order, request.claim, has_gap=not is_named))
         if is_named:
             for pairs in lost_pairs(end, order, connection.client, start, record.committed):
                 connection.send(pairs)
         return True
 
-    def _outcome(
-        self, connection: ClientConnection, order: LinkOrder, claim: int, *, has_gap: bool
+    def outcome(
+        self, connection: ClientConnection, order: LinkOrder, claim: int, *, has_gap: bool = True
     ) -> client.Status:
         """If it `has_gap`, it moves the client past the pairs that it has not had."""
         end, record = self._end, order.record
@@ -110,7 +110,7 @@ class OwedReports:
         named = record.committed if found or names_all_from(record, 0) else 0
         for pairs in lost_pairs(end, found or order, connection.client, 0, named):
             connection.send(pairs)
-        connection.send(self._outcome(connection, order, 0, has_gap=not named))
+        connection.send(self.outcome(connection, order, 0, has_gap=not named))
         return named
 
     def _has_had_its_chance(self, order: LinkOrder, now: int) -> bool:

@@ -1,6 +1,7 @@
 """Asks the record store through a recorder's own port, and turns to its twin if that fails."""
 
 import asyncio
+import time
 from collections.abc import Callable, Collection, Coroutine, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Self, TypeVar
@@ -119,8 +120,12 @@ class StoreClient:
         """The one that has last answered."""
         self.unanswered: dict[str, str] = {}
         """With `fresh`, why each of these nodes may have records that the store lacks."""
+        self.ahead_s: dict[str, int] = {}
+        """With `fresh`, how far each of these parts' wall clocks is ahead of this machine's."""
         self._layout, self._network, self._timeout_s = layout, network, timeout_s
-        self._refresh = Refresh(None if links is None else [*links], timeout_s) if fresh else None
+        latest = None if layout.is_exported or network.takeover else network.incarnations
+        wanted = None if links is None else [*links]
+        self._refresh = Refresh(wanted, timeout_s, latest) if fresh else None
 
     async def ask(self, question: lines.Request, kind: type[T]) -> T:
         """Raises `NoStore` if no recorder answers, or a `NetworkError` for a bad question."""
@@ -160,6 +165,7 @@ class StoreClient:
             for at, each in zip(team, answers, strict=True):
                 if isinstance(each, Refreshed):
                     self.unanswered |= each.unanswered
+                    self.ahead_s |= {part: s - int(time.time()) for part, s in each.wall_s.items()}
                 elif at is chosen:
                     raise each
 

@@ -57,6 +57,8 @@ class Refresh(Struct, tag=True):
     links: list[str] | None
     patience_s: Annotated[float, Meta(ge=0)]
     """It gives up on the rest once nothing has come for so long."""
+    incarnations: dict[str, int] | None = None
+    """The latest of each part, if the asker has the first folder of a network without etcd."""
 
 
 class Refreshed(Struct, tag=True):
@@ -66,6 +68,8 @@ class Refreshed(Struct, tag=True):
     """Why each of these nodes may have more."""
     is_in_step: bool
     """Whether the store now has all that its twin had. Without a twin it does."""
+    wall_s: dict[str, int] = {}
+    """What the wall clocks of the recorder and of the nodes that have answered show now."""
 
 
 Request = Greeting | GetHealth | Refresh | queries.Question

@@ -172,12 +172,8 @@ class Service:
         if self._shift:
             shipping, following = self._shift
             with suppress(StoreError):
-                return Refreshed(
-                    *await asyncio.gather(
-                        shipping.hurry(request.links, request.patience_s),
-                        following.catch_up(request.patience_s),
-                    )
-                )
+                steps = shipping.hurry(request), following.catch_up(request.patience_s)
+                return Refreshed(*await asyncio.gather(*steps), shipping.wall_s)
         why = self.health().trouble or "its store is not open"
         return Refreshed(dict.fromkeys(self.settings.network.nodes, why), False)
 
@@ -215,7 +211,7 @@ class Service:
                 return msgpack.encode(Failure("the record store is still filling from its twin"))
         if self._shift and not question.after:
             links = question.of.links or links_at(node, self.settings.network.links)
-            await self._shift[0].hurry([*links], APPLICATIONS_PATIENCE_S)
+            await self._shift[0].hurry(Refresh([*links], APPLICATIONS_PATIENCE_S))
         return await self.answer(question, None, is_applications=True)
 
 

@@ -6,7 +6,7 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -60,6 +60,8 @@ class _Contact:
     is_wanted: asyncio.Event = field(default_factory=asyncio.Event)
     is_garbled: bool = False
     queries: int = 0
+    ahead_s: int | None = None
+    """How far its wall clock was ahead of this one at the last `Hurry`."""
     hurried: dict[str, int] = field(default_factory=dict)
     """By link, the last `Hurry` that it has answered."""
 
@@ -81,13 +83,20 @@ class Shipping:
         self._inbox = deque[tuple[str, _Contact, bytes]]()
         self._inbox_bytes = 0
         self._is_urgent = asyncio.Event()
+        self._proving = asyncio.Lock()
         self.configure(settings)
         tasks.create_task(self._commit())
         tasks.create_task(self._keep_house())
+        tasks.create_task(self._keep_proving())
 
     @property
     def absent(self) -> dict[str, str]:
         return {node: at.why_absent for node, at in self._contacts.items() if at.why_absent}
+
+    @property
+    def wall_s(self) -> dict[str, int]:
+        ahead_s = {self._settings.name: 0, **{n: at.ahead_s for n, at in self._contacts.items()}}
+        return {part: now_s() + s for part, s in ahead_s.items() if s is not None}
 
     def configure(self, settings: Settings) -> None:
         self._settings, network = settings, settings.network
@@ -103,8 +112,9 @@ class Shipping:
             self._contacts[node] = contact = _Contact(addresses[node])
             contact.task = self._tasks.create_task(self._keep_in_touch(node, contact))
 
-    async def hurry(self, links: Collection[str] | None, patience_s: float) -> dict[str, str]:
+    async def hurry(self, request: lines.Refresh) -> dict[str, str]:
         """Store all that these links' ends have. Says why each of some nodes may have more."""
+        links, patience_s = request.links, request.patience_s
         wanted, began_s = None if links is None else set(links), time.monotonic()
         ends = self._contacts.keys() if links is None else {e for n in links for e in ends_of(n)}
         contacts = {node: self._contacts[node] for node in ends & self._contacts.keys()}
@@ -144,6 +154,7 @@ class Shipping:
             if not late or time.monotonic() > until_s:
                 break
             await asyncio.sleep(LEAST_COMMIT_GAP_S + (time.monotonic() - began_s) / 10)
+        await self._prove(request.incarnations)
         self._send(await self._call(lambda core: core.commit(now_s())))
         whys = {node: at.why_absent for node, at in contacts.items()}
         lost = {node for node, at in contacts.items() if at.failed_at_s >= began_s}
@@ -216,7 +227,7 @@ class Shipping:
                     continue
                 core.receive(node, cast(Batch | AskOpen | AskName, message))
                 for each in message.hurried if isinstance(message, recording.Batch) else ():
-                    contact.hurried[each.link] = each.ref
+                    contact.hurried[each.link], contact.ahead_s = each.ref, each.wall_s - now_s()
             return work(core)
 
         return await self._keeper.call(after_inbox)
@@ -237,6 +248,20 @@ class Shipping:
                 self._keeper.recover()
             self._send(replies)
             await asyncio.sleep(LEAST_COMMIT_GAP_S)
+
+    async def _prove(self, incarnations: dict[str, int] | None = None) -> None:
+        """A lone end cannot tell whether it has been replaced. Its next span repeats this one."""
+        async with self._proving:
+            settings, spans = self._settings, await self._call(Recorder.take_lone_spans)
+            if not spans:
+                return
+            if await asyncio.to_thread(settings.knows_every_move, incarnations):
+                await self._keeper.call(partial(Recorder.believe, spans=spans))
+
+    async def _keep_proving(self) -> None:
+        while True:
+            await asyncio.sleep(COMMIT_EVERY_S)
+            await self._prove()
 
     async def _keep_house(self) -> None:
         while True:
