@@ -35,7 +35,7 @@ def first_skew_ns(case: Case) -> int:
 
 
 def _has_jumps(case: Case) -> bool:
-    """No span says anything true of a time that a wrong clock has named."""
+    """Wrong clocks can put the wrong hours in doubt, and sound ones too, but hide no loss."""
     return case.seed % 4 == 1 or any(strike.fault.action == "skew" for strike in case.strikes)
 
 
@@ -112,14 +112,15 @@ class RecordChecks:
     def _check_rows(
         self, found: Bill, lossy: list[str], used_again: Collection[str]
     ) -> Iterator[tuple[str, str]]:
+        has_jumps = _has_jumps(self._case)
         billed = Counter(row.order for row in found.orders if row.billed)
         for name in (name for name, count in billed.items() if count > 1 + (name in used_again)):
             yield "billed_twice", f"{name} has {billed[name]} rows"
         for name, (link, at_ms) in self._admitted.items():
-            is_named = _has_jumps(self._case) or _is_in_doubt(found.links.get(link), at_ms)
+            is_named = _is_in_doubt(found.links.get(link), None if has_jumps else at_ms)
             if not (billed[name] or (link in lossy and is_named)):
                 yield "unnamed_gap", f"{name} of {at_ms} ms has no row, in {found.links.get(link)}"
-        told, has_jumps = defaultdict[str, set[str]](set), _has_jumps(self._case)
+        told = defaultdict[str, set[str]](set)
         for record in self._cluster.history:
             if isinstance(record, records.Outcome | records.LookedUp):
                 told[record.order].add(record.state)
@@ -138,7 +139,7 @@ class RecordChecks:
             for link, known in found.links.items()
             if known.state == "complete" and (known.since_s or 0) <= began_s
         }
-        inexact = [link for link in lossy if link not in exact or _has_jumps(self._case)]
+        inexact = [link for link in lossy if link not in exact]
         for detail in disagreements(self._cluster.history, found.accounts, inexact):
             yield "wrong_usage", detail
 
@@ -172,9 +173,9 @@ def _strike(
     cluster.at(at_s + for_s, end)
 
 
-def _is_in_doubt(known: Coverage | None, at_ms: int) -> bool:
-    if known is None or known.since_s is None:
-        return True
+def _is_in_doubt(known: Coverage | None, at_ms: int | None) -> bool:
+    if known is None or known.since_s is None or at_ms is None:
+        return known is None or known.state != "complete"
     doubts = (0, known.since_s + 1), *known.gaps, *known.presumed, *known.unverified
     return any(start * 1000 <= at_ms < end * 1000 for start, end in doubts)
 
