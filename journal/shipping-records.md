@@ -68,5 +68,5 @@ A lone order bears half of a mark and of a batch at each end, and one more datag
 - **A look-up waited for a slow twin.** It now takes one store's answer, unless the node knows that it has lost orders.
 - **The follower told its time in whole seconds,** which was too coarse for spans.
 
-The seed search gives every case a sound store, and most cases a twin that is down, slow, restored or lost. About 10,000 seeds pass, and so do 2,200 with workers. It catches six planted faults.
-It did not catch an end that sends copies before both disks have them, so `tests/virtual/test_recording.py` tests that directly.
+The seed search gives every case a sound store, and most cases a twin that is down, slow, restored or lost. About 10,000 seeds pass, and so do 2,200 with workers. `tests/virtual/test_search_of_records.py` plants the faults that it must catch.
+It first missed an end that sends copies before both disks have them, as the harm needs a power cut within a sync. It now checks each copy as the store gets it.

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from entlink.lab.virtual.search.sweep import sweep
 from entlink.link import third_copy
 from entlink.link.history.catch_up import CatchUp
+from entlink.link.history.replica import Replica
 from entlink.model.time import NEVER
 from entlink.node.recording.shipment import Shipment
 from entlink.storage.ledger import DiskLedger
@@ -56,3 +57,12 @@ def test_it_finds_a_span_that_goes_on_over_two_old_disks(monkeypatch):
 def test_it_finds_ends_that_ignore_the_store(monkeypatch):
     monkeypatch.setattr(third_copy, "_news", lambda *_: None)
     assert finds("histories", "contradiction")
+
+
+@pytest.mark.parametrize("disk", ["here", "there"])
+def test_it_finds_copies_that_only_one_disk_has(monkeypatch, disk):
+    def are_safe(replica, own, received):
+        return getattr(replica._own, disk) >= own and getattr(replica._received, disk) >= received
+
+    monkeypatch.setattr(Replica, "are_safe", are_safe)
+    assert finds("mixed", "unsafe_copy")

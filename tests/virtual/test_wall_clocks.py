@@ -134,3 +134,14 @@ def test_two_clocks_that_go_back_for_a_while_hide_no_loss(is_restored, is_store_
         [],
         "incomplete" if is_restored else "presumed",
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="spans end at the clocks' time")
+def test_two_clocks_that_go_back_leave_a_sound_link_complete():
+    cluster = recorded_cluster()
+    fulfil(cluster)
+    for each in cluster.nodes.values():
+        each.skews_ns.append(-DAY_NS)
+    fulfil(cluster)
+    cluster.run(70)
+    assert bill(cluster).links["a:b"].state == "complete"

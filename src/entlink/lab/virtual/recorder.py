@@ -1,7 +1,7 @@
 """The shipped recorder's core in a virtual process, with an SQLite store that outlives it."""
 
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from hashlib import sha256
 from random import Random
 
@@ -14,7 +14,7 @@ from entlink.lab.virtual.timing import Timing
 from entlink.model.config import RecorderConfig
 from entlink.model.time import MS, NEVER, SECOND
 from entlink.records.answers import answer
-from entlink.records.recorder import Recorder
+from entlink.records.recorder import Batch, Recorder
 from entlink.records.sqlite import Sqlite
 from entlink.records.store import Store
 from entlink.wire import recording
@@ -43,6 +43,8 @@ class RecorderProcess(Process):
         self.faults = 0
         """How many of those that are planned have yet to end."""
         self.skew_s = 0
+        self.watch: Callable[[NodeProcess, Batch], None] = lambda *_: None
+        """It sees each batch as it is read."""
         self.core: Recorder
         self._nodes = nodes
         self._streams: dict[VirtualStream, tuple[str, NodeProcess]] = {}
@@ -113,6 +115,8 @@ class RecorderProcess(Process):
         *lines, self._partial[stream] = (self._partial[stream] + data).split(b"\n")
         for message in map(recording.from_node, lines):
             assert not isinstance(message, recording.Denied | recording.Query), message
+            if isinstance(message, recording.Batch):
+                self.watch(self._streams[stream][1], message)
             self.core.receive(self._streams[stream][0], message)
             self._commit_at = min(self._commit_at, self.now() + COMMIT_NS)
 

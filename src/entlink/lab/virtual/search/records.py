@@ -12,6 +12,7 @@ from entlink.lab.audit.evidence.faults import STOPS_NODE, removes_link
 from entlink.lab.usage_check import disagreements
 from entlink.lab.virtual.bills import Bill, bill
 from entlink.lab.virtual.cluster import Cluster
+from entlink.lab.virtual.node import NodeProcess
 from entlink.lab.virtual.recorder import RecorderProcess
 from entlink.lab.virtual.search.case import Case
 from entlink.lab.virtual.search.checks import Failure
@@ -19,6 +20,7 @@ from entlink.lab.virtual.search.strikes import both_disks_lost, log_uniform
 from entlink.lab.virtual.search.tickets import wrong_bills
 from entlink.model.names import ends_of
 from entlink.model.time import SECOND
+from entlink.records.recorder import Batch
 from entlink.wire.queries import Certainty, Coverage
 from entlink.wire.usage import HOUR_NS
 
@@ -45,7 +47,9 @@ class RecordChecks:
         self._cluster = cluster
         self._admitted: dict[str, tuple[str, int]] = {}
         """The link and time of each acknowledged order, as its node had them at that moment."""
+        self._unsafe: list[str] = []
         cluster.observers.append(self._observe)
+        cluster.recorders[0].watch = self._check_copies
 
     def strike(self) -> None:
         case, cluster, rng = self._case, self._cluster, Random(f"records/{self._case.seed}")
@@ -63,6 +67,7 @@ class RecordChecks:
         case, cluster = self._case, self._cluster
         cluster.run_until(lambda: all(each.is_sound for each in cluster.recorders), within_s=400)
         cluster.run(1)
+        yield from (Failure("unsafe_copy", detail) for detail in self._unsafe[:1])
         yield from self._check(0, None, used_again)
         if fault := store_fault(case):
             yield from self._check(1, fault, used_again)
@@ -90,6 +95,18 @@ class RecordChecks:
             for end in ends:
                 if order := end.book.open.get(record.order):
                     self._admitted[record.order] = end.link, order.record.admitted_ms
+
+    def _check_copies(self, node: NodeProcess, batch: Batch) -> None:
+        """A store that knew more than both disks would take the next power cut for old disks."""
+        ends = {link.end.link: link.end for core in node.cores for link in core.links}
+        for link, copy in batch.open:
+            end, name = ends.get(link), copy.ticket.name
+            order = end.book.open.get(name) if end and end.replica.has_merged else None
+            if end and order and order.record.opened == copy.opened:
+                stamp = copy.revision if copy.ticket.terms.is_resumable else copy.opened
+                is_decided = copy.verdict and not end.replica.safe_verdict(order)
+                if is_decided or stamp > end.replica.safe_stamp:
+                    self._unsafe.append(f"{node.name} sent more of {name} than both disks had")
 
     def _may_lack_orders(self, link: str, fault: str | None) -> bool:
         """Until it hears from its twin, a store lacks what has expired or left with a disk."""
@@ -183,7 +200,8 @@ def _is_in_doubt(known: Coverage | None, at_ms: int | None) -> bool:
 def _sound_states(cluster: Cluster, link: str, *, is_set_back: bool) -> set[Certainty]:
     """Figures are only `presumed` if both ends have restarted, or one while it was alone.
 
-    A store that was set back cannot tell such a time from one whose orders it has lost.
+    A store that was set back cannot tell such a time from one whose orders it has lost. Nor can
+    any store, if an end's full disk made it drop some.
     """
     faults = [record for record in cluster.history if isinstance(record, records.Fault)]
     restarted = {fault.target for fault in faults if fault.action in STOPS_NODE}
@@ -191,5 +209,6 @@ def _sound_states(cluster: Cluster, link: str, *, is_set_back: bool) -> set[Cert
         removes_link(f) and {*f.target.split(">")} == {*ends_of(link)} for f in faults
     )
     if "*" in restarted or (any if was_removed else all)(end in restarted for end in ends_of(link)):
-        return {"complete", "presumed", "incomplete"} if is_set_back else {"complete", "presumed"}
+        is_full = any(f.action == "disk_full" and f.target in ends_of(link) for f in faults)
+        return {"complete", "presumed", "incomplete" if is_set_back or is_full else "presumed"}
     return {"complete"}
