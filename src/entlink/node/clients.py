@@ -131,7 +131,7 @@ class Clients(metaclass=Slotted):
     def _has_seat(self, hello: Hello) -> bool:
         """No application takes more connections than it leaves free."""
         own = self._by_app.get(hello.app, {})
-        free = self.config.max_clients - (len(self.connections) - len(self.strangers))
+        free = self.config.max_clients - sum(map(len, self._by_app.values()))
         return hello.client in own or len(own) < max(free, ALWAYS_SEATED)
 
     def _welcome(
