@@ -5,6 +5,7 @@ that exists, it only judges the records again.
 """
 
 import argparse
+import asyncio
 import signal
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from random import Random
 import entlink
 from checks.independent.checker import files
 from checks.independent.recorder import store_readings
+from checks.independent.recorder.application import LOOK_UPS_AT_ONCE
 from checks.independent.recorder.network import Layout, command
 from checks.independent.recorder.processes import send
 from checks.independent.recorder.record import Record
@@ -47,7 +49,7 @@ def record_run(site: Site, record: Record, seed: int, kinds: list[str]) -> None:
             record.observe("H0 nothing crashes or hangs", app.poll() == 0, app.args)
 
 
-def ask_both_ends(site: Site, record: Record) -> None:
+async def ask_both_ends(site: Site, record: Record) -> None:
     entries = (entry for part in files.read([site.out / "records"]).parts for entry in part)
     ends = {
         each["order"]: (each["node"], each["peer"])
@@ -55,9 +57,13 @@ def ask_both_ends(site: Site, record: Record) -> None:
         if "order" in each and "peer" in each
     }
     for node in NODES:
-        with entlink.Client(site.first / "credentials" / node / "operator.json") as client:
-            for name in (name for name in ends if node in ends[name]):
-                record.write("look_up", node=node, order=name, state=client.look_up(name).state)
+        names = [name for name in ends if node in ends[name]]
+        async with entlink.AsyncClient(Layout(site.first).credential(node, "operator")) as client:
+            for first in range(0, len(names), LOOK_UPS_AT_ONCE):
+                some = names[first : first + LOOK_UPS_AT_ONCE]
+                statuses = await asyncio.gather(*map(client.look_up, some))
+                for name, status in zip(some, statuses, strict=True):
+                    record.write("look_up", node=node, order=name, state=status.state)
 
 
 def read_the_store(site: Site, record: Record) -> None:
@@ -86,7 +92,7 @@ def main() -> int:
         with closing(Site(out)) as site:
             site.create(NODES if args.split else "m")
             record_run(site, record, args.seed, kinds * args.rounds)
-            ask_both_ends(site, record)
+            asyncio.run(ask_both_ends(site, record))
             read_the_store(site, record)
         for log in (*out.glob("*.log"), *out.glob("*/logs/*")):
             record.observe("H0 nothing crashes or hangs", "Traceback" not in log.read_text(), log)
