@@ -31,6 +31,7 @@ An unproven span is dropped, as the next one repeats it. The price is that a lin
 
 A loss first showed only as a hole between spans. Two clocks that went back over a loss, and were then corrected, covered that hole, and the link was `complete` without the orders.
 So a span also names the last restart of both ends, and the instant before that stays in doubt whatever covers it. Shifting spans at each jump would miss a jump while the node is down.
+The search then found that a span which lies wholly in the future counted as word from the ends, although it covers nothing.
 No rule can find the right hours once two of three clocks agree on the wrong ones.
 
 ## Old counters

@@ -64,7 +64,7 @@ def test_a_row_has_the_times_that_the_client_saw(node, peer):
     assert row.wait_ms == pytest.approx(took_ms, abs=3)
     assert 0 <= row.admitted_ms - began_ms < 1010
     record = end_of(cluster, peer).book.find(order.name).record
-    assert 0 <= record.admitted_after_us < 3000 < record.decided_after_us
+    assert record.decided_after_us > 3000
 
 
 def test_a_standing_order_s_row_has_the_periods_that_were_served():

@@ -163,7 +163,7 @@ def test_a_restart_of_both_ends_shows_although_the_clock_has_gone_back_decades(n
     use_for_days(cluster, 1)
     step_clocks(cluster, -20_000 * DAY_NS, nodes)
     restart(cluster, **{node: checkpointed(cluster, node) for node in "ab"})
-    assert state(cluster) in ("presumed", "incomplete") and total(cluster).fulfilled == 1
+    agreed(cluster, "incomplete" if nodes == "ab" else "presumed")  # as before the link began
 
 
 def test_two_empty_disks_leave_a_gap_although_their_first_catch_up_breaks_off(monkeypatch):
@@ -331,7 +331,7 @@ def test_a_clock_that_is_decades_wrong_loses_no_order(years, nodes):
             step_clocks(cluster, sign * years * 365 * DAY_NS, node)
         use_for_days(cluster, 2)
         cluster.run(70)
-    found = bill(cluster) if nodes == "ab" else agreed(cluster)
+    found = agreed(cluster, "incomplete" if (nodes, years) == ("ab", -50) else "complete")
     hours = sorted(row.hour for row in found.orders)
     assert len(hours) == 7 and (hours[-1] - hours[0] == 6 * 24) == (nodes != "ab")
 

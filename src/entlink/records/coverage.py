@@ -58,7 +58,8 @@ class Known(Struct, array_like=True):
                 self.incomplete = widened(self.incomplete, ((cold_ms - 1, cold_ms),))
             else:
                 self.presumed = widened(self.presumed, ((cold_ms - 1, cold_ms),))
-        latest = Latest(until_ms, span.is_removed, tuple(span.open), now_s)
+        heard_s = now_s if span.since_ms <= until_ms else last.heard_s  # Or it is all to come.
+        latest = Latest(until_ms, span.is_removed, tuple(span.open), heard_s)
         is_overtaken = latest < last and abs(now_s - last.heard_s) < _OVERTAKEN_WITHIN_S
         self.latest = last if is_overtaken else latest
 

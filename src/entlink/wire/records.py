@@ -219,8 +219,6 @@ class Record(Struct, array_like=True):
     """Which of those totals it was to count in."""
     admitted_ms: int = 0
     """Since 1970, on the clock that names `hour`. An order from before the record store has 0."""
-    admitted_after_us: int = 0
-    """The time from its submission to its admission."""
     decided_after_us: int = 0
     """The time from its submission to its verdict, or 0 if that is not known."""
 

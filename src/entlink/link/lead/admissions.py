@@ -23,7 +23,7 @@ from entlink.model.orders import Cause, Quote, Reason
 from entlink.model.physics import MAX_LOSS
 from entlink.model.refusals import kept_waiting, refusal
 from entlink.model.slot import Warmth
-from entlink.model.time import MS, NEVER, SECOND, US
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.policy import limits, starts
 from entlink.policy.job import Job
 from entlink.wire.channel import Pace
@@ -302,12 +302,8 @@ class Admissions:
         record = Record(ticket, chance, stamp, stamp, request.deadline, seat, grant=grant)
         record.run = end.hardware.station.run_name
         record.clock, record.reservation = request.clock, job.reservation
-        record.submitted, record.admitted_ms = (
-            request.submitted,
-            end.calendar.time_ms(link_now, now),
-        )
-        age_ns = link_now - job.submitted - ticket.terms.verdict_margin_ns
-        record.hour, record.admitted_after_us = record.admitted_ms // HOUR_MS, max(age_ns, 0) // US
+        record.admitted_ms = end.calendar.time_ms(link_now, now)
+        record.submitted, record.hour = request.submitted, record.admitted_ms // HOUR_MS
         if job.starts is not None:
             record.span = record.deadline - job.starts
         known = OrderOpened(record)

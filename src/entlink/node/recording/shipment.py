@@ -8,9 +8,10 @@ from msgspec import Raw
 
 from entlink.link.end import End
 from entlink.link.order import LinkOrder
+from entlink.link.usage.calendar import TOLERANCE_NS
 from entlink.link.usage.coverage import Mark
 from entlink.model.limits import ANSWER_PATIENCE_NS
-from entlink.model.time import NEVER, SECOND
+from entlink.model.time import MS, NEVER, SECOND
 from entlink.storage.interface import Spool
 from entlink.wire.recording import Batch, Hurried
 
@@ -102,9 +103,11 @@ class Shipment:
 
     def _add_span(self, batch: Batch[Raw, Raw], end: End, sent: _Sent, now: int) -> None:
         coverage, mark = end.coverage, end.coverage.mark
-        if mark and sent.missed_ns != self._spool.missed_ns:
-            sent.missed_ns = self._spool.missed_ns
-            sent.whole_ms = coverage.latest_ms(now - self._spool.whole_for_ns)
+        if mark:
+            whole_ms = coverage.latest_ms(now - self._spool.whole_for_ns)
+            was_behind = whole_ms > sent.whole_ms + TOLERANCE_NS // MS
+            if was_behind or sent.missed_ns != self._spool.missed_ns:
+                sent.missed_ns, sent.whole_ms = self._spool.missed_ns, whole_ms
         if mark is not sent.mark:
             sent.mark = mark
             sent.records = {o: body for o, body in sent.records.items() if o in coverage.records}

@@ -104,8 +104,7 @@ class RecordChecks:
             order = end.book.open.get(name) if end and end.replica.has_merged else None
             if end and order and order.record.opened == copy.opened:
                 stamp = copy.revision if copy.ticket.terms.is_resumable else copy.opened
-                is_decided = copy.verdict and not end.replica.safe_verdict(order)
-                if is_decided or stamp > end.replica.safe_stamp:
+                if stamp > end.replica.safe_stamp:
                     self._unsafe.append(f"{node.name} sent more of {name} than both disks had")
 
     def _may_lack_orders(self, link: str, fault: str | None) -> bool:
@@ -134,7 +133,7 @@ class RecordChecks:
         for name in (name for name, count in billed.items() if count > 1 + (name in used_again)):
             yield "billed_twice", f"{name} has {billed[name]} rows"
         for name, (link, at_ms) in self._admitted.items():
-            is_named = _is_in_doubt(found.links.get(link), None if has_jumps else at_ms)
+            is_named = _is_in_doubt(found.links.get(link), at_ms, at_any_time=has_jumps)
             if not (billed[name] or (link in lossy and is_named)):
                 yield "unnamed_gap", f"{name} of {at_ms} ms has no row, in {found.links.get(link)}"
         told = defaultdict[str, set[str]](set)
@@ -190,9 +189,9 @@ def _strike(
     cluster.at(at_s + for_s, end)
 
 
-def _is_in_doubt(known: Coverage | None, at_ms: int | None) -> bool:
-    if known is None or known.since_s is None or at_ms is None:
-        return known is None or known.state != "complete"
+def _is_in_doubt(known: Coverage | None, at_ms: int, *, at_any_time: bool) -> bool:
+    if known is None or known.since_s is None or (at_any_time and known.state != "complete"):
+        return True
     doubts = (0, known.since_s + 1), *known.gaps, *known.presumed, *known.unverified
     return any(start * 1000 <= at_ms < end * 1000 for start, end in doubts)
 
