@@ -26,6 +26,7 @@ source had at the time, and the [manual](../README.md#manual) describes today's 
 - [A group's round is chosen before anybody gets its set](choosing-a-round.md)
 - [One row for each order, in a store with a twin](record-store.md)
 - [How the nodes feed and consult the record store](shipping-records.md)
+- [The recorder as a part of the network](recorder-process.md)
 - [The usage of an end that is alone](usage-of-lone-ends.md)
 - [A version names its secrets](named-secrets.md)
 - [An application is its name and its generation](application-generations.md)

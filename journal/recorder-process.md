@@ -30,6 +30,8 @@ The first version handed each batch to the writer as it came. We guessed that ro
 | Lines wait, and are decoded together before each commit; the twin followed every 60 s | 0.19 | 3.7% |
 
 Of one recorder's samples in the first version, 36% were on the sockets' thread and 19% followed the twin. The second row has no round with the twin in it.
+Over 125 s, the recorders took 0.20 of 4.31 cores, or 4.6%, so the target of 3% is missed. The machine had a load of 47 on 32 cores, and each figure is from one run. What remains is spread over decoding, joining and writing.
+Near the end of that run, `entlink usage --per total` took 3.2 s, and all 1,200 links were `complete`.
 
 ## What a command sees
 
