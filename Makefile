@@ -19,7 +19,7 @@ demo: $(NATIVE) $(VENV)/.installed
 
 # Many images forbid bytecode files, and each process that a test starts would then compile entlink.
 test: check
-	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rfEs -n $(JOBS) --dist worksteal
+	PYTHONDONTWRITEBYTECODE= $(BIN)/pytest -q -rfEs -n $(JOBS) --dist worksteal $(TESTS)
 
 # Every rule of the independent check. It needs eight idle cores, and no disk's delays may count.
 long-run: $(NATIVE) $(VENV)/.installed-dev

@@ -7,13 +7,14 @@ import os
 
 import pytest
 
-from checks.independent.checker import doctor, files
+from checks.independent.checker import files
 from checks.independent.checker.verdict import judge
 from checks.independent.recorder import run
-from tests.test_independent_check import NEED_A_QUIET_MACHINE
+from tests.test_independent_check import NEED_A_QUIET_MACHINE, assert_caught
 
 FEWEST_CORES = 8
 FAULTS_S, FAULT_GAP_S, CALM_S = 120, 2, 100
+BY_CHANCE = "2.9", "5.2", "5.5", "5.19", "11.12"
 FORGED = "2.9", "3.2", "5.2", "5.5", "5.7", "5.19", "11.3", "11.9", "11.12"
 
 
@@ -29,6 +30,6 @@ def test_every_promise_holds_on_a_quiet_machine(tmp_path):
 
     judged = {check.split()[0] for check in findings.passed + findings.undecided}
     assert judged >= set(NEED_A_QUIET_MACHINE)
-    forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check in FORGED]
-    results = doctor.trial(records, forgeries, jobs=FEWEST_CORES)
-    assert "caught" in results.values() and "MISSED" not in results.values(), results
+    assert_caught(records, FORGED.__contains__, jobs=FEWEST_CORES)
+    if unsettled := [check for check in +findings.undecided if check.split()[0] in BY_CHANCE]:
+        pytest.skip(f"other work or the host stalled these cores, and may explain {unsettled}")

@@ -393,7 +393,8 @@ A later reader found `test_a_move_that_is_overtaken_leaves_the_successor_undrain
 |---|---|
 | In 0.5.0, CI's short runs also left out check 11.3, which this page did not say. | Nothing now, as they enforce it again. They leave 11.9 and 11.12 to the long run. |
 | The test of growth holds six more tables to their caps, and not to a slack of 40 objects. | One entry of such a table could grow, or could outstay its age. |
-| Checks 2.9, 3.2, 5.2, 5.5, 5.6, 5.7 and 5.19 allow for measured stalls. | On cores that the run itself fills, they decide little. CI gives it 16. |
+| Checks 2.9, 3.2, 5.2, 5.5, 5.6, 5.7 and 5.19 allow for measured stalls. | On cores that other work fills, they decide little. CI gives the run 16 of its own. |
+| `doctor` tries a forgery on up to three orders. | A check that misses it on some orders passes. |
 | Check 6.2 also asks again if an answer took over 5 ms. | A slow node gets three tries. |
 | The audit allows for the wait for the record store after both ends have restarted. | An order could wait so long although the store had answered. |
 | A retry that makes a second order after two old disks counts as a reuse of its name. | Such an order is held only to check 1.2, as an heir's repeat already was. |

@@ -37,6 +37,7 @@ A rule must not fail because the host stalls, and nothing but a measured stall m
 | Add a sleeping process on each CPU, and give one run its own cores | Chosen. |
 
 For chances and shares, a failed test is repeated on the orders that met no stall. On 11 fairly quiet cores that kept 78 to 84% of the modest orders. On crowded cores it kept none, and the rule was undecided.
+At first every wait for a CPU was a stall, and a second reader showed that a service which fills its own cores then excuses itself. A wait now counts only beside other work.
 The modest application lost 31 of 213 and 47 of 333 orders there, mostly to refusals for `queue`. That is right at the 15% that check 5.5 allows for, though far from failing at p < 1e-6.
 
 Any gap in a client's event loop had excused a late outcome, even one in which the library itself was running. Forbidding that outright would fail on the recorder's own work, which shares the thread. So 2% may be late in that way. No run had any.

@@ -46,24 +46,26 @@ def sound_records(folder, exercised, seconds, calm_s, timed=(), **options):
     pytest.fail(f"the run did too little:\n{findings}")
 
 
+def assert_caught(records, is_chosen, jobs=1):
+    """Each forgery against the chosen checks, if the run has material for it."""
+    names = [name for name, (check, _) in doctor.FORGERIES.items() if is_chosen(check)]
+    results = doctor.trial(records, names, jobs)
+    assert "caught" in results.values()
+    assert [name for name in names if results[name] == "MISSED"] == []
+
+
 def test_promises_hold_under_faults_and_forgeries_are_caught(tmp_path):
     exercised = "1.3 ends agree", "2.1 above the minimum", "11.4 each order has its row"
     records = sound_records(tmp_path, exercised, 6, 5, fault_gap_s=0.7, link_count=1)
 
-    forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check < "2.4"]
-    results = doctor.trial(records, forgeries)
-    assert "caught" in results.values()
-    assert "MISSED" not in results.values(), results
+    assert_caught(records, lambda check: check < "2.4" and not check.startswith("11."))
 
 
 def test_the_store_has_each_order_and_forged_rows_are_caught(tmp_path):
     exercised = "11.3 usage knows its state", "11.10 the feed misses nothing"
     records = sound_records(tmp_path, exercised, 6, 8, fault_gap_s=0.3, link_count=1)
 
-    forgeries = [name for name, (check, _) in doctor.FORGERIES.items() if check.startswith("11.")]
-    results = doctor.trial(records, forgeries)
-    assert "caught" in results.values()
-    assert "MISSED" not in results.values(), results
+    assert_caught(records, lambda check: check.startswith("11."))
 
 
 def test_tickets_keep_their_promises_and_forgeries_are_caught(tmp_path):
@@ -90,11 +92,7 @@ def test_promises_hold_while_orders_pass_between_clients(tmp_path):
     records = sound_records(tmp_path, exercised, 10, 5, SO_DO_THESE_WITH_HEIRS, **options)
 
     planted = ("1.16", "1.17", "1.18", "2.14", "3.9", "3.22", "3.24", "3.29", "4.3", "10.1")
-    results = doctor.trial(
-        records, [name for name, (check, _) in doctor.FORGERIES.items() if check in planted]
-    )
-    assert "caught" in results.values()
-    assert "MISSED" not in results.values(), results
+    assert_caught(records, planted.__contains__)
 
 
 def test_promises_hold_with_every_node_split(tmp_path):

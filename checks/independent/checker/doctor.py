@@ -17,6 +17,8 @@ from .findings import Findings
 from .forger import FORGERIES, Forger
 from .verdict import judge, judge_the_store
 
+TRIES = 3
+
 
 def trial(records: Records, names: Iterable[str] = FORGERIES, jobs: int = 1) -> dict[str, str]:
     """`caught`, `MISSED`, or `no material` if the run had nothing of the kind to forge."""
@@ -26,10 +28,18 @@ def trial(records: Records, names: Iterable[str] = FORGERIES, jobs: int = 1) -> 
 
 
 def _attempt(original: bytes, honest: Findings, name: str) -> str:
+    """A fault may happen to excuse what is forged about one order, but not about all of these."""
+    for turn in range(TRIES):
+        if (result := _try(original, honest, name, turn / TRIES)) != "MISSED":
+            break
+    return result
+
+
+def _try(original: bytes, honest: Findings, name: str, passed_over: float) -> str:
     check, forge = FORGERIES[name]
     gc.disable()  # It would take most of the time.
     try:
-        forge(Forger(forged := pickle.loads(original)))
+        forge(Forger(forged := pickle.loads(original), passed_over))
         found = judge_the_store(forged) if check.startswith("11.") else judge(forged)
     except StopIteration:
         return "no material"

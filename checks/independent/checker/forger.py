@@ -20,9 +20,13 @@ def forgery(check: str):
 
 
 class Forger:
-    def __init__(self, records: Records):
+    def __init__(self, records: Records, passed_over: float = 0):
+        """That share of the orders comes last, so that a forgery can try others."""
         self.records = records
         self.history = History(records.parts)
+        orders = self.history.orders
+        first = int(passed_over * len(orders))
+        orders[:] = orders[first:] + orders[:first]
         self._parts = {part[0]["name"]: part for part in records.parts}
 
     def orders(self, mode: str = "keep", state: str = "fulfilled") -> Iterator[Order]:

@@ -1,10 +1,13 @@
 """Ways to forge what the record store answered."""
 
+import itertools
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
 from .forger import Forger, forgery
 from .history import MS, SECOND, Order
+from .service import FLOOD_APP
+from .store import RAW
 
 
 def _reading(f: Forger) -> dict:
@@ -31,9 +34,10 @@ def _sum(f: Forger, sums: list[dict]) -> dict:
 
 
 def _refusals(f: Forger) -> dict:
-    f.forget_faults()
-    levels = (level for level in _reading(f)["levels"] if level["app"] == "flood")
-    return next(level["refused_by"] for level in levels if level["refused"] > 100)
+    """Those of the flood, if they far outnumber its requests that have no answer on record."""
+    asked = sum(order.client.app == FLOOD_APP for order in f.history.orders + f.history.forgotten)
+    levels = (level for level in _reading(f)["levels"] if level["app"] == FLOOD_APP)
+    return next(level["refused_by"] for level in levels if level["refused"] > 0.6 * asked)
 
 
 @forgery("11.1")
@@ -106,7 +110,8 @@ def an_order_left_out_beside_a_gap(f: Forger):
 @forgery("11.4")
 def a_twin_that_lacks_an_order(f: Forger):
     twin = next(reading for reading in f.history.readings if "feed" not in reading)
-    twin["orders"][:] = [row for row in twin["orders"] if row["order"] != _row(f)["order"]]
+    name = _row(f)["order"]
+    twin["orders"][:] = [row for row in twin["orders"] if row["order"] != name]
 
 
 @forgery("11.5")
@@ -132,7 +137,7 @@ def an_order_billed_in_another_hour(f: Forger):
 
 @forgery("11.6")
 def a_wait_longer_than_the_client_saw(f: Forger):
-    row, order = next(_rows(f))
+    row, order = next((row, order) for row, order in _rows(f) if row["app"] != RAW)
     row["wait_ms"] = (order.outcome["t"] - order.submit["t"]) / MS + 1
 
 
@@ -167,7 +172,7 @@ def refusals_counted_twice(f: Forger):
 @forgery("11.9")
 def refusals_counted_under_another_cause(f: Forger):
     counts = _refusals(f)
-    counts["overloaded:other"] = counts.pop(max(counts, key=counts.get))
+    counts.update(dict.fromkeys(counts, 0) | {"overloaded:other": sum(counts.values())})
 
 
 @forgery("11.10")
@@ -200,5 +205,6 @@ def orders_that_wait_while_the_store_is_down(f: Forger):
     conductor = next(part for part in f.records.parts if part[0]["role"] == "conductor")
     outage = {"kind": "fault", "name": "outage", "action": "kill", "target": "database"}
     conductor.append(outage | {"t": 0, "links": [], "stops_all_stores": True})
-    for order in f.orders():
-        f.edit(order.placing, t=order.placing["t"] + SECOND // 2)
+    next(itertools.islice(f.orders(), 10, None))  # enough to tell
+    for entry in (entry for part in f.records.parts for entry in part if entry["kind"] == "answer"):
+        entry["t"] += SECOND // 2

@@ -1,5 +1,6 @@
 """The records, arranged by order and by end."""
 
+from bisect import bisect
 from collections import defaultdict
 from copy import copy
 from dataclasses import dataclass, field
@@ -204,6 +205,7 @@ class History:
         self._lines: dict[str, list[dict]] = defaultdict(list)
         self._forgettings: list[dict] = []
         self._waits = defaultdict(lambda: defaultdict(Waits))  # by link and clock, then by part
+        self._crowdings: list[tuple[int, int]] = []  # each one's end and start, in order
         self._withheld = defaultdict(lambda: defaultdict(Waits))  # by clock, then by CPU
         self.hung_up: dict[int, int] = {}  # when each recorded connection ended
         for header, *entries in sorted(
@@ -266,6 +268,11 @@ class History:
         waited = max((waits.within(start, end) for waits in parts), default=0)
         return waited + self.withheld(order.client.clock, start, end)
 
+    def _was_crowded(self, start: int, end: int) -> bool:
+        """By other work. Waits that the run causes itself are no stall of the machine."""
+        first = bisect(self._crowdings, (start,))
+        return any(since < end for _, since in self._crowdings[first : first + 1])
+
     def withheld(self, clock: str, start: int, end: int) -> int:
         """The longest time for which the machine's host kept one of the CPUs from it."""
         return max((cpu.within(start, end) for cpu in self._withheld[clock].values()), default=0)
@@ -276,8 +283,8 @@ class History:
         clients = [c for c in (order.client, *order.receiver.clients) if c.clock == clock]
 
         def stalled(start: int, end: int) -> int:
-            own = (client.waits.within(start, end) for client in clients)
-            return max(self.link_waited(order, start, end), *own)
+            own = (c.waits.within(start, end) for c in clients if self._was_crowded(start, end))
+            return max([self.link_waited(order, start, end), *own])
 
         return (
             stalled(start, end) > STALLED * order.terms["deadline_ms"] * MS
@@ -314,6 +321,7 @@ class History:
 
     def _add_witness(self, header: dict, entries: list[dict]) -> None:
         ended = {entry["name"]: entry["t"] for entry in entries if entry["kind"] == "fault_ended"}
+        self._crowdings += ((e["t"], e["since"]) for e in entries if e["kind"] == "crowded")
         for entry in entries:
             if entry["kind"] == "fault":
                 end = ended.get(entry["name"], FOREVER)
@@ -322,7 +330,7 @@ class History:
                 self.observations.append(entry)
             elif entry["kind"] == "reading":
                 self.readings.append(entry)
-            elif entry["kind"] == "waited":
+            elif entry["kind"] == "waited" and self._was_crowded(entry["since"], entry["t"]):
                 for link in entry["links"]:
                     self._waits[link, header["clock"]][entry["part"]].add(entry)
             elif entry["kind"] == "withheld":

@@ -159,8 +159,13 @@ def _feed_misses_nothing(reading: dict, findings: Findings) -> None:
 
 
 def _applications_read_their_own(reading: dict, history: History, findings: Findings) -> None:
-    """A receiver takes part once it has accepted an order, which it may not have recorded."""
+    """A receiver takes part once it has accepted an order. A lost disk can hide that."""
     check = "11.11 only its own rows"
+    received = {
+        order.id
+        for order in history.orders
+        if order.receiver.got and not history.faults_on(order, order.submit["t"], order.deadline)
+    }
     for who, read in reading["own"].items():
         node, app = who.split("/")
 
@@ -172,7 +177,7 @@ def _applications_read_their_own(reading: dict, history: History, findings: Find
             findings.expect(check, takes_part(row), (who, "read", row))
         names = {row["order"] for row in read["rows"]}
         for row in filter(takes_part, reading["orders"]):
-            if row["node"] == node or history.ends[row["order"], node, app].got:
+            if row["node"] == node or row["order"] in received:
                 findings.expect(check, row["order"] in names, (who, "lacks", row["order"]))
 
 

@@ -116,10 +116,11 @@ class Process:
 
 def family(pid: int) -> list[int]:
     """The process and all its descendants, parents first."""
-    try:
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    except OSError:
-        return []
+    children = []
+    with contextlib.suppress(OSError):  # It has ended.
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                children += (thread / "children").read_text().split()
     return [pid, *(each for child in children for each in family(int(child)))]
 
 

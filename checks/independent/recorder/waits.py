@@ -9,12 +9,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from .network import Layout
-from .processes import Process
+from .processes import Process, family
 from .record import Record, now
 
 TICK_NS = 2_000_000
 SERVICE_TICK_S = 0.05
 NOTABLE_NS = 250_000
+CROWDED = 0.2  # the share of the CPUs that other work must take, to be blamed for a wait
 NEVER = 1 << 30
 
 
@@ -45,8 +46,21 @@ def longest_wait(before: dict[Path, int], after: dict[Path, int]) -> int:
     return max((after[thread] - before[thread] for thread in before.keys() & after), default=0)
 
 
+def _others_cpu_s() -> float:
+    """A counter of the time for which this run's CPUs were neither idle nor working for it."""
+    cpus, ticks = {f"cpu{number}" for number in os.sched_getaffinity(0)}, 0
+    for name, *counts in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if name in cpus:
+            ticks += int(counts[3]) + int(counts[4])
+    for pid in family(os.getpid()):
+        with suppress(OSError):  # It has just ended. A parent's count has its ended children's.
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            ticks += sum(map(int, fields[11:15]))
+    return len(cpus) * now() / 1e9 - ticks / os.sysconf("SC_CLK_TCK")
+
+
 class ServiceWaits:
-    """Notes, until it is stopped, the waits of the thread that waited longest in each part."""
+    """Notes the waits of the thread that waited longest in each part, and who caused them."""
 
     def __init__(self, service: dict[str, Process], layout: Layout, record: Record):
         self._service, self._record = service, record
@@ -69,9 +83,13 @@ class ServiceWaits:
         return waits
 
     def _watch(self) -> None:
-        last, counts = now(), {}
+        last, counts, others = now(), {}, (now(), _others_cpu_s())
         while not self._is_over.wait(SERVICE_TICK_S):
             since, last = last, now()
+            if (span_s := (last - others[0]) / 1e9) >= 1:
+                earlier, others = others, (last, _others_cpu_s())
+                if others[1] - earlier[1] > CROWDED * span_s * len(os.sched_getaffinity(0)):
+                    self._record.write("crowded", since=earlier[0])
             for part, links in self._links.items():
                 before, counts[part] = counts.get(part, {}), self.counts(part)
                 # The kernel counts a wait only as it ends, so it can have begun earlier.
