@@ -1,5 +1,6 @@
 """A store that cannot be used says so by its name, and confirms nothing."""
 
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -82,6 +83,20 @@ def test_a_flipped_bit_is_found_or_harmless_and_never_reaches_the_twin(open_host
             assert error.is_damage and str(path) in str(error)
         else:
             assert list(map(host.ask, questions)) == answers
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_flipped_bit_in_a_row_that_has_no_sum_yet_gives_no_wrong_bill(open_host, tmp_path, seed):
+    whole, rng = open_host(tmp_path / "whole.db"), Random(seed)
+    whole.send(*(order(n * 200, "failed" if n % 4 else "fulfilled") for n in range(40)))
+    whole.close()
+    usage, data = open_host(whole.place).ask(queries.GetUsage()), Path(whole.place).read_bytes()
+    names = [found.start() for found in re.finditer(b"a:ba/alice/order-", data)]
+    for at in rng.sample([name + offset for name in names for offset in range(-30, 70)], 100):
+        path = tmp_path / f"{at}.db"
+        path.write_bytes(data[:at] + bytes([data[at] ^ 1 << rng.randrange(8)]) + data[at + 1 :])
+        answer = open_host(path).ask(queries.GetUsage())
+        assert answer == usage or getattr(answer, "is_damage", False)
 
 
 @pytest.mark.parametrize(

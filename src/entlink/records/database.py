@@ -68,6 +68,9 @@ class Database(ABC):
         """Whole rows. `rest` follows the table's name."""
         return self.run(f"SELECT * FROM {table.name} {rest}", *values)
 
+    def check_ends(self, table: Table, key: Values, count: int) -> None:  # noqa: B027
+        """Raises if a damaged key is why only so many rows were found to begin with this one."""
+
     def layout(self, names: list[str]) -> int:
         """A checksum of these definitions, if there are any and damage can change them."""
         return 0

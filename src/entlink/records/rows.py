@@ -1,5 +1,7 @@
 """An order's row, and how two copies become one. All of these are pure functions."""
 
+import zlib
+from operator import attrgetter
 from typing import Any, NamedTuple, get_args
 
 from msgspec import msgpack
@@ -55,6 +57,8 @@ class Row(NamedTuple):
     two_outcomes: int
     superseded: int
     """Its request has another row that is further on, and only that one is billed."""
+    seal: int
+    """A checksum that SQL can add up: that of the `GROUPED` columns, plus the `SUMMED` ones."""
     counted: bytes
     """The amount of it that an old usage sheet holds, if any."""
     request: bytes
@@ -90,6 +94,21 @@ class Row(NamedTuple):
         is_real, is_finished = self.outcome != "refused", self.phase == FINISHED
         is_sure = is_real and is_finished and not self.doubted
         return is_sure, is_real, self.outcome == "fulfilled", is_finished * self.pairs, self.opened
+
+
+GROUPED = "node, app, app_id, receiver, receiver_id, outcome, reason, counted, superseded"
+SUMMED = (
+    "pairs, pairs_in_doubt, pairs_lost, booked_us, qubits, periods_due, periods_served, wait_us"
+)
+_grouped, _summed = (attrgetter(*each.split(", ")) for each in (GROUPED, SUMMED))
+
+
+def seal_of(group: tuple[object, ...]) -> int:
+    return zlib.crc32(_encode(group))
+
+
+def sealed(row: Row) -> Row:
+    return row._replace(seal=seal_of(_grouped(row)) + sum(_summed(row)))
 
 
 def row_of(link: str, record: Record, phase: int, *, is_merged: bool = False) -> Row:
@@ -128,6 +147,7 @@ def row_of(link: str, record: Record, phase: int, *, is_merged: bool = False) ->
         int(record.both_ends_restarted),
         0,
         0,
+        0,
         _encode(counted.amount) if counted else b"",
         _encode((record.submitted, record.chance, astuple(terms))),
         b"" if is_prompt and is_sure and not is_merged else _encode(record),
@@ -155,7 +175,9 @@ def joined(old: Row, new: Row) -> Row:
         row = max(each for each in (old, new) if not each.record)
     has_failed = any(each.verdict and each.verdict.state == "failed" for each in records)
     has_two = old.two_outcomes or new.two_outcomes or (has_failed and row.outcome == "fulfilled")
-    return row._replace(two_outcomes=int(has_two), superseded=old.superseded, change=old.change)
+    return row._replace(
+        two_outcomes=int(has_two), superseded=old.superseded, seal=old.seal, change=old.change
+    )
 
 
 _OWN = Row._fields.index("superseded")

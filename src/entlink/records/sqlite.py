@@ -86,6 +86,13 @@ class Sqlite(Database):
     def select(self, table: Table, rest: str = "", *values: object) -> list[Any]:
         return self._checked(super().select(table, rest, *values))
 
+    def check_ends(self, table: Table, key: Values, count: int) -> None:
+        columns, given = list(table.columns)[: table.key_length], marks(len(key))
+        start, backwards = f"WHERE ({table.names(len(key))})", " DESC, ".join(columns)
+        self.select(table, f"{start} < {given} ORDER BY {backwards} DESC LIMIT 1", *key)
+        forwards = f"ORDER BY {', '.join(columns)} LIMIT 1 OFFSET {count}"
+        self.select(table, f"{start} >= {given} {forwards}", *key)
+
     def _checked(self, found: list[Any]) -> list[Any]:
         rows = [row[:-1] for row in found]
         if list(map(zlib.crc32, map(_encode, rows))) != [row[-1] for row in found]:

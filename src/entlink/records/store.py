@@ -12,7 +12,7 @@ from entlink.records import tables
 from entlink.records.coverage import HOUR_MS, RECALLED_MS, Known, widened
 from entlink.records.database import Database, StoreError, Table, Values, marks, without_password
 from entlink.records.joining import Change, Draft, changes_from, changes_of_phase
-from entlink.records.rows import LAPSED, NO_HOUR, OPEN, Row
+from entlink.records.rows import LAPSED, NO_HOUR, OPEN, Row, sealed
 from entlink.records.sqlite import Sqlite
 from entlink.records.tables import KNOWN, NOTES, ORDERS, REFUSED, Entries, Note, NoteKey
 from entlink.wire.usage import HOURS_A_DAY
@@ -165,7 +165,7 @@ class Writer:
         for row in (row for _, row in changes if row.is_presumed):
             known, hour = self._known[row.link], (row.hour * HOUR_MS, (row.hour + 1) * HOUR_MS)
             known.presumed = widened(known.presumed, (hour,))
-        self._put(ORDERS, [row for _, row in changes])
+        self._put(ORDERS, [sealed(row) for _, row in changes])
 
     def add_notes(self, news: list[tuple[NoteKey, Entries]]) -> None:
         self.known(key[2] for key, _ in news)

@@ -10,11 +10,11 @@ from typing import Any, Literal, NamedTuple
 from msgspec import msgpack
 
 from entlink.records import tables
-from entlink.records.database import Database, marks
-from entlink.records.rows import NO_HOUR, NOBODY, OUTCOMES
+from entlink.records.database import Database, StoreError, marks
+from entlink.records.rows import GROUPED, NO_HOUR, NOBODY, OUTCOMES, SUMMED, seal_of
 from entlink.records.tables import FROZEN, HOLDS, REFUSALS, SHEET
 from entlink.wire.client_messages import WAIT_BUCKETS, WAIT_EDGES_MS
-from entlink.wire.usage import HOURS_A_DAY, NOTHING, Amount, Figures
+from entlink.wire.usage import HOUR_S, HOURS_A_DAY, NOTHING, Amount, Figures
 
 Account = tuple[str, str, int, str, int]
 """A node, its application and that one's ID, and the receiver and its ID."""
@@ -26,12 +26,11 @@ _BUCKET = "CASE WHEN wait_us = 0 THEN '' {} ELSE '{}' END".format(
     " ".join(f"WHEN wait_us <= {edge * 1000} THEN '{edge}'" for edge in WAIT_EDGES_MS),
     WAIT_BUCKETS[-1],
 )
-_SUMMED = "pairs pairs_in_doubt pairs_lost booked_us qubits periods_due periods_served wait_us"
 _GROUPS = f"""
-    SELECT node, app, app_id, receiver, receiver_id, outcome, reason, counted, {{}},
-        count(*), max(wait_us), {", ".join(f"CAST(sum({c}) AS int8)" for c in _SUMMED.split())}
-    FROM orders WHERE hour = ? AND link = ? AND superseded = 0 AND outcome <> 'refused' {{}}
-    GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9
+    SELECT {GROUPED}, {{}}, superseded = 0 AND outcome <> 'refused' {{}},
+        count(*), sum(seal - {SUMMED.replace(",", " -")}), max(wait_us),
+        {", ".join(f"CAST(sum({column}) AS int8)" for column in SUMMED.split(", "))}
+    FROM orders WHERE hour = ? AND link = ? GROUP BY 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11
 """
 
 
@@ -94,9 +93,16 @@ def of_rows(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
         )
         values = [b"", tables.encode(NOTHING), *finished]
     sql = _GROUPS.format(_BUCKET if part == "levels" else "CAST('' AS text)", only)
-    for group in db.run(sql, hour, link, *values) if hour != NO_HOUR else ():
-        account, (outcome, reason, counted, bucket, count, longest_us) = group[:5], group[5:11]
-        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[11:]
+    groups = db.run(sql, *values, hour, link)
+    db.check_ends(tables.ORDERS, (hour, link), sum(group[11] for group in groups))
+    for group in groups:
+        account, (outcome, reason, counted, _, bucket, is_billed) = group[:5], group[5:11]
+        count, seals, longest_us = group[11:14]
+        pairs, in_doubt, lost, booked_us, qubits, due, served, wait_us = group[14:]
+        if seals != count * seal_of(group[:9]):
+            raise StoreError(db.place, "some rows do not match their checksums", is_damage=True)
+        if not is_billed or hour == NO_HOUR:
+            continue
         orders = (count * (outcome == each) for each in OUTCOMES[:5])
         sums.usage.append((account, (*orders, pairs, in_doubt, lost, booked_us, 0, qubits)))
         if counted:  # The old sheet has this much, and names no IDs.
@@ -141,6 +147,12 @@ def of_hour(db: Database, hour: int, link: str, part: Part = "levels") -> tuple[
             elif kind == FROZEN and value[0] > progress:  # Rows that came later may be among them.
                 orders = _unpacked(*value[1:])
     return progress[0], Sums(orders.usage + noted.usage, orders.levels + noted.levels)
+
+
+def noted_until(db: Database, kind: int, now_s: int) -> int:
+    """The hour after the last that has such a note, unless a wrong clock has dated that ahead."""
+    last = "SELECT hour + 1 FROM notes WHERE kind = ? AND hour <= ? ORDER BY hour DESC LIMIT 1"
+    return db.one(last, kind, now_s // HOUR_S) or NO_HOUR
 
 
 def stale_hours(db: Database, hours: range) -> dict[str, list[int]]:

@@ -98,22 +98,13 @@ def _freeze(writer: Writer, hour: int, *, spares_open: bool) -> bool:
         entry = {(): [progress, *sums.together([frozen]).packed()]}
         writer.add_notes([((FROZEN, hour, link, ""), entry)])
         writer.known([link])[link].note_pruned(hour, has_open_orders=has_open_orders)
-        pruned += _checked_count(writer, hour, link)
+        pruned += db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link)
         db.run("DELETE FROM orders WHERE hour = ? AND link = ?", hour, link)
         steps += 1
     writer.counts["orders"] -= pruned
     day = hour - hour % HOURS_A_DAY
     db.run(f"DELETE FROM notes WHERE kind = {REFUSED} AND hour < ?", day)
     return bool(steps)
-
-
-def _checked_count(writer: Writer, hour: int, link: str) -> int:
-    """Damage must not get into frozen sums, which the twin takes too."""
-    page = f"WHERE hour = ? AND link = ? AND name > ? ORDER BY name LIMIT {_ORDERS_A_STEP}"
-    name = ""
-    while rows := writer.db.select(tables.ORDERS, page, hour, link, name):
-        name = rows[-1][2]
-    return int(writer.db.one("SELECT count(*) FROM orders WHERE hour = ? AND link = ?", hour, link))
 
 
 def _drop_sums(store: Store, writer: Writer, now_s: int) -> bool:
